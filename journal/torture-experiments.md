@@ -68,3 +68,12 @@ that an earlier edit and a confirmed one are still caught.
 
 A second review read these changes and found them right. It did not run torture. The rule for refusals is stricter. The exception covers only the erased board and only
 edits that the lighter load never sent, and such an edit must still be on all or none of its other boards.
+
+## A survivor's log is not always a prefix
+
+On a starved machine, BOARD_LOSS once failed although the system had kept its promise. The sequencer s4 logged an edit at `seq` 125, and was killed before any
+other replica had it. The next view gave 125 to another edit, and confirmed the first one at 136. When that view's disks were lost, the board went on from
+s4's log, with the first edit at 125. The checker had assumed that an edit which was confirmed before the loss is either at its `seq` or missing.
+
+Such an edit now counts as part of the lost suffix, but only if it lies after everything that the survivor is known to have applied, and before every edit that
+was first sent after the loss. `DoctoredExperimentsTest` shows that an edit on the wrong side of either bound is still caught. The failed record passes with this rule.

@@ -126,11 +126,22 @@ final class AppendHistory {
     }
   }
 
-  /** After accept-loss, one contiguous suffix of the edits confirmed before it may be missing. */
+  /**
+   * After accept-loss, one contiguous suffix of the edits confirmed before it may be missing. An
+   * edit of that suffix may survive at another {@code seq}: a sequencer that dies can have logged
+   * it at a position which the next view gave to another edit.
+   */
   private void checkSurvival(String board, Exchange lastRead, List<Loss> losses) {
     var seqs = applied.getOrDefault(board, Map.of());
     long lostAt = losses.stream().mapToLong(Loss::at).max().orElse(Long.MIN_VALUE);
-    long kept = losses.stream().mapToLong(Loss::keptSeq).max().orElse(0);
+    long heldSeq = losses.stream().mapToLong(Loss::keptSeq).max().orElse(0);
+    long kept = heldSeq;
+    long firstNewSeq =
+        seqs.entrySet().stream()
+            .filter(held -> wasFirstSentAfter(held.getKey(), lostAt))
+            .mapToLong(Map.Entry::getValue)
+            .min()
+            .orElse(Long.MAX_VALUE);
     var lost = new TreeMap<Long, Edit>();
     for (var edit : edits.values()) {
       for (var outcome : edit.outcomes()) {
@@ -139,16 +150,13 @@ final class AppendHistory {
           continue;
         }
         boolean before = outcome.sent() < lostAt;
-        if (before && !seqs.containsKey(edit.n)) {
+        long finalSeq = seqs.getOrDefault(edit.n, Json.ABSENT);
+        boolean isInSurvivorsTail = finalSeq != seq && finalSeq > heldSeq && finalSeq < firstNewSeq;
+        if (before && (finalSeq == Json.ABSENT || isInSurvivorsTail)) {
           lost.put(seq, edit);
         } else {
           findings.require(
-              promise,
-              seqs.getOrDefault(edit.n, Json.ABSENT) == seq,
-              "%s lacks a confirmed edit at %s: %s",
-              board,
-              seq,
-              edit);
+              promise, finalSeq == seq, "%s lacks a confirmed edit at %s: %s", board, seq, edit);
           kept = before ? Math.max(kept, seq) : kept;
         }
       }
@@ -163,6 +171,11 @@ final class AppendHistory {
           kept,
           lost.firstEntry().getValue());
     }
+  }
+
+  private boolean wasFirstSentAfter(long n, long time) {
+    var edit = edits.get(n);
+    return edit != null && edit.attempts.stream().allMatch(attempt -> attempt.sent() >= time);
   }
 
   private void checkEdit(Edit edit) {

@@ -100,6 +100,30 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
   }
 
   @Test
+  void aLostEditThatTheSurvivorHadLoggedAtAnotherSeqPasses() {
+    loseAfter(1);
+    confirm(4, 3);
+    readBack("a", "a", "[1,3,4]");
+    var checker = new Checker(s.write(folder), true);
+    assertThat(checker.passed()).as(checker.report()).isTrue();
+  }
+
+  @Test
+  void aLostEditThatReturnsAfterANewOne() {
+    loseAfter(1);
+    confirm(4, 2);
+    readBack("a", "a", "[1,4,2]");
+    caught(BOARD_LOSS, "lacks a confirmed edit at 2");
+  }
+
+  @Test
+  void aLostEditThatTakesTheSeqOfOneThatASurvivorHeld() {
+    loseAfter(1);
+    readBack("a", "a", "[3]");
+    caught(BOARD_LOSS, "lacks a confirmed edit at 3");
+  }
+
+  @Test
   void aLossFromTheMiddle() {
     loseAfter(1);
     confirm(4, 2);
