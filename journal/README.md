@@ -125,6 +125,8 @@ system as it is now, and explains its terms.
   application that schedules ships.
 - [Storing the berth plan in flat arrays](berth-plan-speed.md). Each optimisation measured, and a target that was
   missed.
+- [Trimming what the berth plan and the gateway cost an edit](app-and-gateway-costs.md). A fast path among holds, less
+  garbage, and why neither was rewritten.
 - [The JSON application: an incremental hash, and locks on paths](json-app.md). A hash that a browser can recompute.
 - [User applications that throw exceptions, and application versions](apps-that-throw.md). Undoing a half-made edit, and
   never mixing two versions of an application.

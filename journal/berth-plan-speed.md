@@ -66,7 +66,7 @@ the noise too, but won in each of four runs, by 5 to 25%. We had guessed that fl
 be most of the cure for misses. They were not: table, cell, offset and block are still a chain, and
 an edit follows three of them.
 
-Not measured: an edit that meets a hold, which on the busiest boards is common. It takes the draft.
+Not measured: an edit that meets a hold, which on the busiest boards is common. It took the draft, [until later](app-and-gateway-costs.md).
 
 ## How we know that it behaves the same
 
