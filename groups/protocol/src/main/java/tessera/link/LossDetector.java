@@ -97,11 +97,13 @@ final class LossDetector {
   }
 
   /**
-   * Lets a signal take the place of a probe once probes have begun to back off. Its answer
-   * acknowledges it, which shows what was lost before it, so a silent peer is not sent both.
+   * Lets a signal take the place of a probe once probes have begun to back off, or if the round
+   * trip is so long that their timeout is at its cap. Its answer acknowledges it, which shows what
+   * was lost before it, so a silent or late peer is not sent both.
    */
   void onSignalSent(long nowNanos) {
-    if (probes > PROBES_BEFORE_BACKOFF) {
+    if (probes > PROBES_BEFORE_BACKOFF
+        || rtt.probeTimeoutNanos(ackDelayNanos, 0) >= RttEstimator.MAX_TIMEOUT_NANOS) {
       lastSentNanos = nowNanos;
     }
   }

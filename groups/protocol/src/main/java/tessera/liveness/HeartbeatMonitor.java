@@ -37,6 +37,12 @@ final class HeartbeatMonitor {
    */
   private static final int MAX_PROBES = 10;
 
+  /**
+   * The limit for a neighbour that has no verdict yet. A mistake about it starts no view change,
+   * and any number of servers may be making first contact with one that is late.
+   */
+  private static final int MAX_FIRST_PROBES = 2;
+
   private static final long MIN_PROBE_GAP_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_PROBE_GAP_NANOS = MILLISECONDS.toNanos(25);
 
@@ -253,9 +259,9 @@ final class HeartbeatMonitor {
   /** Returns whether the next few heartbeats will decide the verdict. */
   private boolean isInQuestion(long nowNanos) {
     Verdict verdict = flapDamper.verdict();
-    return (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN)
-        && lacksEvidence(nowNanos)
-        && probes < MAX_PROBES;
+    int limit =
+        verdict == Verdict.ALIVE ? MAX_PROBES : verdict == Verdict.UNKNOWN ? MAX_FIRST_PROBES : 0;
+    return probes < limit && lacksEvidence(nowNanos);
   }
 
   /**
@@ -265,10 +271,11 @@ final class HeartbeatMonitor {
    */
   boolean onTick(long nowNanos, long sentNanos) {
     hasEvidence &= !isMissed(nowNanos);
-    probing = lacksEvidence(nowNanos);
-    probes = probing ? Math.min(probes + 1, MAX_PROBES) : 0;
+    probes = lacksEvidence(nowNanos) ? Math.min(probes + 1, MAX_PROBES) : 0;
     // A neighbour that speaks but does not hear us can learn of a repair only from our heartbeats.
     boolean isOneWay = unheardSinceAt != Clock.NEVER && !isOverdue(nowNanos);
+    // If a suspect's heartbeats stayed probes, two late servers would answer each other's answers.
+    probing = isInQuestion(nowNanos) || isOneWay;
     return isInQuestion(nowNanos)
         || nowNanos - sentNanos >= (isOneWay ? IDLE_NANOS / 3 : IDLE_NANOS);
   }

@@ -99,6 +99,47 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void neighboursThatSuspectEachOtherForLatenessSendNoMoreThanIdleOnes() {
+    monitorEachOther();
+    network.delayNanos = datagram -> MILLISECONDS.toNanos(1_000);
+    network.runMillis(5_000);
+    assertThat(List.of(a.verdict(b), b.verdict(a))).containsOnly(SUSPECTED);
+    network.sent.clear();
+    network.runMillis(10_000);
+
+    assertThat(network.sent).hasSizeLessThan(140);
+  }
+
+  @Test
+  void firstContactWithALateServerTakesFewProbes() {
+    a.server.links.greet(b.server.address);
+    network.runMillis(100);
+    network.delayNanos = datagram -> MILLISECONDS.toNanos(150);
+    network.sent.clear();
+
+    a.detector.monitor(b.id);
+    network.runUntil(() -> a.verdict(b) == ALIVE, 310);
+
+    assertThat(network.sent).filteredOn(sent -> sent.isFrom(a.server)).hasSizeLessThan(6);
+  }
+
+  @Test
+  void heartbeatsReplaceTheLinksProbesWhileRoundTripsAreLong() {
+    monitorEachOther();
+    network.delayNanos = datagram -> MILLISECONDS.toNanos(300);
+    converse(5_000);
+    network.runMillis(2_000);
+    network.sent.clear();
+
+    for (int second = 0; second < 10; second++) {
+      a.server.send(b.server, 1, new byte[10]);
+      network.runMillis(1_000);
+    }
+
+    assertThat(network.sent).hasSizeLessThan(155);
+  }
+
+  @Test
   void heartbeatsRideOnData() {
     monitorEachOther();
     network.sent.clear();
