@@ -141,6 +141,8 @@ system as it is now, and explains its terms.
   had missed.
 - [Multi-board edits: one decider compared with Skeen's algorithm and pairwise ordering](multi-board-rivals.md). Latency
   without faults, and availability in a partition.
+- [Moves when boards are late, or links are broken](late-boards.md). Timeouts that dropped answers sustained a collapse, and
+  one coordinator could abort a move for ever.
 
 ### The directory and the fleet
 

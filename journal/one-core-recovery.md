@@ -58,7 +58,7 @@ Three minutes after the restart, and one after the load had ended, we read the m
 | referrals to keepers | 3,947 | 8,692 |
 | replicas in doubt now | 7 | 60 |
 
-So **a late server is still sent more, by traffic between cells.** At 99 servers that traffic reaches at most 98 peers, and the links stay open. We infer these loops from the counters and the code, and have not yet reproduced them:
+So **a late server is still sent more, by traffic between cells.** At 99 servers that traffic reaches at most 98 peers, and the links stay open. We inferred these loops from the counters and the code. [A later entry](late-boards.md) reproduces and addresses the first two:
 
 1. Once a hold is 2 s old, every member of its board sends a reminder on every tick of 200 ms, with no backoff (`InDoubtResolver`). Each reminder may open a link, monitor the decider's roster, and be multicast there.
 2. A refused or late step makes its sender ask a keeper again where the board is (`BoardResolver`), and the keepers are late too.
