@@ -74,3 +74,7 @@ All three stay, because they protect clients from [a narrow link or a pause](slo
 
 The backlog that remains is all the busiest board's. Its three members are saturated, mostly by their watchers' events, and confirm 3,000 to 4,000 edits a second against the 2,000 that arrive.
 Its watchers may also still be spread unevenly after a fault, since nothing moves a watch that works.
+
+Two runs with `--servers 99 --cost 1.7`, on seed 1 and only after the changes, show the same. A surge held 51,000 to 52,000 edits a second for 15 s. After a loss of power, the backlog fell from 239,000 to 77,000 edits in 45 s, nearly all of it on two boards.
+While those drain, clients find their saturated members silent and resend about 1,400 edits a second, and 27 servers were still slow at the end. One member of the second busiest board sent 3.9 MB/s to 64 neighbours, which we did not trace.
+On 24 servers, more patience with a silent connection did not shorten the backlog consistently.
