@@ -28,12 +28,32 @@ final class ClientSpreader {
   @Nullable ServerId hintFor(Request request, Group group) {
     Group.Traffic traffic = group.traffic();
     ServerId best = self;
-    if (traffic == Group.Traffic.LIGHT || monitoredServers.isSlow(self)) {
+    if (traffic == Group.Traffic.LIGHT || isAvoided(self, group)) {
       best = group.sequencer();
     } else if (traffic == Group.Traffic.HEAVY && request instanceof Request.Edit edit) {
       best = assignedMember(edit.client(), group);
     }
     return self.equals(best) ? null : best;
+  }
+
+  /**
+   * Whether the board is so busy, and so many of its members are slow, that they must share its
+   * clients all the same. Otherwise the remaining member would get them all and become slow too,
+   * and it could not recover for as long as the load lasted.
+   */
+  boolean usesSlowMembers(@Nullable Group group) {
+    if (group == null || group.traffic() == Group.Traffic.LIGHT) {
+      return false;
+    }
+    int slow = 0;
+    for (ServerId member : group.roster().servers()) {
+      slow += monitoredServers.isSlow(member) ? 1 : 0;
+    }
+    return slow >= group.roster().majority();
+  }
+
+  private boolean isAvoided(ServerId member, Group group) {
+    return monitoredServers.isSlow(member) && !usesSlowMembers(group);
   }
 
   private @Nullable ServerId assignedMember(String client, Group group) {
@@ -52,7 +72,7 @@ final class ClientSpreader {
 
   private boolean isHealthy(ServerId member, Group group) {
     return monitoredServers.isAlive(member)
-        && !monitoredServers.isSlow(member)
+        && !isAvoided(member, group)
         && group.isWorkingAt(member);
   }
 }

@@ -142,7 +142,7 @@ final class RequestForwarder {
         int rank = Math.max(0, route.roster().rankOf(coordinator));
         candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
         run();
-      } else if (isLocalUntried && !(monitoredServers.isSlow(self) && needsOrdering())) {
+      } else if (isLocalUntried && !(needsOrdering() && isShedding())) {
         serveLocally();
       } else {
         run();
@@ -155,6 +155,11 @@ final class RequestForwarder {
      */
     private boolean needsOrdering() {
       return request instanceof Request.Edit || request instanceof MultiBoardStep;
+    }
+
+    private boolean isShedding() {
+      return monitoredServers.isSlow(self)
+          && !spreader.usesSlowMembers(replicas.group(route.group()));
     }
 
     private boolean hasWaitedTooLong() {

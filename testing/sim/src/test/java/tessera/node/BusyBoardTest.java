@@ -64,6 +64,36 @@ class BusyBoardTest {
   }
 
   @Test
+  void noClientIsSentToTheOneMemberThatIsSlow() {
+    makeSlow(C);
+    assertThat(adviceToSomeClients()).containsExactlyInAnyOrder(A, B);
+  }
+
+  @Test
+  void aSlowMajorityKeepsItsShareOfTheClients() {
+    makeSlow(B, C);
+    assertThat(adviceToSomeClients()).containsExactlyInAnyOrder(A, B, C);
+  }
+
+  /**
+   * Pauses the servers, which makes them slow for 3 s, and spends half of that on heavy traffic.
+   */
+  private void makeSlow(ServerId... servers) {
+    fleet.pause(servers);
+    fleet.runFor(Duration.ofSeconds(2));
+    fleet.resume(servers);
+    offer(1_500, Duration.ofMillis(1_800));
+  }
+
+  private Set<ServerId> adviceToSomeClients() {
+    var used = new HashSet<ServerId>();
+    for (int client = 0; client < CLIENTS / 4; client++) {
+      used.addAll(advice(client, A, B, C));
+    }
+    return used;
+  }
+
+  @Test
   void aQuietBoardsTokenAvoidsTheFollowersOfABusyBoardUntilTheLoadEnds() {
     SimulatedBoard quiet = fleet.createBoard("quiet", B, C, D, E);
     offer(1_500, Duration.ofSeconds(3));
