@@ -86,6 +86,8 @@ system as it is now, and explains its terms.
 
 - [Busy boards share out their clients, and reserve their servers](busy-boards.md). Hints, tokens and batches instead of
   moving replicas.
+- [Placing busy boards by their load](placement-by-load.md). Heavy boards that share a server move apart, and slow members keep their share
+  of a heavy board's clients.
 - [Retries happen at one level](one-level-of-retries.md). What a forwarding server still retries, and deadlines on calls.
 - [Cascading view changes when CPU is short](flush-storms.md). A cluster that never recovered from one wiped server.
 - [After a failure, boards with waiting clients change views first](demand.md). Where the latency of a failover came

@@ -1,7 +1,7 @@
 # Busy boards share out their clients, and reserve their servers
 
 **Decision:** Above 1,000 messages a second, a board's `try` hints spread its clients over its members, and those servers pass their other tokens away.
-Replicas do not move for load. **Commit:** "routing: spread a busy board's clients over its members, and keep other tokens off them". **Status:** still holds.
+Replicas did not move for load, until [a later change](placement-by-load.md). **Commit:** "routing: spread a busy board's clients over its members, and keep other tokens off them". **Status:** still holds.
 
 ## The problem
 
@@ -51,7 +51,7 @@ The last variant gained too little to keep.
 
 ## Limits
 
-Two heavy boards may still share a server, and nothing separates them. The thresholds are rates and not shares of a core, so a fast machine also spreads
+Two heavy boards may still share a server, and nothing separated them until [boards were placed by load](placement-by-load.md). The thresholds are rates and not shares of a core, so a fast machine also spreads
 a heavy board's clients, and those at followers pay one more hop.
 
 ## Review

@@ -116,6 +116,13 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     return lender.isEmpty() ? 0 : machine().content().seq();
   }
 
+  /**
+   * Counts the messages delivered here. Unlike {@link #seq}, it never waits for a worker thread.
+   */
+  public long deliveries() {
+    return lender.deliveries();
+  }
+
   public StateHash hash() {
     return lender.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
   }

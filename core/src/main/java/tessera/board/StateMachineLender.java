@@ -26,6 +26,7 @@ final class StateMachineLender {
   private @Nullable BackgroundApply backgroundApply;
   private Workers.@Nullable Job job;
   private boolean batchHasSteps;
+  private long deliveries;
 
   // This board's contributions to two gauges. Polling every board would stall the server.
   private int countedOutcomes;
@@ -71,6 +72,7 @@ final class StateMachineLender {
 
   /** Delivers on this thread. */
   Answer deliver(BoardMessage message, long position) {
+    deliveries++;
     BoardStateMachine here = machine();
     long seqBefore = here.content().seq();
     Answer answer = here.deliver(message, position);
@@ -79,6 +81,10 @@ final class StateMachineLender {
     counters.forgotten().add(here.dedupTable().takeForgotten());
     countOutcomes(here.dedupTable().entries());
     return answer;
+  }
+
+  long deliveries() {
+    return deliveries;
   }
 
   boolean canLend() {
@@ -90,6 +96,7 @@ final class StateMachineLender {
     var begun = new BackgroundApply(machine(), run);
     backgroundApply = begun;
     batchHasSteps = hasSteps;
+    deliveries += run.size();
     job =
         workers.start(
             begun,

@@ -1,5 +1,6 @@
 package tessera.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import tessera.group.api.Roster;
  * @param founding null once the board is founded. Until then the board accepts no edits, so its
  *     group may be abandoned and replaced. Afterwards the board keeps its group permanently
  * @param isClosing whether the board is being deleted
+ * @param rate the edits a second that the board's sequencer last reported. It is left out for a
+ *     quiet board, so that older data keeps its hash
  */
 public record BoardEntry(
     String name,
@@ -27,7 +30,14 @@ public record BoardEntry(
     int replicas,
     List<ServerId> target,
     @Nullable Founding founding,
-    boolean isClosing) {
+    boolean isClosing,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate) {
+  /**
+   * A board with this many edits a second is placed by its load. Others are only counted, because a
+   * hot server can pass their tokens away, and then spends little on them.
+   */
+  public static final int BUSY_RATE = 500;
+
   private static final String DISPLACED = "recovered-";
 
   /** The longest name that a client may use. */
@@ -46,6 +56,28 @@ public record BoardEntry(
       throw new IllegalArgumentException("a board is on some server");
     }
     target = List.copyOf(target);
+  }
+
+  /** Creates the entry of a board whose rate has not been reported. */
+  public BoardEntry(
+      String name,
+      BoardSettings settings,
+      GroupId group,
+      Roster roster,
+      int replicas,
+      List<ServerId> target,
+      @Nullable Founding founding,
+      boolean isClosing) {
+    this(name, settings, group, roster, replicas, target, founding, isClosing, null);
+  }
+
+  public int reportedRate() {
+    return rate == null ? 0 : rate;
+  }
+
+  /** Returns the load that placement attributes to each of the board's replicas. */
+  int weight() {
+    return reportedRate() >= BUSY_RATE ? reportedRate() : 0;
   }
 
   public boolean isDirectory() {
@@ -102,23 +134,32 @@ public record BoardEntry(
   }
 
   BoardEntry named(String other) {
-    return new BoardEntry(other, settings, group, roster, replicas, target, founding, isClosing);
+    return new BoardEntry(
+        other, settings, group, roster, replicas, target, founding, isClosing, rate);
   }
 
   BoardEntry founded() {
-    return new BoardEntry(name, settings, group, roster, replicas, target, null, isClosing);
+    return new BoardEntry(name, settings, group, roster, replicas, target, null, isClosing, rate);
   }
 
   BoardEntry boundFor(List<ServerId> servers) {
-    return new BoardEntry(name, settings, group, roster, replicas, servers, founding, isClosing);
+    return new BoardEntry(
+        name, settings, group, roster, replicas, servers, founding, isClosing, rate);
   }
 
   BoardEntry resized(int count) {
-    return new BoardEntry(name, settings, group, roster, count, List.of(), founding, isClosing);
+    return new BoardEntry(
+        name, settings, group, roster, count, List.of(), founding, isClosing, rate);
+  }
+
+  BoardEntry withRate(int editsPerSecond) {
+    Integer reported = editsPerSecond > 0 ? editsPerSecond : null;
+    return new BoardEntry(
+        name, settings, group, roster, replicas, target, founding, isClosing, reported);
   }
 
   BoardEntry closing() {
-    return new BoardEntry(name, settings, group, roster, replicas, target, founding, true);
+    return new BoardEntry(name, settings, group, roster, replicas, target, founding, true, rate);
   }
 
   boolean isTarget(Roster other) {
@@ -132,6 +173,7 @@ public record BoardEntry(
   BoardEntry at(Roster installed) {
 
     List<ServerId> left = isTarget(installed) || installed.isDecreed() ? List.of() : target;
-    return new BoardEntry(name, settings, group, installed, replicas, left, founding, isClosing);
+    return new BoardEntry(
+        name, settings, group, installed, replicas, left, founding, isClosing, rate);
   }
 }

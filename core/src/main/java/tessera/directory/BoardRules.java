@@ -51,6 +51,8 @@ record BoardRules(
       return abandon(abandon);
     } else if (change instanceof DirectoryChange.Report report) {
       return report(report);
+    } else if (change instanceof DirectoryChange.ReportRates report) {
+      return reportRates(report);
     }
     return review((DirectoryChange.Review) change);
   }
@@ -221,6 +223,18 @@ record BoardRules(
       }
     }
     return isNews ? Optional.empty() : ChangeRejection.STALE.because("those rosters are known");
+  }
+
+  private Optional<Rejection> reportRates(DirectoryChange.ReportRates report) {
+    boolean isNews = false;
+    for (DirectoryChange.ReportRates.Rate rate : report.rates()) {
+      BoardEntry old = directory.boardOf(rate.group());
+      if (old != null && old.reportedRate() != rate.editsPerSecond()) {
+        directory.put(old.withRate(rate.editsPerSecond()));
+        isNews = true;
+      }
+    }
+    return isNews ? Optional.empty() : ChangeRejection.STALE.because("those rates are known");
   }
 
   private Optional<Rejection> review(DirectoryChange.Review review) {

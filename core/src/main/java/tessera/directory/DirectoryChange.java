@@ -74,6 +74,14 @@ public sealed interface DirectoryChange {
     public record Installed(GroupId group, Roster roster) {}
   }
 
+  /**
+   * Records how many edits a second some boards take. A delayed report is corrected by the next.
+   */
+  record ReportRates(List<Rate> rates) implements DirectoryChange {
+    /** One board's sustained rate, or 0 if it has become quiet. */
+    public record Rate(GroupId group, int editsPerSecond) {}
+  }
+
   /** Gives those of these boards that need one a new target. */
   record Review(List<GroupId> groups, RebalanceScope mandate) implements DirectoryChange {}
 

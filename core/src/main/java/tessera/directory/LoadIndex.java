@@ -29,6 +29,9 @@ final class LoadIndex {
     /** The number of replicas that the server will hold once all moves have finished. */
     int replicas;
 
+    /** The sum of those replicas' weights, in edits a second. */
+    long weight;
+
     /**
      * The number of boards for which it will be the preferred sequencer once all moves have
      * finished.
@@ -78,6 +81,10 @@ final class LoadIndex {
 
     List<Load> inZone(String zone) {
       return members().stream().filter(member -> member.zone.equals(zone)).toList();
+    }
+
+    double weightPerServer() {
+      return members().stream().mapToLong(member -> member.weight).average().orElse(0);
     }
 
     double replicasPerServer() {
@@ -136,6 +143,7 @@ final class LoadIndex {
   void count(BoardEntry board, int sign) {
     for (Load load : of(board.intended())) {
       load.replicas += sign;
+      load.weight += (long) sign * board.weight();
       if (load.cell != null) {
         change(load.cell, sign, unused -> {});
       }

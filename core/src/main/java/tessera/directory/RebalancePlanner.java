@@ -32,6 +32,9 @@ final class RebalancePlanner {
    */
   private static final int SPREADING_DIVISOR = 2;
 
+  /** A server is <em>hot</em> if its weight is at least this many times its cell's mean. */
+  private static final int HOT_FACTOR = 2;
+
   private final LoadIndex loads;
   private final Placement placement;
 
@@ -161,7 +164,7 @@ final class RebalancePlanner {
     if (board.isDirectory()) {
       // The directory may span cells. It moves only to improve its spread over zones, because it
       // should stay on the seeds.
-      return swapped(holders, home, false);
+      return swapped(board, holders, home);
     }
     if (placement.isOverloaded(home, board)) {
       RosterBuilder relocated = within(placement.lightest(), holders, EASY_NEIGHBOURS);
@@ -169,9 +172,47 @@ final class RebalancePlanner {
         return relocated;
       }
     }
-    return holders.stream().allMatch(load -> load.cell == home)
-        ? swapped(holders, home, true)
-        : within(home, holders, MAX_NEIGHBOURS);
+    if (!holders.stream().allMatch(load -> load.cell == home)) {
+      return within(home, holders, MAX_NEIGHBOURS);
+    }
+    RosterBuilder relieved = board.weight() > 0 ? offHotServer(board, holders, home) : null;
+    return relieved != null ? relieved : swapped(board, holders, home);
+  }
+
+  /**
+   * Moves a busy board's replica from a hot server to the lightest one that keeps the spread over
+   * zones. A board that is most of the server's weight stays, and the others leave it. The newcomer
+   * must end up a fifth lighter than the leaver was. Every move lowers the sum of the squares of
+   * the servers' weights, and {@link #swapped} never raises it for load, so the moves come to an
+   * end.
+   */
+  private static @Nullable RosterBuilder offHotServer(
+      BoardEntry board, List<Load> holders, Cell cell) {
+    double hot = HOT_FACTOR * cell.weightPerServer();
+    int crowding = new RosterBuilder(holders, holders, MAX_NEIGHBOURS).crowding();
+    for (Load leaver : holders) {
+      // A hot server has little time to spare, so it gives up one replica at a time.
+      if (leaver.weight < Math.max(hot, 2.0 * board.weight()) || leaver.departing > 0) {
+        continue;
+      }
+      long limit = leaver.weight - leaver.weight / 5 - board.weight();
+      List<Load> rest = holders.stream().filter(load -> load != leaver).toList();
+      List<Load> newcomers =
+          cell.members().stream()
+              .filter(load -> !load.isDown && !holders.contains(load) && load.weight <= limit)
+              .sorted(
+                  Comparator.<Load>comparingLong(load -> load.weight)
+                      .thenComparingInt(load -> load.replicas))
+              .toList();
+      for (Load newcomer : newcomers) {
+        var builder = new RosterBuilder(holders, rest, MAX_NEIGHBOURS);
+        builder.add(newcomer);
+        if (builder.crowding() <= crowding && builder.isWithinLimit()) {
+          return builder;
+        }
+      }
+    }
+    return null;
   }
 
   /** The whole roster in one cell, keeping the servers that are there as far as zones allow. */
@@ -189,7 +230,7 @@ final class RebalancePlanner {
    * Replaces one server with another, to improve the spread over zones or to use a less loaded
    * server.
    */
-  private static @Nullable RosterBuilder swapped(List<Load> holders, Cell cell, boolean forLoad) {
+  private static @Nullable RosterBuilder swapped(BoardEntry board, List<Load> holders, Cell cell) {
     int crowding = new RosterBuilder(holders, holders, MAX_NEIGHBOURS).crowding();
     RosterBuilder best = null;
     int bestRelief = 0;
@@ -207,6 +248,9 @@ final class RebalancePlanner {
       Load newcomer = builder.chosen().get(rest.size());
       int relief =
           leaver.replicas - newcomer.replicas - (newcomer.zone.equals(leaver.zone) ? 0 : 1);
+      boolean forLoad =
+          !board.isDirectory()
+              && (board.weight() == 0 || newcomer.weight + board.weight() <= leaver.weight);
       if (builder.crowding() < crowding) {
         return builder;
       } else if (forLoad && relief >= Math.max(2, leaver.replicas / 10) && relief > bestRelief) {

@@ -94,7 +94,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             hasLaterSize ? offered.replicas() : known.replicas(),
             known.target(),
             null,
-            known.isClosing() || offered.isClosing());
+            known.isClosing() || offered.isClosing(),
+            known.rate());
     if (offered.roster().epoch() > known.roster().epoch()) {
       merged = merged.at(offered.roster());
     }

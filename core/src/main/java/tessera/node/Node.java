@@ -35,6 +35,7 @@ import tessera.control.DownReporter;
 import tessera.control.FleetSurvey;
 import tessera.control.LatencyHistogram;
 import tessera.control.LocalStatusReporter;
+import tessera.control.RateReporter;
 import tessera.control.Rebalancer;
 import tessera.control.ReplicaLifecycle;
 import tessera.control.RosterReconciler;
@@ -208,6 +209,7 @@ public final class Node {
         new CommandHandler(
             name, mirror, directory, downReporter, fleetSurvey, statusReporter, deadlines);
     mirror.addListener(new Rebalancer(config.fleet(), mirror, directory, boards, clock));
+    new RateReporter(config.fleet(), mirror, directory, boards, clock).start();
 
     mirror.addListener(new DirectoryRecovery(mirror, directory, boards, clock));
     var locations = new BoardLocationCache(directoryForwarder, addresses, clock, deadlines);

@@ -84,6 +84,8 @@ public final class DirectoryTarget implements Target {
                 List.of(
                     new DirectoryChange.Report.Installed(
                         DirectoryApp.GROUP, roster.with(ids.get(3))))),
+            new DirectoryChange.ReportRates(
+                List.of(new DirectoryChange.ReportRates.Rate(group, 2_000))),
             new DirectoryChange.Testify(new Member(ids.get(0), 1), true),
             new DirectoryChange.Review(List.of(group), new RebalanceScope(ids.subList(0, 1), true)),
             new DirectoryChange.Delete("n", none),

@@ -72,10 +72,10 @@ final class PeakWorkload {
     return cumulativeRates[rank] - (rank == 0 ? 0 : cumulativeRates[rank - 1]);
   }
 
-  /** Adds edits to the busiest board, if it has fewer than the given number a second. */
-  void raiseBusiestTo(double rate) {
-    double extra = Math.max(0, rate - busiestRate());
-    Arrays.setAll(cumulativeRates, rank -> cumulativeRates[rank] + extra);
+  /** Adds edits to a board, if it has fewer than the given number a second. */
+  void raiseTo(int rank, double rate) {
+    double extra = Math.max(0, rate - rateOf(rank));
+    Arrays.setAll(cumulativeRates, i -> cumulativeRates[i] + (i < rank ? 0 : extra));
   }
 
   void setFarMovesPercent(int percent) {

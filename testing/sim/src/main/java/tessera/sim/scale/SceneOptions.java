@@ -23,6 +23,14 @@ final class SceneOptions {
       description = "Raises the busiest board to this many edits/s. In a full fleet it has 2000.")
   double busiestRate;
 
+  @Option(names = "--second-rate", description = "Likewise raises the second busiest board.")
+  double secondRate;
+
+  @Option(
+      names = "--shuffled",
+      description = "Creates the boards in random order, not busiest first.")
+  boolean shuffled;
+
   @Option(names = "--pipelined", description = "Planners do not wait for their earlier edits.")
   boolean pipelined;
 

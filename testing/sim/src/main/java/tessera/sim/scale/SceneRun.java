@@ -4,7 +4,10 @@ import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -174,7 +177,8 @@ final class SceneRun {
   }
 
   private void markBusyBoards() {
-    workload.raiseBusiestTo(options.busiestRate);
+    workload.raiseTo(0, options.busiestRate);
+    workload.raiseTo(1, options.secondRate);
     List<BoardModel> edited = workload.boards();
     for (int rank = 0; rank < edited.size(); rank++) {
       edited.get(rank).isBusy = workload.rateOf(rank) >= BUSY_EDITS_PER_SECOND;
@@ -189,11 +193,28 @@ final class SceneRun {
       BoardModel like = edited.get(i % edited.size());
       all.add(new BoardModel("idle-" + i, like.port, like.replicas));
     }
+    if (options.shuffled) {
+      Collections.shuffle(all, new Random(options.seed));
+    }
     var setup = new FleetSetup(fleet);
     setup.foundCluster();
     setup.makeBoards(all);
+    describePlacement();
     bookFirstCalls();
     fleet.runFor(WARM_UP_NANOS);
+  }
+
+  private void describePlacement() {
+    var rates = new HashMap<SimulatedMachine, Double>();
+    for (int rank = 0; rank < workload.boards().size(); rank++) {
+      for (SimulatedMachine member : workload.boards().get(rank).roster) {
+        rates.merge(member, options.load * workload.rateOf(rank), Double::sum);
+      }
+    }
+    output.accept(
+        "As first placed, the busiest server's boards take "
+            + Math.round(Collections.max(rates.values()))
+            + " edits a second.");
   }
 
   private void bookFirstCalls() {

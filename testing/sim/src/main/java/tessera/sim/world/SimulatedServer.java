@@ -16,6 +16,7 @@ import tessera.api.Service;
 import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.directory.Directory;
 import tessera.group.api.GroupId;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
@@ -269,6 +270,11 @@ public final class SimulatedServer {
     if (process != null) {
       process.onDatagram(from, datagram);
     }
+  }
+
+  /** Returns this server's copy of the directory. */
+  public Directory directory() {
+    return node().directory();
   }
 
   private Node node() {
