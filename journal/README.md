@@ -84,6 +84,8 @@ system as it is now, and explains its terms.
 
 ### Failures under load
 
+- [The directory does not reserve its servers](tokens-after-creation.md). Why creating many boards made one machine slow, and why
+  prefetching did not help.
 - [Busy boards share out their clients, and reserve their servers](busy-boards.md). Hints, tokens and batches instead of
   moving replicas.
 - [Placing busy boards by their load](placement-by-load.md). Heavy boards that share a server move apart, and slow members keep their share
