@@ -26,7 +26,8 @@ to the majority. The same happened to the watchers of any server whose feed came
 
 **The result.** `WatchStatusTest` heals a simulated partition after each of 61 durations. Before the change the status
 flapped after 4 of them, and now after none. When each of five members in turn was cut off from the others, a watcher
-on a sixth server was told of three stalls, and now of none.
+on a sixth server was told of three stalls, and now of none. With real servers and a browser, the status did not flap
+in 78 further repetitions under load.
 
 **Wrong guesses.** We suspected the client's backoff, and the banner, which shifts the chart when it disappears. No run
 showed an edit waiting in the client, and the banner goes in the same frame in which the page says "Live".
