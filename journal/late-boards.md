@@ -60,7 +60,7 @@ The longest waits in `--scene kill` and `pause` were 405 to 449 ms on three seed
 In the calm, a few edits on the 800 machines had waited for up to 94 s. With `--scene links`, moves waited until the links were repaired whenever the coordinator reached no *working* member of the voter.
 Three broken links are enough for that, because a member that has lost its sequencer refuses steps. Each try was aborted, and the client took the next one to the same server.
 
-The server that has the client now gives the next try to another member (`CoordinatorRotation`). A `try` hint would not do, because the next answer on a busy board would send the client back.
+The server that has the client now gives the next try to another member (`CoordinatorRotation`). The turn passes on from the member that was chosen, even if another stood in for it. A `try` hint would not do, because the next answer on a busy board would send the client back.
 With 40 broken links among 24 servers for 40 s, the longest wait fell from 33.5 s to 1.3 s. With 160 among 40 servers, edits still waited, and three boards had no two members that could talk.
 We do not know that this was the cause on the real machines.
 

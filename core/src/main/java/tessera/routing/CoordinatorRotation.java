@@ -43,11 +43,17 @@ final class CoordinatorRotation {
     return choice == null ? null : choice.coordinator();
   }
 
-  void onAnswer(Request request, Answer answer, Roster roster, ServerId from) {
+  /**
+   * Passes the turn to the next member if the answer is an abort.
+   *
+   * @param inTurn the member whose turn it was, even if another stood in for it. Otherwise the turn
+   *     would never get past a member that is down
+   */
+  void onAnswer(Request request, Answer answer, Roster roster, ServerId inTurn) {
     if (request instanceof Request.Edit edit
         && answer instanceof Answer.Rejected rejected
         && rejected.reason().equals(Answer.Rejected.ABORTED)) {
-      remember(boardsOf(edit), roster.server((roster.rankOf(from) + 1) % roster.size()));
+      remember(boardsOf(edit), roster.server((roster.rankOf(inTurn) + 1) % roster.size()));
     }
   }
 

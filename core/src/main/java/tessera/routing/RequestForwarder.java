@@ -108,6 +108,7 @@ final class RequestForwarder {
     private final Request request;
     private final Consumer<Reply> reply;
     private final long deadlineNanos;
+    private final @Nullable ServerId coordinator;
     private TimeoutQueue.Deadline deadline;
     private @Nullable RosterIterator candidates;
     private OutstandingCalls.@Nullable Call call;
@@ -131,13 +132,13 @@ final class RequestForwarder {
       this.request = request;
       this.reply = reply;
       this.deadlineNanos = deadlineNanos;
+      this.coordinator = coordinators.coordinatorFor(request);
       this.deadline = deadlines.at(deadlineNanos, this::onDeadline);
     }
 
     void start() {
       // A server whose own disk has stalled skips its local replica and asks the others.
       isLocalUntried = route.roster().rankOf(self) >= 0 && !monitoredServers.isDown(self);
-      ServerId coordinator = coordinators.coordinatorFor(request);
       if (coordinator != null && !coordinator.equals(self)) {
         int rank = Math.max(0, route.roster().rankOf(coordinator));
         candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
@@ -270,7 +271,8 @@ final class RequestForwarder {
       withLocalReplica = false;
       call = null;
       Answer answer = given.answer();
-      coordinators.onAnswer(request, answer, route.roster(), from);
+      coordinators.onAnswer(
+          request, answer, route.roster(), coordinator == null ? from : coordinator);
       if (isProbing) {
         onProbed(from, answer);
       } else if (answer instanceof Answer.Unknown) {

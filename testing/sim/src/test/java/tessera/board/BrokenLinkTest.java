@@ -8,6 +8,7 @@ import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.fleet.SimulatedFleet.I;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.control.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
@@ -62,6 +64,23 @@ final class BrokenLinkTest extends MoveScenario {
   void theCoordinatorReachesOnlyOneKeeper() {
     inEachDirection(cut -> List.of(A, B).forEach(keeper -> cut.accept(D, keeper)), D);
     inEachDirection(cut -> List.of(B, C).forEach(keeper -> cut.accept(D, keeper)), D);
+  }
+
+  /** The turn of F, which is dead, falls to E again. It must still come round to D. */
+  @Test
+  void aDeadMemberDoesNotKeepTheTurnFromTheOnlyOneThatReachesTheVoter() {
+    begin();
+    fleet.crash(F);
+    west.roster().forEach(member -> List.of(D, E).forEach(other -> network.cut(other, member)));
+    fleet.runFor(AGES);
+    assertThat(answerTo(onceVia(D).submit(east.part(), west.part())))
+        .isInstanceOf(Answer.Rejected.class);
+
+    west.roster().forEach(member -> network.repair(D, member));
+
+    assertMoveIsSoonConfirmed(D);
+    fleet.restart(F);
+    recover();
   }
 
   private void inEachDirection(Consumer<BiConsumer<ServerId, ServerId>> links, ServerId via) {
