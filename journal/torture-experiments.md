@@ -76,4 +76,5 @@ other replica had it. The next view gave 125 to another edit, and confirmed the 
 s4's log, with the first edit at 125. The checker had assumed that an edit which was confirmed before the loss is either at its `seq` or missing.
 
 Such an edit now counts as part of the lost suffix, but only if it lies after everything that the survivor is known to have applied, and before every edit that
-was first sent after the loss. `DoctoredExperimentsTest` shows that an edit on the wrong side of either bound is still caught. The failed record passes with this rule.
+was first sent after the survivor died. `DoctoredExperimentsTest` shows that an edit on the wrong side of either bound is still caught. The failed record passed with an earlier form of this rule,
+whose second bound was the time of the loss. It does not hold the time of the survivor's death, which [a review](independent-reviews.md) added.

@@ -129,16 +129,18 @@ final class AppendHistory {
   /**
    * After accept-loss, one contiguous suffix of the edits confirmed before it may be missing. An
    * edit of that suffix may survive at another {@code seq}: a sequencer that dies can have logged
-   * it at a position which the next view gave to another edit.
+   * it at a position which the next view gave to another edit. Such an edit was sent before the
+   * survivor died, and lies between what the survivor had applied and the first later edit.
    */
   private void checkSurvival(String board, Exchange lastRead, List<Loss> losses) {
     var seqs = applied.getOrDefault(board, Map.of());
     long lostAt = losses.stream().mapToLong(Loss::at).max().orElse(Long.MIN_VALUE);
     long heldSeq = losses.stream().mapToLong(Loss::keptSeq).max().orElse(0);
+    long killedAt = losses.stream().mapToLong(Loss::survivorKilledAt).max().orElse(Long.MIN_VALUE);
     long kept = heldSeq;
     long firstNewSeq =
         seqs.entrySet().stream()
-            .filter(held -> wasFirstSentAfter(held.getKey(), lostAt))
+            .filter(held -> wasFirstSentAfter(held.getKey(), killedAt))
             .mapToLong(Map.Entry::getValue)
             .min()
             .orElse(Long.MAX_VALUE);
@@ -161,8 +163,9 @@ final class AppendHistory {
         }
       }
     }
-    if (!losses.isEmpty()
-        && findings.require(Promise.COMPLETE, !lost.isEmpty(), "%s lost no edit", board)) {
+    boolean isAnyMissing = lost.values().stream().anyMatch(edit -> !seqs.containsKey(edit.n));
+    findings.require(Promise.COMPLETE, losses.isEmpty() || isAnyMissing, "%s lost no edit", board);
+    if (!lost.isEmpty()) {
       findings.require(
           promise,
           lost.firstKey() > kept,

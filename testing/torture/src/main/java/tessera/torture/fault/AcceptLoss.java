@@ -125,6 +125,7 @@ final class AcceptLoss {
       // What a replica has applied is on a majority of the disks, and soon on its own.
       Thread.sleep(1_000);
       side.server("s4").kill();
+      long survivorKilledAt = recorder.now();
       Thread.sleep(PHASE_MS);
 
       long from = recorder.now();
@@ -135,6 +136,7 @@ final class AcceptLoss {
                 side.experiment,
                 Json.text(replica, "board"),
                 Json.number(replica, "seq"),
+                survivorKilledAt,
                 recorder.now()));
       }
       side.start("s3");

@@ -211,8 +211,12 @@ public sealed interface Entry {
   /** A fault of an experiment, for the report. */
   record SideFault(Experiment experiment, String what, long from, long to) implements Entry {}
 
-  /** A loss was accepted at that time. A surviving replica held the edits up to {@code keptSeq}. */
-  record Loss(Experiment experiment, String board, long keptSeq, long at) implements Entry {}
+  /**
+   * A loss was accepted at that time. A surviving replica held the edits up to {@code keptSeq}, and
+   * had been dead since {@code survivorKilledAt}.
+   */
+  record Loss(Experiment experiment, String board, long keptSeq, long survivorKilledAt, long at)
+      implements Entry {}
 
   /** The last answer to each of several requests, which were repeated until they succeeded. */
   record Retried(Experiment experiment, String after, long since, List<Exchange> answers)

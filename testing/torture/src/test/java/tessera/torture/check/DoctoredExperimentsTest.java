@@ -109,6 +109,21 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
   }
 
   @Test
+  void aLostEditThatReturnsAlthoughItWasSentAfterTheSurvivorDied() {
+    loseAfter(1, 2);
+    confirm(4, 3);
+    readBack("a", "a", "[1,3,4]");
+    caught(BOARD_LOSS, "lacks a confirmed edit at 3");
+  }
+
+  @Test
+  void editsThatOnlyChangePlacesAreNoTest() {
+    loseAfter(1);
+    readBack("a", "a", "[1,3,2]");
+    caught(COMPLETE, "lost no edit");
+  }
+
+  @Test
   void aLostEditThatReturnsAfterANewOne() {
     loseAfter(1);
     confirm(4, 2);
@@ -279,11 +294,18 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
 
   /** Confirms three edits, of which a survivor holds so many. */
   private void loseAfter(int keptSeq) {
+    loseAfter(keptSeq, 3);
+  }
+
+  /** Confirms edits 1 to 3. The survivor is killed once {@code lastSentToSurvivor} is confirmed. */
+  private void loseAfter(int keptSeq, int lastSentToSurvivor) {
     begin(BOARD_LOSS);
+    long killedAt = 0;
     for (int n = 1; n <= 3; n++) {
       confirm(n, n);
+      killedAt = n == lastSentToSurvivor ? ++s.now : killedAt;
     }
-    s.run.add(new Entry.Loss(experiment, "a", keptSeq, ++s.now));
+    s.run.add(new Entry.Loss(experiment, "a", keptSeq, killedAt, ++s.now));
   }
 
   private void confirm(int n, int seq) {
