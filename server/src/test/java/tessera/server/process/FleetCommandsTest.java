@@ -103,7 +103,9 @@ class FleetCommandsTest {
 
   private void listWhatWasDone(String initOutcome) throws Exception {
     String operator = "operator:\\S+ +";
+    // Init may find the cluster founded only if an earlier request of its own founded it.
     assertThat(run("audit"))
+        .containsPattern("Z +" + operator + "init +- +(done|unknown) +s1")
         .containsPattern("Z +" + operator + "init +- +" + initOutcome + " +s1")
         .containsPattern(
             operator + "create +north +done +s1 +app=berth-plan replicas=3 servers=s1,s2,s4")
