@@ -69,3 +69,29 @@ The last run, at `3995af89` on a nearly quiet machine, kept every check but one.
 - **ANSWER_TIME again.** All servers were killed at 45.5 s and listened again at 47.6 s, and a surge lasted from 51.3 to 60.3 s. In it, s3 refused 28 edits on WebSockets as `overloaded`, 0.26 to 0.49 s after their timeouts.
   The recorder was not late during any of them. So the fault does not need a busy machine: a surge on servers that have just started is enough. The record does not say which three servers shared the processor,
   so it is inferred that s3 was one of them.
+
+## A later review: late boards, watches, probes and placement by load
+
+It covers the commits after `e06c444e`, up to `c32e1046`.
+
+| test | how it was checked | verdict |
+| --- | --- | --- |
+| The torture checker's BOARD_LOSS (`8a5f6a87`) | With doctored records, and with a run of `lose edits`. | The old rule was wrong: `accept-loss` goes on from a survivor's log, whose tail may be in an order that was never confirmed. **The new rule was too wide.** It let an edit change its `seq` although it was sent after the survivor had died, and it counted a mere change of places as a tested loss. Both records now fail (`981ed96c`). |
+| `FleetCommandsTest` (`3645e7d3`) | By reading. | The old test was wrong on a slow machine. **The new one was looser**: it passed if a first `init` claimed that the cluster existed. The audit log must now show an `init` that may have founded it (`22877a77`). |
+| `sign-in.spec.ts` (`1fe736c1`) | By reading. | Each of the two tests gains an assertion and loses none. Neither now signs in again before the page turns read-only, which they used to do by chance. |
+| The `openapi` stage (`27524fd3`) | By reading. | Only its port changed. |
+| `LateBoardTest` and `ExcerptTest` (`b8e2d6c6`) | The wait for a late step and the sharing of lookups were removed. | Both tests then failed on seeds 1 to 6, so they test what they claim. |
+| `LeavingTest`, `WatchesTest` and `RetryPolicyTest` (`339b0709`) | By reading. | The rule changed on purpose. A watch may now move to either of the other two members, and must still leave its server as soon. |
+| `RequirementChecksTest` (`8854ba98`) | By reading. | It makes the same assertions of the class that now draws the plot. |
+
+| change | what was found |
+| --- | --- |
+| `818d0fd1`, another coordinator | **A move could be aborted for as long as it was retried.** With one member of the decider dead, the turn kept returning to a member that could not reach the voter, and never came to the client's own server, which could. `BrokenLinkTest` reproduces it, and `1fcf6c9d` fixes it. |
+| `37bae104`, late steps, reminders and lookups | No wrong answer, lasting hold or unbounded table was found. After a partition of 4 to 5 s, a voter's hold now ends up to 1.0 s after the heal in the simulator, against 0.3 s before. A live voter that is very late now makes a move `unknown` at its timeout, where it was `aborted` after a second. |
+| `bf8ba183`, watches | No defect was found. On the minority side of a roster of nine, the last of three watchers is told of the stall after 0.98 s of simulated time at most, against 0.40 s before. One-way partitions give the same. |
+| `b84f8d5e`, probes | Both ends of a one-way link find it within 0.45 s, and a heal takes as long as before. **First contact is less reliable on a lossy link.** Of 1,000 contacts with a server that does not monitor back, 0, 13 and 64 wrongly suspected it at 10, 20 and 30% loss, against none before. That can cost a refusal, and was not changed. |
+| `b2499af4`, the stretched gap | Samples of the round trip are capped, so the gap stays at or under 50 ms after a pause. A busy link over a long path pays it too, although no queue caused that round trip. |
+| `1bc0d260`, placement by load | No defect was found. An old directory replays to the same rosters. An older build cannot read one with rates, as [its entry](placement-by-load.md) says. |
+| `15deff53`, `e59acbe4`, `53b16e9f`, `339b0709`, `3a618b98` and `e3d0d969` | No defect was found. The two changes to admission cancel out. |
+
+The last three rows rest on reading alone.
