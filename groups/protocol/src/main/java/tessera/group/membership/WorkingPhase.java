@@ -7,18 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.group.api.Roster;
 import tessera.group.message.LogEntry;
-import tessera.group.message.MemberProgress;
 import tessera.group.message.MemberStatus;
-import tessera.group.message.OrderingMessage;
 import tessera.group.message.QuorumReachability;
 import tessera.group.order.OrderedMulticast;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
-import tessera.group.peer.NeighbourTable;
 import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.BurstLimiter;
 import tessera.group.schedule.GroupResources;
-import tessera.group.schedule.SequencerBalancer;
 import tessera.group.schedule.StepTrigger;
 import tessera.runtime.Clock;
 
@@ -47,7 +43,6 @@ public final class WorkingPhase implements MembershipPhase {
   private final GroupResources resources;
   private final OrderedMulticast multicast;
   private final TokenPolicy tokenPolicy;
-  private final SequencerBalancer.Tally tally;
   private final long settledNanos;
   private @Nullable BurstLimiter changeLimiter;
   private long changeNanos = Clock.NEVER;
@@ -68,7 +63,7 @@ public final class WorkingPhase implements MembershipPhase {
     this.multicast =
         new OrderedMulticast(start.position(), viewMembers, components.forOrdering(), resources);
     this.tokenPolicy = new TokenPolicy(viewMembers, multicast, components, resources);
-    this.tally = resources.balancer().tally(tokenPolicy);
+    multicast.chargeTo(tokenPolicy);
     this.settledNanos = components.trigger().nowNanos() + SETTLE_NANOS;
     invariant(components.hardState().promise() <= start.viewNumber(), "a promise is kept");
     components.hardState().onFlushed(start.viewNumber());
@@ -85,34 +80,6 @@ public final class WorkingPhase implements MembershipPhase {
   public boolean isDelivering() {
     return components.groupLog().deliveredPosition() >= start.position()
         && (peers.self().hasRoom() || !multicast.isBehind());
-  }
-
-  /**
-   * Handles an ordering message. Returns false if the message or its sender does not belong to this
-   * view.
-   */
-  public boolean onMessage(NeighbourTable.@Nullable Neighbour from, OrderingMessage message) {
-    int memberIndex = viewMembers.of(from);
-    if (memberIndex < 0 || message.view() != viewMembers.viewNumber()) {
-      return false;
-    }
-    multicast.onMessage(memberIndex, message);
-    return true;
-  }
-
-  /** Handles an acknowledgement. Returns false if it or its sender does not belong to this view. */
-  public boolean onProgress(NeighbourTable.@Nullable Neighbour from, MemberProgress progress) {
-    int memberIndex = viewMembers.of(from);
-    if (memberIndex < 0 || progress.view() != viewMembers.viewNumber()) {
-      return false;
-    }
-    multicast.onProgress(memberIndex, progress);
-    return true;
-  }
-
-  public @Nullable OrderingMessage poll(GroupPeer to) {
-    int memberIndex = viewMembers.of(to);
-    return memberIndex < 0 ? null : multicast.poll(memberIndex);
   }
 
   /**
@@ -140,23 +107,8 @@ public final class WorkingPhase implements MembershipPhase {
     viewMembers.review();
   }
 
-  public void beforeDelivery() {
-    long ordered = multicast.beforeDelivery();
-    if (ordered > 0) {
-      tally.add(ordered);
-    }
-  }
-
-  public void afterDelivery(boolean isObserved) {
-    multicast.afterDelivery(isObserved);
-  }
-
-  public void shed() {
-    multicast.shed();
-  }
-
-  public long stablePosition() {
-    return multicast.stablePosition();
+  public OrderedMulticast multicast() {
+    return multicast;
   }
 
   @Override
@@ -167,7 +119,7 @@ public final class WorkingPhase implements MembershipPhase {
       components.hardState().observeView(start.viewNumber() + 1);
       return next.seek();
     }
-    beforeDelivery();
+    multicast.beforeDelivery();
     if (components.divergenceDetector().hasDiverged() && components.transferReceiver().isIdle()) {
       components
           .transferReceiver()

@@ -25,6 +25,22 @@ public record PrefixSummary(
     out.number(sequencer).number(tokenPosition).flag(hasMessages);
   }
 
+  /** Returns this summary extended to the position by entries that change nothing else. */
+  public PrefixSummary at(long laterPosition) {
+    return new PrefixSummary(laterPosition, view, sequencer, tokenPosition, hasMessages);
+  }
+
+  /** Returns this summary extended by messages, if there are any, and then by the entry. */
+  public PrefixSummary after(LogEntry entry) {
+    long end = entry.position();
+    if (entry instanceof LogEntry.ViewStart start) {
+      return new PrefixSummary(end, start.view(), 0, end, hasMessages);
+    }
+    return entry instanceof LogEntry.TokenPass pass
+        ? new PrefixSummary(end, view, pass.taker(), end, hasMessages)
+        : new PrefixSummary(end, view, sequencer, tokenPosition, true);
+  }
+
   public Viewstamp end() {
     return new Viewstamp(view.number(), position);
   }

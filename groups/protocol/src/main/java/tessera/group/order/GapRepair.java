@@ -1,6 +1,7 @@
 package tessera.group.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tessera.group.peer.Cursor.HELD;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ import tessera.group.store.GroupLog;
  * Fills gaps in this member's log by fetching entries that other members of the view are known to
  * hold. A gap arises when a message's sender has crashed or is unreachable, or when the sequencer
  * skipped entries because this member was slow. Lost datagrams do not cause gaps, because the links
- * retransmit them.
+ * retransmit them. It exists only while there is a gap.
  */
 final class GapRepair {
   /**
@@ -27,8 +28,6 @@ final class GapRepair {
   private final GroupLog groupLog;
   private final StateTransferReceiver transferReceiver;
   private final StepTrigger trigger;
-  private final long[] held;
-  private long furthestHeld;
   private long stuckAt = -1;
   private long stuckSinceNanos;
 
@@ -41,22 +40,11 @@ final class GapRepair {
     this.groupLog = groupLog;
     this.transferReceiver = transferReceiver;
     this.trigger = trigger;
-    this.held = new long[viewMembers.count()];
-  }
-
-  void onHeld(int memberIndex, long position) {
-    held[memberIndex] = Math.max(held[memberIndex], position);
-    furthestHeld = Math.max(furthestHeld, position);
-    trigger.nudge();
-  }
-
-  boolean isBehind() {
-    return groupLog.last() < furthestHeld;
   }
 
   void step() {
     long last = groupLog.last();
-    if (!isBehind() || !transferReceiver.isIdle()) {
+    if (!transferReceiver.isIdle()) {
       return;
     }
     if (stuckAt != last) {
@@ -65,8 +53,11 @@ final class GapRepair {
     }
     if (trigger.isPast(stuckSinceNanos + FETCH_DELAY_NANOS)) {
       List<GroupPeer> holders =
-          IntStream.range(0, held.length)
-              .filter(memberIndex -> held[memberIndex] > last && viewMembers.isPresent(memberIndex))
+          IntStream.range(0, viewMembers.count())
+              .filter(
+                  memberIndex ->
+                      viewMembers.get(memberIndex, HELD) > last
+                          && viewMembers.isPresent(memberIndex))
               .mapToObj(viewMembers::peer)
               .toList();
       if (viewMembers.isStraggler(viewMembers.own())) {

@@ -1,5 +1,7 @@
 package tessera.group.order;
 
+import static tessera.group.peer.Cursor.LOGGED_SEQ;
+
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;
@@ -17,7 +19,7 @@ import tessera.group.store.PendingMulticasts;
  * Matches the senders' messages with the positions that the sequencer assigns. The two can arrive
  * on different links, and an entry is appended to the log once both are here and all earlier
  * positions are logged. Anything in this queue may be dropped, because {@link GapRepair} fetches
- * what is missing.
+ * what is missing. The queue exists only while it holds something.
  */
 final class HoldBackQueue {
   private static final long MAX_BYTES = 2L * PendingMulticasts.MAX_BYTES;
@@ -33,7 +35,6 @@ final class HoldBackQueue {
   private final MemoryBudget memory;
   private final TreeMap<Long, OrderingMessage.Slot> slots = new TreeMap<>();
   private final List<ArrayDeque<Multicast>> unordered;
-  private final long[] loggedSeq;
   private long bytes;
 
   HoldBackQueue(
@@ -49,53 +50,31 @@ final class HoldBackQueue {
         IntStream.range(0, viewMembers.count())
             .mapToObj(memberIndex -> new ArrayDeque<Multicast>(0))
             .toList();
-    this.loggedSeq = new long[viewMembers.count()];
   }
 
-  void onData(int sender, OrderingMessage.Data data) {
+  void onBulky(int sender, Multicast message) {
     ArrayDeque<Multicast> queue = unordered.get(sender);
-    for (Multicast message : data.messages()) {
-      if (message.seq() > (queue.isEmpty() ? loggedSeq[sender] : queue.getLast().seq())) {
-        queue.add(message);
-        account(message.weight());
-      }
+    long latestSeq = queue.isEmpty() ? viewMembers.get(sender, LOGGED_SEQ) : queue.getLast().seq();
+    if (message.seq() > latestSeq) {
+      queue.add(message);
+      account(message.weight());
     }
   }
 
-  void onOrder(OrderingMessage.Order order, boolean mayLog) {
-    long position = order.firstPosition();
-    for (OrderingMessage.Slot slot : order.slots()) {
-      LogEntry entry = position == groupLog.last() + 1 && mayLog ? entryAt(position, slot) : null;
-      if (entry != null) {
-        groupLog.append(entry);
-      } else if (slots.putIfAbsent(position, slot) == null) {
-        account(slot.weight());
-      }
-      position++;
+  void onSlot(long position, OrderingMessage.Slot slot) {
+    if (slots.putIfAbsent(position, slot) == null) {
+      account(slot.weight());
     }
   }
 
-  /**
-   * Notes that a message is in the log, whether it came through this queue or not, and drops any
-   * buffered copy.
-   */
-  void onLogged(LogEntry.Message message) {
-    loggedSeq[message.sender()] = message.multicast().seq();
-    if (bytes > 0) {
-      dropBefore(message.sender(), message.multicast().seq() + 1);
-    }
+  boolean isEmpty() {
+    return bytes == 0;
   }
 
-  /**
-   * Handles a jump of the log past entries that this queue never saw, as when a snapshot is
-   * installed. It is then unknown which messages are logged, and one that the snapshot includes
-   * would stay here forever. So each sender's messages are ignored until the log contains a new
-   * message from that sender.
-   */
-  void onEntriesSkipped() {
-    for (int sender = 0; sender < loggedSeq.length; sender++) {
-      loggedSeq[sender] = Long.MAX_VALUE;
-      dropBefore(sender, Long.MAX_VALUE);
+  /** Drops the copies of the messages that are in the log, however they got there. */
+  void dropLogged() {
+    for (int sender = 0; sender < viewMembers.count(); sender++) {
+      dropThrough(sender, viewMembers.get(sender, LOGGED_SEQ));
     }
   }
 
@@ -144,14 +123,14 @@ final class HoldBackQueue {
     if (sender == viewMembers.own()) {
       return pendingMulticasts.find(seq);
     }
-    dropBefore(sender, seq);
+    dropThrough(sender, seq - 1);
     Multicast first = unordered.get(sender).peek();
     return first != null && first.seq() == seq ? first : null;
   }
 
-  private void dropBefore(int sender, long seq) {
+  private void dropThrough(int sender, long seq) {
     ArrayDeque<Multicast> queue = unordered.get(sender);
-    while (!queue.isEmpty() && queue.getFirst().seq() < seq) {
+    while (!queue.isEmpty() && queue.getFirst().seq() <= seq) {
       account(-queue.removeFirst().weight());
     }
   }

@@ -1,6 +1,7 @@
 package tessera.group.order;
 
 import static java.util.Objects.requireNonNull;
+import static tessera.group.peer.Cursor.SENT_SEQ;
 
 import java.util.ArrayList;
 import tessera.group.message.Multicast;
@@ -28,7 +29,6 @@ final class MulticastSender {
   private final ViewMembers viewMembers;
   private final PendingMulticasts pendingMulticasts;
   private final int batchBytes;
-  private final long[] sentSeq;
   private int sequencer;
   private long tokenPosition;
 
@@ -36,7 +36,6 @@ final class MulticastSender {
     this.viewMembers = viewMembers;
     this.pendingMulticasts = pendingMulticasts;
     this.batchBytes = batchBytes;
-    this.sentSeq = new long[viewMembers.count()];
   }
 
   /**
@@ -46,9 +45,9 @@ final class MulticastSender {
   void onTokenTerm(PrefixSummary logged, long orderedSeq) {
     sequencer = logged.sequencer();
     tokenPosition = logged.tokenPosition();
-    for (int memberIndex = 0; memberIndex < sentSeq.length; memberIndex++) {
-      sentSeq[memberIndex] =
-          memberIndex == sequencer ? orderedSeq : Math.max(sentSeq[memberIndex], orderedSeq);
+    viewMembers.set(sequencer, SENT_SEQ, orderedSeq);
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      viewMembers.raise(memberIndex, SENT_SEQ, orderedSeq);
     }
   }
 
@@ -60,17 +59,18 @@ final class MulticastSender {
     return sequencer != viewMembers.own()
         && (memberIndex == sequencer
             ? hasUnsent(memberIndex)
-            : pendingMulticasts.hasBulkyAfter(sentSeq[memberIndex]));
+            : pendingMulticasts.hasBulkyAfter(viewMembers.get(memberIndex, SENT_SEQ)));
   }
 
-  boolean hasUnsent(int memberIndex) {
-    return !pendingMulticasts.isEmpty() && sentSeq[memberIndex] < pendingMulticasts.lastSeq();
+  private boolean hasUnsent(int memberIndex) {
+    return !pendingMulticasts.isEmpty()
+        && viewMembers.get(memberIndex, SENT_SEQ) < pendingMulticasts.lastSeq();
   }
 
-  /** Returns the next batch of messages for a member, which may be this member itself. */
+  /** Returns the next batch of messages for a member. */
   OrderingMessage.Data take(int memberIndex) {
     var run = new ArrayList<Multicast>();
-    long seq = Math.max(sentSeq[memberIndex], pendingMulticasts.firstSeq() - 1);
+    long seq = Math.max(viewMembers.get(memberIndex, SENT_SEQ), pendingMulticasts.firstSeq() - 1);
     for (int bytes = 0; seq < pendingMulticasts.lastSeq() && bytes < batchBytes; ) {
       Multicast message = requireNonNull(pendingMulticasts.find(++seq));
       if (memberIndex == sequencer || message.isBulky()) {
@@ -78,7 +78,7 @@ final class MulticastSender {
         bytes += message.weight();
       }
     }
-    sentSeq[memberIndex] = seq;
+    viewMembers.set(memberIndex, SENT_SEQ, seq);
     return new OrderingMessage.Data(
         viewMembers.viewNumber(), memberIndex == sequencer ? tokenPosition : 0, run);
   }

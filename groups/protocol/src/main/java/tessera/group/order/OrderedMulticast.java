@@ -1,17 +1,26 @@
 package tessera.group.order;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
+import static tessera.group.peer.Cursor.HELD;
+import static tessera.group.peer.Cursor.LOGGED_SEQ;
 
 import org.jspecify.annotations.Nullable;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberProgress;
+import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
 import tessera.group.message.PrefixSummary;
+import tessera.group.peer.GroupPeer;
+import tessera.group.peer.NeighbourTable;
 import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.MemoryBudget;
+import tessera.group.schedule.SequencerBalancer;
+import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.store.GroupLog;
+import tessera.group.store.PendingMulticasts;
 import tessera.log.Log;
 
 /**
@@ -19,6 +28,10 @@ import tessera.log.Log;
  * MulticastSender}, {@link Sequencer}, {@link ThriftyQuorum}, {@link HoldBackQueue}, {@link
  * StabilityTracker}, {@link GapRepair} and {@link ReadIndexRounds}. It is closed when the member
  * wedges, and closing it is what stops the member from acknowledging anything more in the view.
+ *
+ * <p>A quiet group's objects are never in the CPU cache, so a message must visit few of them. The
+ * parts that most members never need are null until they do, and an entry that arrives in order is
+ * logged and acknowledged without a step.
  */
 public final class OrderedMulticast {
   /**
@@ -29,123 +42,207 @@ public final class OrderedMulticast {
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
+  private final StabilityTracker stability;
+  private final PendingMulticasts pendingMulticasts;
+  private final StepTrigger trigger;
   private final Log log;
-  private final Runnable resume;
   private final MemoryBudget memory;
   private final DivergenceDetector divergenceDetector;
   private final MulticastSender sender;
-  private final ThriftyQuorum quorum;
-  private final Sequencer sequencer;
-  private final HoldBackQueue holdBackQueue;
-  private final StabilityTracker stability;
-  private final GapRepair repair;
-  private final ReadIndexRounds reads;
+  private final OrderingComponents components;
+  private final GroupResources resources;
+  private final Runnable resume;
+  private SequencerBalancer.@Nullable TokenLoad tokenLoad;
+  private @Nullable Sequencer sequencer;
+  private @Nullable HoldBackQueue holdBackQueue;
+  private @Nullable GapRepair repair;
+  private @Nullable ReadIndexRounds reads;
+
+  /** Is false while {@link #reads} has nothing to do. */
+  private boolean isReading;
+
+  private boolean isObserved;
   private long tokenPosition;
   private long noticedThrough;
+  private long furthestHeld;
 
   public OrderedMulticast(
       long startPosition,
       ViewMembers viewMembers,
       OrderingComponents components,
       GroupResources resources) {
-    int batchBytes = resources.settings().batchBytes();
     this.noticedThrough = startPosition;
     this.viewMembers = viewMembers;
+    this.components = components;
+    this.resources = resources;
     this.groupLog = components.groupLog();
+    this.pendingMulticasts = components.pendingMulticasts();
     this.log = resources.log();
-    this.resume = components.trigger()::nudge;
     this.memory = resources.memory();
     this.divergenceDetector = components.divergenceDetector();
-    this.sender = new MulticastSender(viewMembers, components.pendingMulticasts(), batchBytes);
-    this.quorum = new ThriftyQuorum(viewMembers, groupLog, components.trigger(), resources);
-    this.sequencer = new Sequencer(viewMembers, groupLog, quorum, batchBytes);
-    this.holdBackQueue =
-        new HoldBackQueue(
-            viewMembers, groupLog, components.pendingMulticasts(), resources.memory());
-    this.stability =
-        new StabilityTracker(startPosition, viewMembers, quorum, components, resources.log());
-    this.repair =
-        new GapRepair(viewMembers, groupLog, components.transferReceiver(), components.trigger());
-    this.reads = new ReadIndexRounds(viewMembers, groupLog, components.barriers());
+    this.stability = new StabilityTracker(startPosition, viewMembers, components, log);
+    this.sender =
+        new MulticastSender(viewMembers, pendingMulticasts, resources.settings().batchBytes());
+    this.trigger = components.trigger();
+    this.resume = trigger::nudge;
   }
 
-  public void onProgress(int memberIndex, MemberProgress progress) {
+  /** Names the token to which the messages that this member orders are charged as load. */
+  public void chargeTo(SequencerBalancer.TokenLoad token) {
+    this.tokenLoad = token;
+  }
+
+  /** Handles a progress report. Returns false if it or its sender does not belong to this view. */
+  public boolean onProgress(NeighbourTable.@Nullable Neighbour from, MemberProgress progress) {
+    int memberIndex = viewMembers.of(from);
+    if (memberIndex < 0 || progress.view() != viewMembers.viewNumber()) {
+      return false;
+    }
     stability.onProgress(memberIndex, progress);
     // The safe position may be the only sign of an entry that the sequencer never sent here.
     onHeld(
         memberIndex, Math.max(progress.safe(), Math.max(progress.synced(), progress.delivered())));
     divergenceDetector.onPeerDigest(progress.delivered(), progress.digest());
-  }
-
-  public void onMessage(int memberIndex, OrderingMessage message) {
-    if (message instanceof OrderingMessage.Order order) {
-      holdBackQueue.onOrder(order, mayLog());
-      onHeld(memberIndex, order.firstPosition() + order.slots().size() - 1);
-    } else if (message instanceof OrderingMessage.Data data) {
-      holdBackQueue.onData(memberIndex, data);
-      if (data.tokenPosition() != 0) {
-        sequencer.onOffer(memberIndex, data);
-      }
-    } else if (message instanceof OrderingMessage.ReadIndexRequest request) {
-      reads.onRequest(memberIndex, request);
-    } else if (message instanceof OrderingMessage.ReadIndexReply reply) {
-      reads.onReply(memberIndex, reply);
-    } else if (message instanceof OrderingMessage.ReadIndexDelegation delegation) {
-      reads.onDelegation(memberIndex, delegation);
-    } else if (message instanceof OrderingMessage.ReadIndexGrant grant) {
-      reads.onGrant(grant);
-    }
+    return true;
   }
 
   /**
-   * Logs every entry that is ready, and updates the safe position. Returns the number of
-   * application messages that this member ordered as the sequencer.
+   * Handles a message, and schedules a step if it leaves work for one. Returns false if the message
+   * or its sender does not belong to this view.
    */
-  public long beforeDelivery() {
+  public boolean onMessage(NeighbourTable.@Nullable Neighbour from, OrderingMessage message) {
+    int memberIndex = viewMembers.of(from);
+    if (memberIndex < 0 || message.view() != viewMembers.viewNumber()) {
+      return false;
+    }
+    if (message instanceof OrderingMessage.Order order) {
+      onOrder(memberIndex, order);
+      if (!needsStepAfterOrder()) {
+        return true;
+      }
+    } else if (message instanceof OrderingMessage.Data data) {
+      onData(memberIndex, data);
+    } else {
+      startReading().onMessage(memberIndex, message);
+    }
+    trigger.nudge();
+    return true;
+  }
+
+  private void onOrder(int memberIndex, OrderingMessage.Order order) {
+    boolean mayLog = mayLog();
+    long position = order.firstPosition();
+    for (OrderingMessage.Slot slot : order.slots()) {
+      LogEntry entry = position == groupLog.last() + 1 && mayLog ? entryAt(position, slot) : null;
+      if (entry != null) {
+        groupLog.append(entry);
+      } else {
+        holdBackQueue().onSlot(position, slot);
+      }
+      position++;
+    }
+    onHeld(memberIndex, position - 1);
+    noticeNewMessages();
+    if (isObserved) {
+      stability.want(groupLog.last() + OBSERVED_ENTRIES);
+    }
+    stability.step();
+  }
+
+  /** Returns null if the slot refers to a message that only the hold-back queue can have. */
+  private @Nullable LogEntry entryAt(long position, OrderingMessage.Slot slot) {
+    if (slot instanceof OrderingMessage.Whole whole) {
+      return whole.entry();
+    }
+    var reference = (OrderingMessage.Reference) slot;
+    int own = viewMembers.own();
+    Multicast message = reference.sender() == own ? pendingMulticasts.find(reference.seq()) : null;
+    return message == null
+        ? null
+        : new LogEntry.Message(position, viewMembers.viewNumber(), own, message);
+  }
+
+  /** Whether an order has left more to do than to wait for the sync. */
+  private boolean needsStepAfterOrder() {
+    return groupLog.hasSafeEntry()
+        || groupLog.tokenPosition() != tokenPosition
+        || holdBackQueue != null
+        || isBehind();
+  }
+
+  private void onData(int memberIndex, OrderingMessage.Data data) {
+    for (Multicast message : data.messages()) {
+      if (message.isBulky()) {
+        holdBackQueue().onBulky(memberIndex, message);
+      }
+    }
+    if (data.tokenPosition() != 0) {
+      sequencer().onOffer(memberIndex, data, mayLog());
+    }
+  }
+
+  /** Logs every entry that is ready, and updates the safe position. */
+  public void beforeDelivery() {
     invariant(groupLog.lastView() == viewMembers.viewNumber(), "a member's log ends in its view");
     boolean hasRoom = mayLog();
-    if (hasRoom) {
+    if (hasRoom && holdBackQueue != null) {
       holdBackQueue.assemble();
     }
     followToken();
-    sequencer.dropStaleOffers();
-    long ordered = 0;
-    if (hasRoom && sequencer.holdsToken()) {
-      while (sender.hasUnsent(viewMembers.own())) {
-        sequencer.onOffer(viewMembers.own(), sender.take(viewMembers.own()));
-      }
-      ordered = sequencer.orderOffers();
+    if (sequencer != null || holdsToken()) {
+      sequencer().orderWaiting(hasRoom);
     }
     noticeNewMessages();
-    holdBackQueue.shed();
-    if (hasRoom) {
-      repair.step();
+    if (holdBackQueue != null) {
+      holdBackQueue.dropLogged();
+      holdBackQueue.shed();
+      holdBackQueue = holdBackQueue.isEmpty() ? null : holdBackQueue;
+    }
+    if (!isBehind()) {
+      repair = null;
+    } else if (hasRoom) {
+      repair().step();
     }
     stability.step();
-    quorum.step(stability);
-    return ordered;
+    if (sequencer != null) {
+      sequencer.askQuorum();
+    }
   }
 
   /**
    * Releases the reads that may proceed, and wakes the link to each member for which there is
    * something to send.
+   *
+   * @param hasBarriers whether any read is waiting in the {@link ReadBarriers}
    */
-  public void afterDelivery(boolean isObserved) {
-    reads.step();
-    stability.want(isObserved ? groupLog.last() + OBSERVED_ENTRIES : reads.awaitedPosition());
+  public void afterDelivery(boolean isObserved, boolean hasBarriers) {
+    this.isObserved = isObserved;
+    if (hasBarriers || isReading) {
+      ReadIndexRounds rounds = startReading();
+      rounds.step();
+      stability.want(rounds.awaitedPosition());
+      isReading = !rounds.isIdle();
+    }
+    if (isObserved) {
+      stability.want(groupLog.last() + OBSERVED_ENTRIES);
+    }
+    if (sequencer != null) {
+      sequencer.wakeLinks();
+    }
     stability.announce();
-    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
-      if (!viewMembers.isListening(memberIndex)) {
-        continue;
-      }
-      if (sequencer.hasUrgentFor(memberIndex)
-          || sender.hasPendingFor(memberIndex)
-          || reads.hasPendingFor(memberIndex)) {
-        viewMembers.peer(memberIndex).wake();
-      } else if (sequencer.hasPendingFor(memberIndex)) {
-        viewMembers.peer(memberIndex).wakeLazily();
+    if (isReading || isSending()) {
+      for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+        if (viewMembers.isListening(memberIndex)
+            && (hasReadsFor(memberIndex) || sender.hasPendingFor(memberIndex))) {
+          viewMembers.peer(memberIndex).wake();
+        }
       }
     }
+  }
+
+  /** Notes whether the view is stable, so that a sync alone needs no step. */
+  public void setSettled(boolean isSettled) {
+    stability.setSettled(isSettled);
   }
 
   public void announceTo(int memberIndex) {
@@ -156,18 +253,18 @@ public final class OrderedMulticast {
    * Returns the next message for a member, or null. The short messages that others are waiting for
    * go first, so that bulk data on a busy link cannot starve them.
    */
-  public @Nullable OrderingMessage poll(int memberIndex) {
-    if (!viewMembers.isListening(memberIndex)) {
+  public @Nullable OrderingMessage poll(GroupPeer to) {
+    int memberIndex = viewMembers.of(to);
+    if (memberIndex < 0 || !viewMembers.isListening(memberIndex)) {
       return null;
     }
-
-    if (reads.hasPendingFor(memberIndex)) {
-      return reads.take(memberIndex);
+    if (hasReadsFor(memberIndex)) {
+      return requireNonNull(reads).take(memberIndex);
     }
-    if (sequencer.hasPendingFor(memberIndex)) {
+    if (sequencer != null && sequencer.hasPendingFor(memberIndex)) {
       return sequencer.take(memberIndex);
     }
-    return sender.hasPendingFor(memberIndex) ? sender.take(memberIndex) : null;
+    return isSending() && sender.hasPendingFor(memberIndex) ? sender.take(memberIndex) : null;
   }
 
   /**
@@ -182,6 +279,9 @@ public final class OrderedMulticast {
    */
   public long stablePosition() {
     long stable = Long.MAX_VALUE;
+    if (sequencer == null) {
+      return stable;
+    }
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       if (memberIndex == viewMembers.own() || !viewMembers.isPresent(memberIndex)) {
         continue;
@@ -192,7 +292,7 @@ public final class OrderedMulticast {
           stable =
               Math.min(stable, Math.max(sequencer.announcedTo(memberIndex), syncedBy(memberIndex)));
         }
-      } else if (sequencer.holdsToken()) {
+      } else if (holdsToken()) {
         stable = Math.min(stable, stability.syncedBy(memberIndex));
       } else if (sequencer.hasPendingFor(memberIndex)) {
         stable = Math.min(stable, sequencer.announcedTo(memberIndex));
@@ -202,7 +302,7 @@ public final class OrderedMulticast {
   }
 
   public boolean isBehind() {
-    return repair.isBehind();
+    return groupLog.last() < furthestHeld;
   }
 
   public long syncedBy(int memberIndex) {
@@ -210,11 +310,11 @@ public final class OrderedMulticast {
   }
 
   public boolean holdsToken() {
-    return sequencer.holdsToken();
+    return groupLog.sequencer() == viewMembers.own();
   }
 
   public void passToken(int taker) {
-    sequencer.passToken(taker);
+    sequencer().passToken(taker);
   }
 
   /**
@@ -222,12 +322,17 @@ public final class OrderedMulticast {
    * later.
    */
   public void shed() {
-    holdBackQueue.clear();
+    if (holdBackQueue != null) {
+      holdBackQueue.clear();
+      holdBackQueue = null;
+    }
   }
 
   public void close() {
     stability.close();
-    quorum.close();
+    if (sequencer != null) {
+      sequencer.close();
+    }
     shed();
   }
 
@@ -236,7 +341,7 @@ public final class OrderedMulticast {
    * when it has some again, because the failure detector reports only a lack that lasts.
    */
   private boolean mayLog() {
-    if (!viewMembers.hasRoom()) {
+    if (!viewMembers.hasRoom(viewMembers.own())) {
       return false;
     }
     if (!log.hasRoom()) {
@@ -246,9 +351,49 @@ public final class OrderedMulticast {
     return true;
   }
 
+  /** Whether this member may have messages of its own to send to a sequencer elsewhere. */
+  private boolean isSending() {
+    return !holdsToken() && !pendingMulticasts.isEmpty();
+  }
+
+  private boolean hasReadsFor(int memberIndex) {
+    return isReading && requireNonNull(reads).hasPendingFor(memberIndex);
+  }
+
+  private Sequencer sequencer() {
+    if (sequencer == null) {
+      sequencer = new Sequencer(viewMembers, components, resources, requireNonNull(tokenLoad));
+    }
+    return sequencer;
+  }
+
+  private HoldBackQueue holdBackQueue() {
+    if (holdBackQueue == null) {
+      holdBackQueue = new HoldBackQueue(viewMembers, groupLog, pendingMulticasts, memory);
+    }
+    return holdBackQueue;
+  }
+
+  private GapRepair repair() {
+    if (repair == null) {
+      repair = new GapRepair(viewMembers, groupLog, components.transferReceiver(), trigger);
+    }
+    return repair;
+  }
+
+  private ReadIndexRounds startReading() {
+    if (reads == null) {
+      reads = new ReadIndexRounds(viewMembers, groupLog, components.barriers());
+    }
+    isReading = true;
+    return reads;
+  }
+
   private void onHeld(int memberIndex, long position) {
     if (position > groupLog.last()) {
-      repair.onHeld(memberIndex, position);
+      viewMembers.raise(memberIndex, HELD, position);
+      furthestHeld = Math.max(furthestHeld, position);
+      trigger.nudge();
     }
   }
 
@@ -271,14 +416,22 @@ public final class OrderedMulticast {
 
   private void noticeNewMessages() {
     if (groupLog.firstInMemory() > noticedThrough + 1) {
-      holdBackQueue.onEntriesSkipped();
+      // The log has jumped, as when a snapshot is installed, so it is unknown which messages are
+      // logged. One that the snapshot includes would be held back for ever, so each sender's
+      // messages are ignored until the log contains a new one.
+      for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+        viewMembers.set(memberIndex, LOGGED_SEQ, Long.MAX_VALUE);
+      }
+      if (holdBackQueue != null) {
+        holdBackQueue.dropLogged();
+      }
     }
     for (long position = Math.max(noticedThrough + 1, groupLog.firstInMemory());
         position <= groupLog.last();
         position++) {
       if (groupLog.entry(position) instanceof LogEntry.Message message
           && message.viewNumber() == viewMembers.viewNumber()) {
-        holdBackQueue.onLogged(message);
+        viewMembers.set(message.sender(), LOGGED_SEQ, message.multicast().seq());
         stability.onAwaited(message.sender(), position);
       }
     }

@@ -6,14 +6,17 @@ import tessera.group.store.RingBuffer;
  * The queue of reads that are waiting until the replica is known to be up to date. {@link
  * ReadIndexRounds} releases them. The queue survives view changes.
  */
-public final class ReadBarriers {
-  private record Barrier(Runnable action, Runnable stalled) {}
+public final class ReadBarriers extends RingBuffer<ReadBarriers.Barrier> {
+  record Barrier(Runnable action, Runnable stalled) {}
 
-  private final RingBuffer<Barrier> waiting = new RingBuffer<>(1);
   private long passedThrough;
 
+  public ReadBarriers() {
+    super(1);
+  }
+
   public void add(Runnable action, Runnable stalled) {
-    waiting.add(new Barrier(action, stalled));
+    addLast(new Barrier(action, stalled));
   }
 
   /**
@@ -21,7 +24,7 @@ public final class ReadBarriers {
    * order of arrival.
    */
   public long latest() {
-    return waiting.size() == 0 ? 0 : waiting.last();
+    return size() == 0 ? 0 : last();
   }
 
   void passThrough(long number) {
@@ -29,14 +32,14 @@ public final class ReadBarriers {
   }
 
   public void runPassed() {
-    while (waiting.first() <= passedThrough) {
-      waiting.removeFirst().action().run();
+    while (first() <= passedThrough) {
+      removeFirst().action().run();
     }
   }
 
   public void stallAll() {
-    for (long last = waiting.last(); waiting.first() <= last; ) {
-      waiting.removeFirst().stalled().run();
+    for (long last = last(); first() <= last; ) {
+      removeFirst().stalled().run();
     }
   }
 }

@@ -39,7 +39,6 @@ final class ReadIndexRounds {
   private final long[] answeredLast;
   private final ArrayDeque<ReadIndex> confirmed = new ArrayDeque<>(0);
   private @Nullable DelegatedReads delegatedHere;
-  private boolean wasAsked;
   private long round;
   private long roundBarrier;
 
@@ -60,12 +59,23 @@ final class ReadIndexRounds {
     this.answeredLast = new long[viewMembers.count()];
   }
 
-  void onRequest(int memberIndex, OrderingMessage.ReadIndexRequest request) {
-    roundToAnswer[memberIndex] = request.round();
-    wasAsked = true;
+  void onMessage(int memberIndex, OrderingMessage message) {
+    if (message instanceof OrderingMessage.ReadIndexRequest request) {
+      onRequest(memberIndex, request);
+    } else if (message instanceof OrderingMessage.ReadIndexReply reply) {
+      onReply(memberIndex, reply);
+    } else if (message instanceof OrderingMessage.ReadIndexDelegation delegation) {
+      onDelegation(memberIndex, delegation);
+    } else if (message instanceof OrderingMessage.ReadIndexGrant grant) {
+      onGrant(grant);
+    }
   }
 
-  void onReply(int memberIndex, OrderingMessage.ReadIndexReply reply) {
+  private void onRequest(int memberIndex, OrderingMessage.ReadIndexRequest request) {
+    roundToAnswer[memberIndex] = request.round();
+  }
+
+  private void onReply(int memberIndex, OrderingMessage.ReadIndexReply reply) {
     answeredRound[memberIndex] = reply.round();
     answeredLast[memberIndex] = reply.last();
     if (reply.round() == round && answersNeeded > 0) {
@@ -73,14 +83,14 @@ final class ReadIndexRounds {
     }
   }
 
-  void onDelegation(int memberIndex, OrderingMessage.ReadIndexDelegation delegation) {
+  private void onDelegation(int memberIndex, OrderingMessage.ReadIndexDelegation delegation) {
     if (delegatedHere == null) {
       delegatedHere = new DelegatedReads(viewMembers.count());
     }
     delegatedHere.add(memberIndex, delegation, round + 1);
   }
 
-  void onGrant(OrderingMessage.ReadIndexGrant grant) {
+  private void onGrant(OrderingMessage.ReadIndexGrant grant) {
     if (grant.round() == round && answersNeeded > 0) {
       confirm(grant.position());
     }
@@ -109,6 +119,15 @@ final class ReadIndexRounds {
     }
   }
 
+  /** Whether the last step left nothing to do until the next barrier or message. */
+  boolean isIdle() {
+    boolean isIdle = answersNeeded == 0 && confirmed.isEmpty();
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      isIdle &= !hasPendingFor(memberIndex);
+    }
+    return isIdle;
+  }
+
   private boolean isRoundNeeded() {
     return barriers.latest() > roundBarrier
         || (delegatedHere != null && delegatedHere.needsRoundAfter(round));
@@ -128,7 +147,7 @@ final class ReadIndexRounds {
   }
 
   boolean hasPendingFor(int memberIndex) {
-    return (wasAsked && roundToAnswer[memberIndex] != 0)
+    return roundToAnswer[memberIndex] != 0
         || (answersNeeded > 0 && askedRound[memberIndex] < round)
         || (memberIndex == delegate && !isDelegationSent)
         || (delegatedHere != null && delegatedHere.hasGrantFor(memberIndex));

@@ -1,92 +1,112 @@
 package tessera.group.order;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
+import static tessera.group.peer.Cursor.ANNOUNCED;
+import static tessera.group.peer.Cursor.SENT_SEQ;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
 import tessera.group.peer.ViewMembers;
+import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.SequencerBalancer;
 import tessera.group.store.GroupLog;
+import tessera.group.store.PendingMulticasts;
 
 /**
  * Assigns positions to messages while this member holds the ordering token, and announces the order
  * to the other members in batches (Isis's ABCAST). An announcement includes the content of the
  * sequencer's own messages and of other members' small messages, and refers to the rest by sender
- * and sequence number.
+ * and sequence number. A member has no sequencer until it gets the token or an offer.
  */
 final class Sequencer {
   private record Offer(int sender, OrderingMessage.Data data) {}
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
+  private final PendingMulticasts pendingMulticasts;
   private final ThriftyQuorum quorum;
+  private final SequencerBalancer.Tally tally;
   private final int batchBytes;
 
   /**
    * The messages that are waiting for a position. They may arrive before the token does. The
-   * senders' flow-control windows bound this queue.
+   * senders' flow-control windows bound this queue. It is null while it is empty.
    */
-  private final ArrayDeque<Offer> offers = new ArrayDeque<>(0);
+  private @Nullable ArrayDeque<Offer> offers;
 
-  private final long[] announced;
   private long orderedThrough;
   private long lastBulkyPosition;
 
-  Sequencer(ViewMembers viewMembers, GroupLog groupLog, ThriftyQuorum quorum, int batchBytes) {
-    this.quorum = quorum;
+  Sequencer(
+      ViewMembers viewMembers,
+      OrderingComponents components,
+      GroupResources resources,
+      SequencerBalancer.TokenLoad tokenLoad) {
     this.viewMembers = viewMembers;
-    this.groupLog = groupLog;
-    this.batchBytes = batchBytes;
-    this.announced = new long[viewMembers.count()];
+    this.groupLog = components.groupLog();
+    this.pendingMulticasts = components.pendingMulticasts();
+    this.quorum = new ThriftyQuorum(viewMembers, groupLog, components.trigger(), resources);
+    this.tally = resources.balancer().tally(tokenLoad);
+    this.batchBytes = resources.settings().batchBytes();
   }
 
   /**
    * Whether this member is the sequencer. Logging the token pass is enough, because a log has no
    * gaps, so the member then has every earlier entry.
    */
-  boolean holdsToken() {
+  private boolean holdsToken() {
     return groupLog.sequencer() == viewMembers.own();
   }
 
-  void onOffer(int sender, OrderingMessage.Data data) {
+  /** Orders the messages at once if nothing is ahead of them, and otherwise queues them. */
+  void onOffer(int sender, OrderingMessage.Data data, boolean mayLog) {
+    if (offers == null && mayLog && data.tokenPosition() == groupLog.tokenPosition()) {
+      orderOffer(sender, data);
+      return;
+    }
+    if (offers == null) {
+      offers = new ArrayDeque<>(2);
+    }
     offers.add(new Offer(sender, data));
   }
 
   /**
-   * Drops the offers for token terms that have ended. Their senders will offer the messages again.
+   * Orders all waiting messages if this member holds the token. It drops the offers for token terms
+   * that have ended, since their senders will offer the messages again.
    */
-  void dropStaleOffers() {
-    if (!offers.isEmpty()) {
+  void orderWaiting(boolean mayLog) {
+    boolean mayOrder = mayLog && holdsToken();
+    if (offers != null) {
       long tokenTerm = groupLog.tokenPosition();
       offers.removeIf(offer -> offer.data().tokenPosition() < tokenTerm);
+      while (mayOrder && !offers.isEmpty()) {
+        Offer offer = offers.remove();
+        orderOffer(offer.sender(), offer.data());
+      }
+      offers = offers.isEmpty() ? null : offers;
+    }
+    if (mayOrder && !pendingMulticasts.isEmpty()) {
+      int own = viewMembers.own();
+      long seq = Math.max(viewMembers.get(own, SENT_SEQ), pendingMulticasts.firstSeq() - 1);
+      while (seq < pendingMulticasts.lastSeq()) {
+        orderMessage(own, requireNonNull(pendingMulticasts.find(++seq)));
+      }
+      viewMembers.set(own, SENT_SEQ, seq);
     }
   }
 
-  /**
-   * Orders all waiting messages, and returns how many were application messages. The few messages
-   * of a hash comparison do not count as load.
-   */
-  long orderOffers() {
-    long load = 0;
-    for (Offer offer = offers.poll(); offer != null; offer = offers.poll()) {
-      invariant(
-          holdsToken() && offer.data().tokenPosition() == groupLog.tokenPosition(),
-          "a message is ordered only in the turn that it was offered to");
-      for (Multicast message : offer.data().messages()) {
-        var entry =
-            new LogEntry.Message(
-                groupLog.last() + 1, viewMembers.viewNumber(), offer.sender(), message);
-        order(entry);
-        quorum.onOrdered(entry);
-        if (message.isBulky()) {
-          lastBulkyPosition = entry.position();
-        }
-        load += message.audience() == Multicast.Audience.APPLICATION ? 1 : 0;
-      }
-    }
-    return load;
+  /** Chooses the members that are asked for the new entries. The safe position must be current. */
+  void askQuorum() {
+    quorum.step();
+  }
+
+  void close() {
+    quorum.close();
   }
 
   void passToken(int taker) {
@@ -102,9 +122,17 @@ final class Sequencer {
     return nextToAnnounce(memberIndex) <= lastToAnnounce(memberIndex);
   }
 
-  /** Whether the member has yet to be sent positions that it is asked to acknowledge promptly. */
-  boolean hasUrgentFor(int memberIndex) {
-    return nextToAnnounce(memberIndex) <= Math.min(orderedThrough, quorum.askedOf(memberIndex));
+  /** Wakes the link to each member that has yet to be sent positions, lazily unless it is asked. */
+  void wakeLinks() {
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      if (viewMembers.isListening(memberIndex) && hasPendingFor(memberIndex)) {
+        if (nextToAnnounce(memberIndex) <= quorum.askedOf(memberIndex)) {
+          viewMembers.peer(memberIndex).wake();
+        } else {
+          viewMembers.peer(memberIndex).wakeLazily();
+        }
+      }
+    }
   }
 
   /**
@@ -114,14 +142,14 @@ final class Sequencer {
    * @param synced the end of the member's log, which is beyond what it was sent if it has fetched
    */
   boolean hasShortBatchFor(int memberIndex, long synced) {
-    long held = Math.max(announced[memberIndex], synced);
+    long held = Math.max(announcedTo(memberIndex), synced);
     return hasPendingFor(memberIndex)
         && held >= lastBulkyPosition
         && orderedThrough - held <= 2 * ThriftyQuorum.MAX_TRAILING_ENTRIES;
   }
 
   long announcedTo(int memberIndex) {
-    return announced[memberIndex];
+    return viewMembers.get(memberIndex, ANNOUNCED);
   }
 
   OrderingMessage.Order take(int memberIndex) {
@@ -133,15 +161,38 @@ final class Sequencer {
       slots.add(slot);
       bytes += slot.weight();
     }
-    announced[memberIndex] = first + slots.size() - 1;
+    viewMembers.set(memberIndex, ANNOUNCED, first + slots.size() - 1);
     return new OrderingMessage.Order(viewMembers.viewNumber(), first, slots);
   }
 
+  private void orderOffer(int sender, OrderingMessage.Data data) {
+    invariant(
+        holdsToken() && data.tokenPosition() == groupLog.tokenPosition(),
+        "a message is ordered only in the turn that it was offered to");
+    for (Multicast message : data.messages()) {
+      orderMessage(sender, message);
+    }
+  }
+
+  private void orderMessage(int sender, Multicast message) {
+    var entry =
+        new LogEntry.Message(groupLog.last() + 1, viewMembers.viewNumber(), sender, message);
+    order(entry);
+    quorum.onOrdered(entry);
+    if (message.isBulky()) {
+      lastBulkyPosition = entry.position();
+    }
+    // The few messages of a hash comparison do not count as load.
+    if (message.audience() == Multicast.Audience.APPLICATION) {
+      tally.add(1);
+    }
+  }
+
   private void order(LogEntry entry) {
-    for (int memberIndex = 0; memberIndex < announced.length; memberIndex++) {
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       // Entries that other sequencers ordered in the meantime are not announced from here.
-      if (announced[memberIndex] >= orderedThrough) {
-        announced[memberIndex] = groupLog.last();
+      if (announcedTo(memberIndex) >= orderedThrough) {
+        viewMembers.set(memberIndex, ANNOUNCED, groupLog.last());
       }
     }
     groupLog.append(entry);
@@ -153,11 +204,11 @@ final class Sequencer {
    * own pace.
    */
   private long nextToAnnounce(int memberIndex) {
-    return Math.max(announced[memberIndex] + 1, groupLog.firstInMemory());
+    return Math.max(announcedTo(memberIndex) + 1, groupLog.firstInMemory());
   }
 
   private long lastToAnnounce(int memberIndex) {
-    return Math.min(orderedThrough, quorum.disclosedTo(memberIndex));
+    return Math.min(orderedThrough, ThriftyQuorum.disclosedTo(memberIndex, viewMembers, groupLog));
   }
 
   /**

@@ -1,9 +1,17 @@
 package tessera.group.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tessera.group.peer.Cursor.AWAITED;
+import static tessera.group.peer.Cursor.SAFE;
+import static tessera.group.peer.Cursor.SYNCED;
+import static tessera.group.peer.Cursor.TOLD_SAFE;
+import static tessera.group.peer.Cursor.TOLD_SYNCED;
+import static tessera.group.peer.Cursor.TOLD_WANTED;
+import static tessera.group.peer.Cursor.WANTED;
 
 import tessera.base.Encoder;
 import tessera.group.message.MemberProgress;
+import tessera.group.peer.Cursor;
 import tessera.group.peer.NeighbourTable;
 import tessera.group.peer.ProgressBatcher;
 import tessera.group.peer.ViewMembers;
@@ -36,26 +44,13 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
    */
   private static final long NEWCOMER_NANOS = MILLISECONDS.toNanos(200);
 
-  // The columns of the table, which has a row for each member. It is a single array to save
-  // cache misses, since a quiet group's data is never in the CPU cache.
-  private static final int SYNCED = 0;
-  private static final int AWAITED = 1;
-  private static final int TOLD_SYNCED = 2;
-  private static final int TOLD_SAFE = 3;
-  private static final int SAFE = 4;
-  private static final int WANTED = 5;
-  private static final int TOLD_WANTED = 6;
-  private static final int COLUMNS = 7;
-
   private final int group;
   private final long startPosition;
   private final ViewMembers viewMembers;
-  private final ThriftyQuorum quorum;
   private final GroupLog groupLog;
   private final DivergenceDetector divergenceDetector;
   private final Log log;
   private final StepTrigger trigger;
-  private final long[] table;
   private final long newcomerDeadlineNanos;
   private long syncAskedThrough;
   private long safe;
@@ -66,15 +61,14 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
    */
   private int posted;
 
+  /** A bit set of the members that wait for an acknowledgement, as {@link Cursor#AWAITED} says. */
+  private int awaiting;
+
+  private boolean isSettled;
   private boolean isClosed;
 
   StabilityTracker(
-      long startPosition,
-      ViewMembers viewMembers,
-      ThriftyQuorum quorum,
-      OrderingComponents components,
-      Log log) {
-    this.quorum = quorum;
+      long startPosition, ViewMembers viewMembers, OrderingComponents components, Log log) {
     this.startPosition = startPosition;
     this.group = components.id().number();
     this.viewMembers = viewMembers;
@@ -82,7 +76,6 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     this.divergenceDetector = components.divergenceDetector();
     this.log = log;
     this.trigger = components.trigger();
-    this.table = new long[viewMembers.count() * COLUMNS];
     this.newcomerDeadlineNanos = trigger.nowNanos() + NEWCOMER_NANOS;
   }
 
@@ -90,7 +83,9 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     raise(memberIndex, SYNCED, progress.synced());
     raise(memberIndex, SAFE, progress.safe());
     reach(progress.safe());
-    consider(progress.synced());
+    if (progress.synced() > safe) {
+      advanceSafe();
+    }
     boolean wasWaiting = isWaiting(memberIndex);
     raise(memberIndex, WANTED, progress.wanted());
     if (!wasWaiting && isWaiting(memberIndex)) {
@@ -106,17 +101,25 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   /** Notes that the member wants an acknowledgement when the position is synced here. */
   void onAwaited(int memberIndex, long position) {
     raise(memberIndex, AWAITED, position);
+    awaiting |= 1 << memberIndex;
   }
 
+  /** Notes whether the replica needs no step after a sync, unless the safe position advances. */
+  void setSettled(boolean isSettled) {
+    this.isSettled = isSettled;
+  }
+
+  /** Has the new entries synced, and tells the log how far it is safe. */
   void step() {
     long last = groupLog.last();
     if (last > syncAskedThrough) {
       syncAskedThrough = last;
-      log.afterSync(() -> onSynced(last));
+      log.afterSync(new SyncRequest(last));
     }
-    // Recheck every member, because installing a view also depends on time and on who is present.
-    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
-      consider(syncedBy(memberIndex));
+    boolean isInstalled = safe > 0;
+    if (!isInstalled) {
+      // Installing a view also depends on time and on who is present.
+      advanceSafe();
     }
     groupLog.markSafe(safe);
   }
@@ -131,7 +134,11 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
    */
   void announce() {
     boolean mayDefer = groupLog.last() == startPosition && !trigger.isHighPriority();
-    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+    int sequencer = groupLog.sequencer();
+    int readers =
+        sequencer == viewMembers.own() ? viewMembers.listening() : awaiting | 1 << sequencer;
+    for (; readers != 0; readers &= readers - 1) {
+      int memberIndex = Integer.numberOfTrailingZeros(readers);
       if (!mayDefer) {
         announceTo(memberIndex);
       } else if (hasPendingFor(memberIndex)) {
@@ -168,6 +175,9 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     if (hasPendingFor(memberIndex)) {
       long synced = ackFor(memberIndex);
       raise(memberIndex, TOLD_SYNCED, synced);
+      if (synced >= get(memberIndex, AWAITED)) {
+        awaiting &= ~(1 << memberIndex);
+      }
       long wanted = get(viewMembers.own(), WANTED);
       long safeAndHeld = Math.min(safe, groupLog.last());
       raise(memberIndex, TOLD_SAFE, safeAndHeld);
@@ -211,7 +221,8 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   }
 
   private long ackFor(int memberIndex) {
-    return Math.min(syncedBy(viewMembers.own()), quorum.disclosedTo(memberIndex));
+    return Math.min(
+        syncedBy(viewMembers.own()), ThriftyQuorum.disclosedTo(memberIndex, viewMembers, groupLog));
   }
 
   private boolean hasNoticeFor(int memberIndex) {
@@ -236,7 +247,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   /** Whether the member is waiting to hear that the next entry is safe. */
   private boolean isWaiting(int memberIndex) {
     long wanted = Math.max(get(memberIndex, AWAITED), get(memberIndex, WANTED));
-    return get(memberIndex, TOLD_SAFE) < Math.max(wanted, quorum.broadcastThrough());
+    return get(memberIndex, TOLD_SAFE) < Math.max(wanted, groupLog.tokenPosition());
   }
 
   /** Whether the member is the sequencer, and does not know that this one is waiting. */
@@ -248,14 +259,21 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
 
   private void onSynced(long position) {
     raise(viewMembers.own(), SYNCED, position);
-    consider(position);
+    if (position > safe) {
+      advanceSafe();
+    }
     announce();
-    trigger.nudgeUnlessSettled();
+    if (!isSettled) {
+      trigger.nudgeUnlessSettled();
+    }
   }
 
-  private void consider(long position) {
-    if (position > safe && isSyncedByQuorum(position)) {
-      reach(position);
+  private void advanceSafe() {
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      long position = syncedBy(memberIndex);
+      if (position > safe && isSyncedByQuorum(position)) {
+        reach(position);
+      }
     }
   }
 
@@ -283,11 +301,25 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     return viewMembers.isMajority(holders);
   }
 
-  private long get(int memberIndex, int column) {
-    return table[memberIndex * COLUMNS + column];
+  private long get(int memberIndex, Cursor cursor) {
+    return viewMembers.get(memberIndex, cursor);
   }
 
-  private void raise(int memberIndex, int column, long position) {
-    table[memberIndex * COLUMNS + column] = Math.max(get(memberIndex, column), position);
+  private void raise(int memberIndex, Cursor cursor, long position) {
+    viewMembers.raise(memberIndex, cursor, position);
+  }
+
+  /** This is not a lambda, which under the launcher's compiler options is slow to allocate. */
+  private final class SyncRequest implements Runnable {
+    private final long position;
+
+    SyncRequest(long position) {
+      this.position = position;
+    }
+
+    @Override
+    public void run() {
+      onSynced(position);
+    }
   }
 }

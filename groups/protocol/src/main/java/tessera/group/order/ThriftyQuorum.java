@@ -1,8 +1,10 @@
 package tessera.group.order;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static tessera.group.peer.Cursor.ASKED;
+import static tessera.group.peer.Cursor.SYNCED;
+import static tessera.group.peer.Cursor.WANTED;
 
-import java.util.Arrays;
 import tessera.base.Counter;
 import tessera.group.message.LogEntry;
 import tessera.group.peer.ViewMembers;
@@ -38,10 +40,8 @@ final class ThriftyQuorum {
   private final Counter hedges;
   private final HedgePolicy hedgePolicy;
   private final Clock.Timer hedgeTimer;
-  private final long[] asked;
   private long orderedThrough;
   private long askedThrough;
-  private long broadcastThrough;
 
   /** The entry that the hedge timer is running for, or 0. */
   private long timedPosition;
@@ -55,26 +55,26 @@ final class ThriftyQuorum {
     this.hedges = resources.counters().hedges;
     this.hedgePolicy = resources.hedgePolicy();
     this.hedgeTimer = trigger.newNudgeTimer();
-    this.asked = new long[viewMembers.count()];
   }
 
   /** Notes a message that this member has ordered. Its sender is always asked. */
   void onOrdered(LogEntry.Message message) {
     orderedThrough = message.position();
-    asked[message.sender()] = orderedThrough;
+    ask(viewMembers.own());
+    ask(message.sender());
     if (message.multicast().isBulky()) {
       askAll();
     }
   }
 
   /** Asks a majority for the newly ordered entries, and everyone for those that are overdue. */
-  void step(StabilityTracker stability) {
+  void step() {
     if (askedThrough < orderedThrough) {
       askedThrough = orderedThrough;
       if (hedgePolicy.onOrdered(trigger.nowNanos())) {
-        broadcastThrough = orderedThrough;
+        broadcast();
       } else {
-        askMajority(stability);
+        askMajority();
       }
     }
     if (timedPosition != 0 && groupLog.isSafe(timedPosition)) {
@@ -82,7 +82,7 @@ final class ThriftyQuorum {
       hedgeTimer.cancel();
       timedPosition = 0;
     } else if (timedPosition != 0 && !hedgeTimer.isSet()) {
-      hedge(stability);
+      hedge();
       timedPosition = 0;
     }
     if (timedPosition == 0 && isWithholding()) {
@@ -92,25 +92,21 @@ final class ThriftyQuorum {
   }
 
   /**
-   * Returns the position up to which nothing is lazy for any member. It covers the start of the
-   * token term, and the entries that were ordered while this server was quiet.
+   * Returns the position up to which entries go to the member at once. It covers the start of the
+   * token term.
    */
-  long broadcastThrough() {
-    return Math.max(broadcastThrough, groupLog.tokenPosition());
-  }
-
-  /** Returns the position up to which entries go to the member at once. */
   long askedOf(int memberIndex) {
-    return Math.max(asked[memberIndex], broadcastThrough());
+    return Math.max(viewMembers.get(memberIndex, ASKED), groupLog.tokenPosition());
   }
 
   /**
    * Returns the position up to which the member may be told of entries. If it heard of a later one,
    * it would try to fetch it.
    */
-  long disclosedTo(int memberIndex) {
-    long position = Math.max(askedOf(memberIndex), groupLog.safePosition());
-    return position < orderedThrough ? position : Long.MAX_VALUE;
+  static long disclosedTo(int memberIndex, ViewMembers viewMembers, GroupLog groupLog) {
+    long toAll = Math.max(groupLog.tokenPosition(), groupLog.safePosition());
+    long position = Math.max(viewMembers.get(memberIndex, ASKED), toAll);
+    return position < viewMembers.get(viewMembers.own(), ASKED) ? position : Long.MAX_VALUE;
   }
 
   void close() {
@@ -121,28 +117,28 @@ final class ThriftyQuorum {
     if (groupLog.isSafe(orderedThrough)) {
       return false;
     }
-    for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
-      if (disclosedTo(memberIndex) < orderedThrough) {
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      if (askedOf(memberIndex) < orderedThrough) {
         return true;
       }
     }
     return false;
   }
 
-  private void askMajority(StabilityTracker stability) {
-    for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
+  private void askMajority() {
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       long trailing =
-          orderedThrough - Math.max(askedOf(memberIndex), stability.syncedBy(memberIndex));
+          orderedThrough - Math.max(askedOf(memberIndex), viewMembers.get(memberIndex, SYNCED));
       // An entry is not kept for a member that may be dead, or when memory is short.
       boolean isKept = viewMembers.isPresent(memberIndex) && !memory.isSpent();
-      if (memberIndex == viewMembers.own() || !isKept || trailing >= MAX_TRAILING_ENTRIES) {
-        asked[memberIndex] = orderedThrough;
+      if (!isKept || trailing >= MAX_TRAILING_ENTRIES) {
+        ask(memberIndex);
       }
     }
     int quorum = 1 << viewMembers.own();
     while (!viewMembers.isMajority(quorum)) {
       int best = -1;
-      for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
+      for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
         if ((quorum & 1 << memberIndex) == 0
             && viewMembers.votes(memberIndex)
             && (best < 0 || isBetter(memberIndex, best))) {
@@ -150,7 +146,7 @@ final class ThriftyQuorum {
         }
       }
       quorum |= 1 << best;
-      asked[best] = orderedThrough;
+      ask(best);
     }
   }
 
@@ -165,8 +161,8 @@ final class ThriftyQuorum {
     if (avoidedUntilNanos(one) != avoidedUntilNanos(other)) {
       return avoidedUntilNanos(one) < avoidedUntilNanos(other);
     }
-    if ((asked[one] == orderedThrough) != (asked[other] == orderedThrough)) {
-      return asked[one] == orderedThrough;
+    if (isAsked(one) != isAsked(other)) {
+      return isAsked(one);
     }
     return viewMembers.neighbour(one).affinity() > viewMembers.neighbour(other).affinity();
   }
@@ -175,25 +171,46 @@ final class ThriftyQuorum {
     return viewMembers.isListening(memberIndex)
         && viewMembers.isPresent(memberIndex)
         && !viewMembers.isStraggler(memberIndex)
-        && viewMembers.peer(memberIndex).hasRoom();
+        && viewMembers.hasRoom(memberIndex);
   }
 
   private long avoidedUntilNanos(int memberIndex) {
     return Math.max(viewMembers.neighbour(memberIndex).avoidedUntilNanos(), trigger.nowNanos());
   }
 
-  private void hedge(StabilityTracker stability) {
+  private void hedge() {
     hedges.increment();
     hedgePolicy.onMajorityLate();
-    for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
-      if (asked[memberIndex] >= timedPosition && stability.syncedBy(memberIndex) < timedPosition) {
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      if (viewMembers.get(memberIndex, ASKED) >= timedPosition
+          && viewMembers.get(memberIndex, SYNCED) < timedPosition) {
         viewMembers.neighbour(memberIndex).avoidUntil(trigger.nowNanos() + AVOID_NANOS);
       }
     }
     askAll();
   }
 
+  /** Makes nothing lazy for any member: neither the entries nor the notice that they are safe. */
+  private void broadcast() {
+    askAll();
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      if (memberIndex != viewMembers.own()) {
+        viewMembers.raise(memberIndex, WANTED, orderedThrough);
+      }
+    }
+  }
+
   private void askAll() {
-    Arrays.fill(asked, orderedThrough);
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      ask(memberIndex);
+    }
+  }
+
+  private void ask(int memberIndex) {
+    viewMembers.set(memberIndex, ASKED, orderedThrough);
+  }
+
+  private boolean isAsked(int memberIndex) {
+    return viewMembers.get(memberIndex, ASKED) == orderedThrough;
   }
 }

@@ -25,10 +25,16 @@ import tessera.liveness.Liveness;
  * messages that have yet to be sent to it. Only the latest message of each kind is pending, so an
  * unresponsive peer causes no memory growth.
  */
-public final class GroupPeer {
+public final class GroupPeer implements Links.Source {
+  /** The replica, as the source of the messages on its stream to each peer. */
+  public interface Outbox {
+    byte @Nullable [] poll(GroupPeer peer);
+  }
+
   private final NeighbourTable.Neighbour neighbour;
   private final MemoryBudget memory;
   private final StepTrigger trigger;
+  private final Outbox outbox;
   private @Nullable ArrayDeque<StateTransferMessage> donation;
   private Links.@Nullable Channel channel;
   private MembershipBatcher.@Nullable GroupSlot groupSlot;
@@ -53,7 +59,12 @@ public final class GroupPeer {
   private StateTransferMessage.@Nullable Fetch unanswered;
 
   public GroupPeer(
-      Roster roster, NeighbourTable.Neighbour neighbour, MemoryBudget memory, StepTrigger trigger) {
+      Roster roster,
+      NeighbourTable.Neighbour neighbour,
+      MemoryBudget memory,
+      StepTrigger trigger,
+      Outbox outbox) {
+    this.outbox = outbox;
     this.neighbour = neighbour;
     this.memory = memory;
     this.trigger = trigger;
@@ -269,6 +280,11 @@ public final class GroupPeer {
     isStatusPending = false;
     isQueryPending = false;
     change = null;
+  }
+
+  @Override
+  public byte @Nullable [] poll(Member peer) {
+    return isClosed ? null : outbox.poll(this);
   }
 
   public @Nullable StateTransferMessage pollTransfer() {

@@ -13,11 +13,16 @@ import tessera.group.api.View;
  * The members of one view by member index, and the peers through which they are reached. Their
  * state is needed for every message and rarely changes, so it is cached here as of the last {@link
  * #review}.
+ *
+ * <p>It also holds every {@link Cursor} that the ordering protocol keeps for each member. They are
+ * in a single array, because a quiet group's data is never in the CPU cache.
  */
 public final class ViewMembers {
   private final View view;
   private final GroupPeer[] peers;
   private final NeighbourTable.Neighbour[] neighbours;
+  private final long[] cursors;
+  private final int count;
   private final long viewNumber;
   private final int majority;
   private final int own;
@@ -29,7 +34,7 @@ public final class ViewMembers {
   private int present;
   private int listening;
   private int fast;
-  private boolean hasRoom;
+  private int roomy;
 
   public ViewMembers(View view, GroupPeers roster) {
     this.view = view;
@@ -39,6 +44,8 @@ public final class ViewMembers {
         view.members().stream()
             .map(member -> requireNonNull(roster.find(member.server())))
             .toArray(GroupPeer[]::new);
+    this.count = peers.length;
+    this.cursors = new long[Cursor.COUNT * count];
     this.neighbours =
         Arrays.stream(peers).map(GroupPeer::neighbour).toArray(NeighbourTable.Neighbour[]::new);
     this.own = view.members().indexOf(roster.identity());
@@ -66,12 +73,27 @@ public final class ViewMembers {
                 memberIndex != own
                     && peers[memberIndex].memberStatus().workingView() == viewNumber);
     fast = present & where(memberIndex -> !peers[memberIndex].isSlow());
-    hasRoom = peers[own].hasRoom();
+    roomy = where(memberIndex -> peers[memberIndex].hasRoom());
   }
 
-  /** Returns whether this member's own disk has room. */
-  public boolean hasRoom() {
-    return hasRoom;
+  public long get(int memberIndex, Cursor cursor) {
+    return cursors[cursor.ordinal() * count + memberIndex];
+  }
+
+  public void set(int memberIndex, Cursor cursor, long value) {
+    cursors[cursor.ordinal() * count + memberIndex] = value;
+  }
+
+  /** Moves the cursor to the value, unless it is already further. */
+  public void raise(int memberIndex, Cursor cursor, long value) {
+    if (get(memberIndex, cursor) < value) {
+      set(memberIndex, cursor, value);
+    }
+  }
+
+  /** Returns whether the member's disk has room. */
+  public boolean hasRoom(int memberIndex) {
+    return contains(roomy, memberIndex);
   }
 
   public long viewNumber() {
@@ -79,7 +101,7 @@ public final class ViewMembers {
   }
 
   public int count() {
-    return peers.length;
+    return count;
   }
 
   public int majority() {
@@ -177,6 +199,11 @@ public final class ViewMembers {
    */
   public boolean isListening(int memberIndex) {
     return contains(listening, memberIndex);
+  }
+
+  /** Returns the bit set of the members for which {@link #isListening} is true. */
+  public int listening() {
+    return listening;
   }
 
   private static boolean contains(int memberSet, int memberIndex) {

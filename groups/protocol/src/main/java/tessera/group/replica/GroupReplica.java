@@ -25,6 +25,7 @@ import tessera.group.message.MemberProgress;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
+import tessera.group.order.OrderedMulticast;
 import tessera.group.order.ReadBarriers;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
@@ -48,14 +49,16 @@ import tessera.log.Log;
  * One server's replica of one group. It creates the components, dispatches messages to them and
  * runs their steps. The protocol's decisions are made in the components.
  */
-final class GroupReplica implements Group, StepTrigger.Steppable {
+final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox {
   private static final int MAX_MESSAGE_BYTES = 512 << 10;
+
+  /** The ordering protocol of a stable view, as of the last full step, and otherwise null. */
+  private @Nullable OrderedMulticast routine;
 
   private final GroupId id;
   private final GroupResources resources;
   private final NeighbourTable neighbours;
   private final ReplicaHost owner;
-  private final StepTrigger trigger;
   private final HardState hardState;
   private final GroupPeers peers;
   private final Reconfiguration reconfiguration;
@@ -74,9 +77,10 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   private final TrafficMeter trafficMeter;
   private Status status = Status.CATCHING_UP;
   private boolean isDissolved;
+  private boolean hasBarriers;
+  private long meteredPosition;
 
   // Cached by the last full step, so that routine steps need not recompute them.
-  private @Nullable WorkingPhase routine;
   private int landmarks;
   private boolean majorityHasRoom = true;
 
@@ -86,26 +90,25 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       GroupResources resources,
       NeighbourTable neighbours,
       ReplicaHost owner) {
+    super(owner.clock(), owner.scheduler());
     Ledger ledger = resources.log().ledger(Log.Namespace.GROUP, id.number());
     this.id = id;
     this.resources = resources;
     this.neighbours = neighbours;
     this.owner = owner;
     this.trafficMeter = owner.newTrafficMeter(id);
-    this.trigger = owner.newTrigger(this);
     this.hardState = new HardState(ledger, earlier);
     this.peers = new GroupPeers(hardState.roster(), resources.self(), new Contacts());
     this.groupLog =
         new GroupLog(ledger, resources.memory(), resources.scratch(), resources.counters());
-    this.reconfiguration = new Reconfiguration(peers, hardState, groupLog, trigger);
+    this.reconfiguration = new Reconfiguration(peers, hardState, groupLog, this);
     this.pendingMulticasts =
-        new PendingMulticasts(earlier.lastSerial() + 1, resources.memory(), trigger);
+        new PendingMulticasts(earlier.lastSerial() + 1, resources.memory(), this);
     this.application = owner.open(this);
     this.divergenceDetector =
         new DivergenceDetector(
-            id, peers, application, groupLog, pendingMulticasts, resources.counters(), trigger);
-    var checkpointer =
-        new Checkpointer(application, groupLog, divergenceDetector, resources, trigger);
+            id, peers, application, groupLog, pendingMulticasts, resources.counters(), this);
+    var checkpointer = new Checkpointer(application, groupLog, divergenceDetector, resources, this);
     this.delivery =
         new SafeDelivery(
             application,
@@ -114,12 +117,12 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
             divergenceDetector,
             checkpointer,
             resources,
-            trigger);
+            this);
     var donor = new StateTransferDonor(groupLog, checkpointer, resources.settings());
     this.transferReceiver =
         new StateTransferReceiver(
-            earlier.lastSerial(), groupLog, hardState, delivery, resources, trigger);
-    this.availability = new ReplicaAvailability(peers, divergenceDetector, trigger);
+            earlier.lastSerial(), groupLog, hardState, delivery, resources, this);
+    this.availability = new ReplicaAvailability(peers, divergenceDetector, this);
     this.priority = new StepPriority(peers, pendingMulticasts, barriers, availability);
     var components =
         new ReplicaComponents(
@@ -133,7 +136,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
             divergenceDetector,
             transferReceiver,
             priority,
-            trigger);
+            this);
     this.membership = new MembershipProtocol(components, resources);
     this.dispatcher =
         new MessageDispatcher(components, membership, donor, owner, resources.counters());
@@ -142,54 +145,59 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     delivery.recover();
     hardState.observeView(groupLog.lastView());
     ledger.onCheckpointWanted(checkpointer::onWantedByLog);
-    trigger.wake();
+    wake();
   }
 
   void found(List<Member> founders) {
     membership.found(founders);
-    trigger.wake();
+    wake();
   }
 
   void allowFounding() {
     membership.allowFounding();
-    trigger.wake();
+    wake();
   }
 
+  /** An entry that arrives in order in a stable view needs no step until it is safe. */
   void onTraffic(NeighbourTable.@Nullable Neighbour sender, OrderingMessage message) {
-    WorkingPhase working = receiving();
-    if (working != null && working.onMessage(sender, message)) {
-      trigger.nudge();
-    } else {
+    OrderedMulticast multicast = receiving();
+    if (multicast == null || !multicast.onMessage(sender, message)) {
       resources.counters().staleMessages.increment();
+    } else if (routine == null || needsReview()) {
+      nudge();
     }
   }
 
   /** Schedules no step in a settled view unless the safe position advances or a gap appears. */
   void onProgress(NeighbourTable.@Nullable Neighbour sender, MemberProgress progress) {
-    WorkingPhase working = receiving();
-    if (working != null && working.onProgress(sender, progress)) {
-      trigger.nudgeUnlessSettled();
-      if (!trigger.isQueued()) {
-        release(working);
+    OrderedMulticast multicast = receiving();
+    if (multicast != null && multicast.onProgress(sender, progress)) {
+      nudgeUnlessSettled();
+      if (!isQueued()) {
+        release(multicast);
       }
     } else {
       resources.counters().staleMessages.increment();
     }
   }
 
-  private @Nullable WorkingPhase receiving() {
-    WorkingPhase working = working();
-    if (working != null && trigger.isDisturbed()) {
+  private @Nullable OrderedMulticast receiving() {
+    WorkingPhase working = isDisturbed() ? membership.working() : null;
+    if (working != null) {
       // The step may be several turns away, and a newly connected member sends each message once.
       working.review();
     }
-    return working;
+    return multicast();
+  }
+
+  private boolean needsReview() {
+    return isDisturbed() || groupLog.summaryVersion() != landmarks || resources.memory().isTight();
   }
 
   void onMessage(ServerId sender, GroupMessage message) {
     routine = null;
     dispatcher.onMessage(sender, message);
-    trigger.wake();
+    wake();
   }
 
   /** Returns the status to send to a former peer, or null if it has become a peer again. */
@@ -228,8 +236,12 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     barriers.stallAll();
   }
 
-  private @Nullable WorkingPhase working() {
-    return routine != null ? routine : membership.working();
+  private @Nullable OrderedMulticast multicast() {
+    if (routine != null) {
+      return routine;
+    }
+    WorkingPhase working = membership.working();
+    return working == null ? null : working.multicast();
   }
 
   @Override
@@ -238,31 +250,33 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   }
 
   @Override
-  public void step() {
+  protected void step() {
     if (isDissolved) {
       return;
     }
-    if (!trigger.takeDisturbance() && routine != null) {
+    if (!takeDisturbance() && routine != null) {
       routineStep(routine);
     } else {
       fullStep();
     }
   }
 
-  private void routineStep(WorkingPhase working) {
-    working.beforeDelivery();
+  private void routineStep(OrderedMulticast multicast) {
+    multicast.beforeDelivery();
     if (groupLog.hasSafeEntry()) {
       delivery.step();
     }
-    afterDelivery(working);
+    afterDelivery(multicast);
     if (groupLog.summaryVersion() != landmarks) {
-      trigger.wake();
+      wake();
     }
-    if (trigger.isDisturbed() || barriers.latest() != 0) {
-      report(availability.assess(working.isDelivering()));
+    if (isDisturbed() || hasBarriers) {
+      assess();
     }
-    reclaimMemory(working);
-    trigger.noteHighPriority(!pendingMulticasts.isEmpty() || barriers.latest() != 0);
+    if (resources.memory().isTight() || groupLog.hasSpilledAfter(0)) {
+      reclaimMemory(multicast);
+    }
+    noteHighPriority(hasBarriers || !pendingMulticasts.isEmpty());
   }
 
   private void fullStep() {
@@ -280,37 +294,44 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       return;
     }
     WorkingPhase working = membership.working();
-    afterDelivery(working);
+    OrderedMulticast multicast = multicast();
+    afterDelivery(multicast);
     majorityHasRoom = peers.isMajority(GroupPeer::hasRoom);
     resources.rejoinTracker().setAbsent(id, availability.isAbsent());
-    report(availability.assess(working != null && working.isDelivering()));
-    routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
-    trigger.setSettled(routine != null, isSequencer());
-    reclaimMemory(working);
+    assess();
+    routine = status == Status.MEMBER && working != null && working.isRoutine() ? multicast : null;
+    setSettled(routine != null, isSequencer());
+    if (multicast != null) {
+      multicast.setSettled(routine != null);
+    }
+    reclaimMemory(multicast);
     boolean isHighPriority = priority.isHighPriority();
-    trigger.noteHighPriority(isHighPriority);
+    noteHighPriority(isHighPriority);
     if (isHighPriority) {
       peers.all().forEach(GroupPeer::raisePriority);
     }
   }
 
-  private void reclaimMemory(@Nullable WorkingPhase working) {
-    if (stallEviction.step(status == Status.STALLED) && working != null) {
-      working.shed();
+  private void reclaimMemory(@Nullable OrderedMulticast multicast) {
+    if (stallEviction.step(status == Status.STALLED) && multicast != null) {
+      multicast.shed();
     }
   }
 
-  private void afterDelivery(@Nullable WorkingPhase working) {
-    if (working != null) {
-      working.afterDelivery(application.isObserved());
-      trafficMeter.onDelivered(groupLog.deliveredPosition(), trigger.nowNanos());
+  private void afterDelivery(@Nullable OrderedMulticast multicast) {
+    if (multicast != null) {
+      multicast.afterDelivery(application.isObserved(), hasBarriers);
+      if (groupLog.deliveredPosition() >= meteredPosition + TrafficMeter.RESOLUTION_ENTRIES) {
+        meteredPosition = groupLog.deliveredPosition();
+        trafficMeter.onDelivered(meteredPosition, nowNanos());
+      }
     }
-    release(working);
+    release(multicast);
   }
 
-  private void release(@Nullable WorkingPhase working) {
+  private void release(@Nullable OrderedMulticast multicast) {
     if (groupLog.keepsDelivered()) {
-      groupLog.release(working == null ? Long.MAX_VALUE : working.stablePosition());
+      groupLog.release(multicast == null ? Long.MAX_VALUE : multicast.stablePosition());
     }
   }
 
@@ -322,7 +343,9 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
         id, toTombstone(), reconfiguration.causeToSetAside(availability.seesGroupAtWork()));
   }
 
-  private void report(Status assessed) {
+  private void assess() {
+    WorkingPhase working = membership.working();
+    Status assessed = availability.assess(working != null && working.isDelivering());
     boolean hasRosterChanged = reconfiguration.takeChanged();
     if (assessed != status || hasRosterChanged) {
       status = assessed;
@@ -333,16 +356,15 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     } else {
       barriers.stallAll();
     }
+    hasBarriers = barriers.latest() != 0;
   }
 
-  private byte @Nullable [] poll(GroupPeer peer) {
-    if (peer.isClosed()) {
-      return null;
-    }
+  @Override
+  public byte @Nullable [] poll(GroupPeer peer) {
     GroupMessage message = peer.pollTransfer();
-    WorkingPhase working = working();
-    if (message == null && working != null) {
-      message = working.poll(peer);
+    OrderedMulticast multicast = multicast();
+    if (message == null && multicast != null) {
+      message = multicast.poll(peer);
     }
     if (message == null) {
       return null;
@@ -356,7 +378,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       return;
     }
     peer.writePending(peers.self(), out);
-    WorkingPhase working = working();
+    WorkingPhase working = membership.working();
     if (working != null) {
       working.announceTo(peer);
     }
@@ -369,7 +391,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   @Override
   public Traffic traffic() {
-    return trafficMeter.traffic(trigger.nowNanos());
+    return trafficMeter.traffic(nowNanos());
   }
 
   @Override
@@ -393,7 +415,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   public void vouch() {
     hardState.vouch();
     resources.counters().vouched.increment();
-    trigger.wake();
+    wake();
   }
 
   @Override
@@ -446,12 +468,13 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   @Override
   public void afterBarrier(Runnable action, Runnable stalled) {
     barriers.add(action, stalled);
-    trigger.wake();
+    hasBarriers = true;
+    wake();
   }
 
   @Override
   public void onObserved() {
-    trigger.nudge();
+    nudge();
   }
 
   @Override
@@ -469,10 +492,15 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     @Override
     public GroupPeer open(ServerId server) {
       var peer =
-          new GroupPeer(hardState.roster(), neighbours.of(server), resources.memory(), trigger);
+          new GroupPeer(
+              hardState.roster(),
+              neighbours.of(server),
+              resources.memory(),
+              GroupReplica.this,
+              GroupReplica.this);
       if (!server.equals(resources.self().server())) {
         peer.connect(
-            owner.channel(server, id, unused -> poll(peer)),
+            owner.channel(server, id, peer),
             owner.groupSlot(server, id, out -> writeMembershipMessages(peer, out)));
       }
       return peer;

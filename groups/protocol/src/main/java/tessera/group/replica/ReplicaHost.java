@@ -7,14 +7,17 @@ import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.peer.MembershipBatcher;
-import tessera.group.schedule.StepTrigger;
+import tessera.group.schedule.StepScheduler;
 import tessera.group.schedule.TrafficMeter;
 import tessera.group.store.Tombstone;
 import tessera.link.Links;
+import tessera.runtime.Clock;
 
 /** The services that a replica needs from the server that holds it. */
 interface ReplicaHost {
-  StepTrigger newTrigger(StepTrigger.Steppable replica);
+  Clock clock();
+
+  StepScheduler scheduler();
 
   TrafficMeter newTrafficMeter(GroupId id);
 

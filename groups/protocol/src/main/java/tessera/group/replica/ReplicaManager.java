@@ -41,7 +41,6 @@ import tessera.group.schedule.RejoinTracker;
 import tessera.group.schedule.ScrubLimiter;
 import tessera.group.schedule.SequencerBalancer;
 import tessera.group.schedule.StepScheduler;
-import tessera.group.schedule.StepTrigger;
 import tessera.group.schedule.TrafficMeter;
 import tessera.group.store.HardState;
 import tessera.group.store.SetAsideCopies;
@@ -244,8 +243,13 @@ public final class ReplicaManager {
 
   private final class ReplicaOwner implements ReplicaHost {
     @Override
-    public StepTrigger newTrigger(StepTrigger.Steppable replica) {
-      return new StepTrigger(clock, scheduler, replica);
+    public Clock clock() {
+      return clock;
+    }
+
+    @Override
+    public StepScheduler scheduler() {
+      return scheduler;
     }
 
     @Override

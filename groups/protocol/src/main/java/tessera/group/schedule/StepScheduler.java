@@ -106,7 +106,7 @@ public final class StepScheduler {
     for (int work = 0; work < workPerTurn && !highPriority.isEmpty(); ) {
       StepTrigger next = highPriority.remove();
       work += next.isDisturbed() ? FULL_STEP_WORK : 1;
-      next.step();
+      next.stepAtHighPriority();
     }
   }
 }

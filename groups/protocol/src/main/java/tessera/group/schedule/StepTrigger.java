@@ -9,19 +9,13 @@ import tessera.runtime.Clock;
  * traffic calls {@link #nudge}, and the step then skips the membership logic. Any other event calls
  * {@link #wake}, and the step re-evaluates everything. If no request is waiting for the replica,
  * the {@link StepScheduler} runs that step with low priority.
+ *
+ * <p>The replica extends this class, because every message needs both, and a second object would
+ * cost a cache miss. Its components know it only by this type.
  */
-public final class StepTrigger {
-  /** The operations of a replica that the scheduler needs. */
-  public interface Steppable {
-    void step();
-
-    /** Returns whether the replica has high priority because a request is waiting for it. */
-    boolean isHighPriority();
-  }
-
+public abstract class StepTrigger {
   private final Clock clock;
   private final StepScheduler scheduler;
-  private final Steppable replica;
   private final Clock.Timer timer;
   private boolean isQueued;
   private boolean isQueuedAtLowPriority;
@@ -30,15 +24,19 @@ public final class StepTrigger {
   private boolean isSequencer;
   private boolean wasHighPriority;
 
-  public StepTrigger(Clock clock, StepScheduler scheduler, Steppable replica) {
+  protected StepTrigger(Clock clock, StepScheduler scheduler) {
     this.clock = clock;
     this.scheduler = scheduler;
-    this.replica = replica;
     this.timer = clock.timer(this::wake);
   }
 
-  public void wake() {
-    wake(isQueued || replica.isHighPriority());
+  protected abstract void step();
+
+  /** Returns whether the replica has high priority because a request is waiting for it. */
+  public abstract boolean isHighPriority();
+
+  public final void wake() {
+    wake(isQueued || isHighPriority());
   }
 
   private void wake(boolean isHighPriority) {
@@ -51,7 +49,7 @@ public final class StepTrigger {
     }
   }
 
-  public void nudge() {
+  public final void nudge() {
     if (!isQueued) {
       isQueued = true;
       scheduler.addHighPriority(this);
@@ -62,27 +60,23 @@ public final class StepTrigger {
    * Reports an event that needs no step in a stable view, but that a replica outside one may be
    * waiting for.
    */
-  public void nudgeUnlessSettled() {
+  public final void nudgeUnlessSettled() {
     if (!isSettled) {
       wake();
     }
   }
 
-  public void setSettled(boolean isSettled, boolean isSequencer) {
+  public final void setSettled(boolean isSettled, boolean isSequencer) {
     this.isSettled = isSettled;
     this.isSequencer = isSequencer;
   }
 
-  public boolean isSettledFollower() {
+  public final boolean isSettledFollower() {
     return isSettled && !isSequencer;
   }
 
-  public boolean isQueued() {
+  public final boolean isQueued() {
     return isQueued;
-  }
-
-  public boolean isHighPriority() {
-    return replica.isHighPriority();
   }
 
   /**
@@ -90,31 +84,31 @@ public final class StepTrigger {
    * priority that the replica reported after its last step, because querying every replica would
    * itself make the turn long.
    */
-  public void wakeWithMany() {
+  public final void wakeWithMany() {
     wake(wasHighPriority);
   }
 
-  public void noteHighPriority(boolean isHighPriority) {
+  public final void noteHighPriority(boolean isHighPriority) {
     wasHighPriority = isHighPriority;
   }
 
-  public boolean isDisturbed() {
+  public final boolean isDisturbed() {
     return isDisturbed;
   }
 
   /** Returns whether the replica was woken, and not only nudged, since the last call. */
-  public boolean takeDisturbance() {
+  public final boolean takeDisturbance() {
     boolean was = isDisturbed;
     isDisturbed = false;
     return was;
   }
 
-  public long nowNanos() {
+  public final long nowNanos() {
     return clock.nanos();
   }
 
   /** Returns whether the deadline has passed. If not, schedules a step for the deadline. */
-  public boolean isPast(long deadlineNanos) {
+  public final boolean isPast(long deadlineNanos) {
     if (clock.nanos() >= deadlineNanos) {
       return true;
     }
@@ -123,13 +117,13 @@ public final class StepTrigger {
   }
 
   /** Returns a timer that nudges the replica, for a deadline that is usually cancelled. */
-  public Clock.Timer newNudgeTimer() {
+  public final Clock.Timer newNudgeTimer() {
     return clock.timer(this::nudge);
   }
 
-  void step() {
+  void stepAtHighPriority() {
     isQueued = false;
-    replica.step();
+    step();
   }
 
   /**
@@ -138,7 +132,7 @@ public final class StepTrigger {
   void stepAtLowPriority() {
     isQueuedAtLowPriority = false;
     if (isDisturbed && !isQueued) {
-      replica.step();
+      step();
     }
   }
 }

@@ -9,6 +9,9 @@ import tessera.group.api.Group.Traffic;
  * the last two windows, so that a single burst does not count as heavy traffic.
  */
 public final class TrafficMeter {
+  /** A replica need not report its position more often than every this many entries. */
+  public static final int RESOLUTION_ENTRIES = 8;
+
   private final SequencerBalancer balancer;
   private final boolean mayReserveServer;
   private long startNanos;

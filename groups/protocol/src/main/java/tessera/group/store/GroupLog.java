@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
@@ -32,63 +31,82 @@ import tessera.log.Ledger;
  *   on disk only | kept to send again | safe | logged, may yet be dropped
  *                ^ firstInMemory      ^ delivered                         ^ last
  * </pre>
+ *
+ * <p>A <em>landmark</em> is an entry that changes more of a {@link PrefixSummary} than its
+ * position: a view start, a token pass, or the group's first message. Any other entry only advances
+ * a counter.
  */
-public final class GroupLog {
+public final class GroupLog extends RingBuffer<LogEntry> {
   private final Ledger ledger;
   private final MemoryBudget memory;
   private final Encoder scratch;
-  private final Counter suffixesDropped;
-  private final RingBuffer<LogEntry> entries = new RingBuffer<>(1);
-  private final SpilledEntries spilled;
-  private final MutablePrefixSummary delivered = new MutablePrefixSummary();
-  private final MutablePrefixSummary logged = new MutablePrefixSummary();
+  private final GroupCounters counters;
   private long safePosition;
+  private long deliveredPosition;
   private long retainedAfter = Long.MAX_VALUE;
 
+  /** Is null until entries are spilled for the first time. */
+  private @Nullable SpilledEntries spilled;
+
+  // The summaries at the last landmark that was logged, and at the last that was delivered.
+  private PrefixSummary loggedLandmark = PrefixSummary.EMPTY;
+  private PrefixSummary deliveredLandmark = PrefixSummary.EMPTY;
+
+  // These copy the parts of the two summaries that every message needs.
+  private long lastView;
+  private long tokenPosition;
+  private int sequencer;
+  private @Nullable ServerId sequencerServer;
+  private boolean hasLoggedMessages;
+  private long deliveredViewNumber;
+  private boolean hasDeliveredMessages;
+
+  private int summaryVersion;
+
   public GroupLog(Ledger ledger, MemoryBudget memory, Encoder scratch, GroupCounters counters) {
+    super(1);
     this.scratch = scratch;
     this.ledger = ledger;
     this.memory = memory;
-    this.suffixesDropped = counters.suffixesDropped;
-    this.spilled = new SpilledEntries(entries, ledger, memory, counters.entriesSpilled);
+    this.counters = counters;
   }
 
   public PrefixSummary delivered() {
-    return delivered.prefix();
+    return deliveredLandmark.at(deliveredPosition);
   }
 
   public long deliveredPosition() {
-    return delivered.position();
+    return deliveredPosition;
   }
 
   public long deliveredViewNumber() {
-    return delivered.viewNumber();
+    return deliveredViewNumber;
   }
 
   public View deliveredView() {
-    return delivered.view();
+    return deliveredLandmark.view();
   }
 
   public PrefixSummary logged() {
-    return logged.prefix();
+    return loggedLandmark.at(last());
   }
 
   public long lastView() {
-    return logged.viewNumber();
+    return lastView;
   }
 
   /** Returns the index of the member that holds the token after the last entry. */
   public int sequencer() {
-    return logged.sequencer();
+    return sequencer;
   }
 
   public @Nullable ServerId sequencerServer() {
-    return logged.sequencerServer();
+    return sequencerServer;
   }
 
   /** Returns the position of the entry that gave the sequencer the token. */
   public long tokenPosition() {
-    return logged.tokenPosition();
+    return tokenPosition;
   }
 
   /**
@@ -96,19 +114,15 @@ public final class GroupLog {
    * changes.
    */
   public int summaryVersion() {
-    return logged.summaryVersion();
-  }
-
-  public long last() {
-    return logged.position();
+    return summaryVersion;
   }
 
   public long firstInMemory() {
-    return entries.first();
+    return first();
   }
 
   public LogEntry entry(long position) {
-    return entries.get(position);
+    return get(position);
   }
 
   /**
@@ -116,7 +130,7 @@ public final class GroupLog {
    * cannot tell, and returns false.
    */
   public boolean holds(Viewstamp point) {
-    return point.position() > delivered.position()
+    return point.position() > deliveredPosition
         ? point.position() <= last() && entry(point.position()).viewNumber() == point.view()
         : point.equals(delivered().end());
   }
@@ -156,26 +170,29 @@ public final class GroupLog {
   }
 
   public boolean hasSafeEntry() {
-    return isDeliverable(delivered.position() + 1);
+    return isDeliverable(deliveredPosition + 1);
   }
 
   public boolean isDeliverable(long position) {
-    return position <= safePosition && !spilled.has(position);
+    return position <= safePosition && !isSpilled(position);
   }
 
   public void spill() {
-    spilled.spillAfter(delivered.position());
+    if (spilled == null) {
+      spilled = new SpilledEntries(this, ledger, memory, counters.entriesSpilled);
+    }
+    spilled.spillAfter(deliveredPosition);
   }
 
   /** Reads the next spilled entries back from disk if they are safe, and then wakes the replica. */
   public void reload(int maxBytes, StepTrigger trigger) {
-    if (spilled.has(delivered.position() + 1)) {
+    if (spilled != null && spilled.has(deliveredPosition + 1)) {
       spilled.readBack(safePosition, maxBytes, trigger::wake);
     }
   }
 
   public boolean isSpilled(long position) {
-    return spilled.has(position);
+    return spilled != null && spilled.has(position);
   }
 
   /**
@@ -183,25 +200,28 @@ public final class GroupLog {
    * because a checkpoint is written together with all later entries.
    */
   public boolean hasSpilledAfter(long position) {
-    return spilled.hasAnyAfter(position);
+    return spilled != null && spilled.hasAnyAfter(position);
   }
 
   /** Returns the next safe entry and marks it as delivered. */
   public LogEntry takeSafeEntry() {
-    LogEntry entry = entry(delivered.position() + 1);
-    delivered.advance(entry);
+    LogEntry entry = entry(deliveredPosition + 1);
+    deliveredPosition++;
+    if (isLandmark(entry, hasDeliveredMessages)) {
+      setDelivered(deliveredLandmark.after(entry));
+    }
     return entry;
   }
 
   public boolean keepsDelivered() {
-    return entries.first() <= delivered.position();
+    return first() <= deliveredPosition;
   }
 
   /** Removes delivered entries up to the position from memory. */
   public void release(long position) {
-    long through = Math.min(Math.min(position, retainedAfter), delivered.position());
-    while (entries.first() <= through) {
-      memory.add(-entries.removeFirst().weight());
+    long through = Math.min(Math.min(position, retainedAfter), deliveredPosition);
+    while (first() <= through) {
+      memory.add(-removeFirst().weight());
     }
   }
 
@@ -213,8 +233,8 @@ public final class GroupLog {
   /** Returns the highest {@code seq} among the member's logged but undelivered messages. */
   public long lastUndeliveredSeqOf(Member member) {
     long seq = 0;
-    View view = delivered.view();
-    for (long position = delivered.position() + 1; position <= last(); position++) {
+    View view = deliveredLandmark.view();
+    for (long position = deliveredPosition + 1; position <= last(); position++) {
       LogEntry entry = entry(position);
       if (entry instanceof LogEntry.ViewStart start) {
         view = start.view();
@@ -228,7 +248,7 @@ public final class GroupLog {
 
   /** Returns whether {@link #read} can begin at the position. */
   public boolean keeps(long position) {
-    return position >= Math.min(entries.first(), ledger.firstIndex());
+    return position >= Math.min(first(), ledger.firstIndex());
   }
 
   /**
@@ -237,13 +257,13 @@ public final class GroupLog {
    * it, and a view change may be waiting for this only copy.
    */
   public void read(long from, long through, int maxBytes, Consumer<List<LogEntry>> done) {
-    if (from < entries.first() || (from <= through && hasSpilledAfter(from - 1))) {
-      boolean wasSpilled = spilled.has(from);
+    if (from < first() || (from <= through && hasSpilledAfter(from - 1))) {
+      boolean wasSpilled = isSpilled(from);
       ledger.read(
           from,
           maxBytes,
           records -> {
-            if (wasSpilled && spilled.has(from)) {
+            if (wasSpilled && isSpilled(from)) {
               SpilledEntries.requireReadable(records);
             }
             done.accept(records.stream().limit(through - from + 1).map(GroupLog::entryOf).toList());
@@ -320,53 +340,90 @@ public final class GroupLog {
   }
 
   public void erase() {
-    spilled.onDroppedFrom(0);
+    forgetSpilledFrom(0);
     clearMemory();
     ledger.erase();
   }
 
   private void add(LogEntry entry, long safeThrough) {
-    logged.advance(entry);
-    entries.add(entry);
+    invariant(
+        entry.position() == last() + 1 && entry.previousView() == lastView,
+        "each entry follows the one that it was ordered after");
+    addLast(entry);
+    summarize(entry);
     memory.add(entry.weight());
     markSafe(safeThrough);
   }
 
   private void dropFrom(long position) {
     invariant(position > safePosition, "a safe entry is never dropped");
-    suffixesDropped.increment();
-    spilled.onDroppedFrom(position);
-    while (entries.last() >= position) {
-      memory.add(-entries.removeLast().weight());
+    counters.suffixesDropped.increment();
+    forgetSpilledFrom(position);
+    while (last() >= position) {
+      memory.add(-removeLast().weight());
     }
-    logged.moveTo(delivered());
-    while (last() < entries.last()) {
-      logged.advance(entry(last() + 1));
+    setLogged(deliveredLandmark);
+    for (long kept = deliveredPosition + 1; kept <= last(); kept++) {
+      summarize(entry(kept));
+    }
+  }
+
+  private void summarize(LogEntry entry) {
+    if (isLandmark(entry, hasLoggedMessages)) {
+      setLogged(loggedLandmark.after(entry));
+    }
+  }
+
+  private static boolean isLandmark(LogEntry entry, boolean followsMessages) {
+    return !(followsMessages && entry instanceof LogEntry.Message);
+  }
+
+  private void setLogged(PrefixSummary landmark) {
+    loggedLandmark = landmark;
+    lastView = landmark.view().number();
+    tokenPosition = landmark.tokenPosition();
+    sequencer = landmark.sequencer();
+    sequencerServer =
+        landmark.position() == 0 ? null : landmark.view().members().get(sequencer).server();
+    hasLoggedMessages = landmark.hasMessages();
+    summaryVersion++;
+  }
+
+  private void setDelivered(PrefixSummary landmark) {
+    deliveredLandmark = landmark;
+    deliveredPosition = landmark.position();
+    deliveredViewNumber = landmark.view().number();
+    hasDeliveredMessages = landmark.hasMessages();
+  }
+
+  private void forgetSpilledFrom(long position) {
+    if (spilled != null) {
+      spilled.onDroppedFrom(position);
     }
   }
 
   private void jumpTo(PrefixSummary prefix) {
-    invariant(prefix.position() >= delivered.position(), "delivery never goes back");
+    invariant(prefix.position() >= deliveredPosition, "delivery never goes back");
     // Entries that follow the snapshot may have been acknowledged, so they are kept. Any others
     // contradict what was delivered, and can never become safe.
     boolean continuesIt = holds(prefix.end());
-    delivered.moveTo(prefix);
+    setDelivered(prefix);
     invariant(!continuesIt || !hasSpilledAfter(prefix.position()), "what stays is in memory");
-    spilled.onDroppedFrom(0);
+    forgetSpilledFrom(0);
     if (continuesIt) {
       release(prefix.position());
     } else {
       invariant(safePosition <= prefix.position(), "a safe entry is never dropped");
       clearMemory();
-      entries.startAt(prefix.position() + 1);
-      logged.moveTo(prefix);
+      startAt(prefix.position() + 1);
+      setLogged(prefix);
     }
     markSafe(prefix.position());
   }
 
   private void clearMemory() {
-    while (entries.size() > 0) {
-      memory.add(-entries.removeFirst().weight());
+    while (size() > 0) {
+      memory.add(-removeFirst().weight());
     }
   }
 

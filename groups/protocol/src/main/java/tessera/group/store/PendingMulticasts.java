@@ -9,7 +9,7 @@ import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
 
 /** A replica's own messages, from the time they are multicast until the replica delivers them. */
-public final class PendingMulticasts {
+public final class PendingMulticasts extends RingBuffer<Multicast> {
   /** The send window. It bounds how many of one sender's messages every other component holds. */
   static final int MAX_MESSAGES = 4096;
 
@@ -21,21 +21,20 @@ public final class PendingMulticasts {
    */
   private static final int SCARCE_BYTES = 16 << 10;
 
-  private final RingBuffer<Multicast> messages;
   private final MemoryBudget memory;
   private final StepTrigger trigger;
   private long bytes;
   private long lastBulkySeq;
 
   public PendingMulticasts(long firstSeq, MemoryBudget memory, StepTrigger trigger) {
-    this.messages = new RingBuffer<>(firstSeq);
+    super(firstSeq);
     this.memory = memory;
     this.trigger = trigger;
   }
 
   public long add(Multicast.Audience audience, byte[] payload) {
-    var message = new Multicast(messages.last() + 1, audience, payload);
-    messages.add(message);
+    var message = new Multicast(last() + 1, audience, payload);
+    addLast(message);
     if (message.isBulky()) {
       lastBulkySeq = message.seq();
     }
@@ -45,14 +44,14 @@ public final class PendingMulticasts {
   }
 
   public boolean hasRoom() {
-    return messages.size() < MAX_MESSAGES
+    return size() < MAX_MESSAGES
         && bytes < (memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
         && !memory.isOverdrawn();
   }
 
   public boolean hasAnyFor(Multicast.Audience audience) {
     return LongStream.rangeClosed(firstSeq(), lastSeq())
-        .anyMatch(seq -> messages.get(seq).audience() == audience);
+        .anyMatch(seq -> get(seq).audience() == audience);
   }
 
   public boolean isEmpty() {
@@ -60,11 +59,11 @@ public final class PendingMulticasts {
   }
 
   public long firstSeq() {
-    return messages.first();
+    return first();
   }
 
   public long lastSeq() {
-    return messages.last();
+    return last();
   }
 
   public boolean hasBulkyAfter(long seq) {
@@ -72,16 +71,16 @@ public final class PendingMulticasts {
   }
 
   public @Nullable Multicast find(long seq) {
-    return messages.has(seq) ? messages.get(seq) : null;
+    return has(seq) ? get(seq) : null;
   }
 
   /** Removes a delivered message. Returns false if the message had been abandoned. */
   public boolean onDelivered(long seq) {
-    if (seq < messages.first()) {
+    if (seq < first()) {
       return false;
     }
-    invariant(seq == messages.first(), "a member's messages are delivered in the order sent");
-    account(-messages.removeFirst().weight());
+    invariant(seq == first(), "a member's messages are delivered in the order sent");
+    account(-removeFirst().weight());
     return true;
   }
 
@@ -97,7 +96,7 @@ public final class PendingMulticasts {
 
   public void giveUp() {
     while (!isEmpty()) {
-      account(-messages.removeFirst().weight());
+      account(-removeFirst().weight());
     }
   }
 

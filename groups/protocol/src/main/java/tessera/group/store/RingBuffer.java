@@ -8,30 +8,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * A growable circular buffer of consecutively numbered items. Items are added at the end, and
  * removed at either end.
+ *
+ * <p>Its users extend it instead of holding it. They are read for every message, and a quiet
+ * group's objects are never in the CPU cache, so each further object would cost a cache miss.
  */
-public final class RingBuffer<T> {
+public abstract class RingBuffer<T> {
   private static final int LEAST_CAPACITY = 4;
 
   private @Nullable Object[] items = new Object[LEAST_CAPACITY];
   private long first;
   private int size;
 
-  public RingBuffer(long first) {
+  protected RingBuffer(long first) {
     this.first = first;
   }
 
-  public long first() {
+  protected final long first() {
     return first;
   }
 
   /**
    * Returns the number of the last item, which is {@link #first} minus one if the buffer is empty.
    */
-  public long last() {
+  public final long last() {
     return first + size - 1;
   }
 
-  public int size() {
+  protected final int size() {
     return size;
   }
 
@@ -52,14 +55,14 @@ public final class RingBuffer<T> {
     return replaced;
   }
 
-  public void add(T item) {
+  protected final void addLast(T item) {
     if (size == items.length) {
       resize(2 * size);
     }
     items[slot(first + size++)] = item;
   }
 
-  public T removeFirst() {
+  protected final T removeFirst() {
     T item = get(first);
     items[slot(first++)] = null;
     if (--size == 0 && items.length > 16 * LEAST_CAPACITY) {

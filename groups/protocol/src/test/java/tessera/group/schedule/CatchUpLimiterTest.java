@@ -37,7 +37,7 @@ final class CatchUpLimiterTest {
   /** Each takes no time, so that only the permits' own timer moves things on. */
   private void catchUpAll(long bytes) {
     for (int i = 0; i < REPLICAS; i++) {
-      new CatchUp(bytes).trigger.wake();
+      new CatchUp(bytes).wake();
     }
     while (true) {
       while (!scheduler.isEmpty()) {
@@ -51,11 +51,11 @@ final class CatchUpLimiterTest {
     }
   }
 
-  private final class CatchUp implements StepTrigger.Steppable {
-    final StepTrigger trigger = new StepTrigger(clock, scheduler, this);
+  private final class CatchUp extends StepTrigger {
     private final long bytes;
 
     CatchUp(long bytes) {
+      super(clock, scheduler);
       this.bytes = bytes;
     }
 
@@ -66,7 +66,7 @@ final class CatchUpLimiterTest {
 
     @Override
     public void step() {
-      if (limiter.tryAcquire(trigger)) {
+      if (limiter.tryAcquire(this)) {
         begunNanos.add(clock.nanos());
         limiter.release(bytes);
       }

@@ -33,7 +33,7 @@ final class StepSchedulerTest {
 
   private List<Integer> stepsPerTurn(long otherWorkNanos, long stepNanos) {
     for (int i = 0; i < 1_000; i++) {
-      new StepTrigger(clock, scheduler, new IdleReplica()).wake();
+      new IdleReplica().wake();
     }
     var counts = new ArrayList<Integer>();
     while (!scheduler.isEmpty()) {
@@ -45,7 +45,11 @@ final class StepSchedulerTest {
     return counts;
   }
 
-  private final class IdleReplica implements StepTrigger.Steppable {
+  private final class IdleReplica extends StepTrigger {
+    IdleReplica() {
+      super(clock, scheduler);
+    }
+
     @Override
     public void step() {
       steps++;
