@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.link.Links;
@@ -47,15 +47,17 @@ final class ConflatingQueue implements Links.Source {
   }
 
   @Override
-  public byte @Nullable [] poll(Member peer) {
+  public boolean poll(Member peer, Encoder out) {
     while (!byTopic.isEmpty()) {
       Waiting waiting = takeOldest();
       if (clock.nanos() - waiting.sinceNanos() < STALE_NANOS) {
-        return waiting.message().toBytes();
+        byte[] message = waiting.message().toBytes();
+        out.raw(message, 0, message.length);
+        return true;
       }
       dropped.increment();
     }
-    return null;
+    return false;
   }
 
   private Waiting takeOldest() {

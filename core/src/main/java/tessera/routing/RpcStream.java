@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
 import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -114,30 +115,29 @@ final class RpcStream implements Links.Source {
   }
 
   @Override
-  public byte @Nullable [] poll(Member peer) {
+  public boolean poll(Member peer, Encoder out) {
     for (QueuedMessage queued = queue.peek(); queued != null; queued = queue.peek()) {
       byte[] bytes = queued.bytes;
       if (bytes != null) {
-        return nextFrame(queued, bytes);
+        writeFrame(queued, bytes, out);
+        return true;
       }
       queue.remove();
     }
-    return null;
+    return false;
   }
 
-  private byte[] nextFrame(QueuedMessage queued, byte[] bytes) {
+  private void writeFrame(QueuedMessage queued, byte[] bytes, Encoder out) {
     int length = Math.min(FRAME_BYTES, bytes.length - queued.sentBytes);
-    var frame = new byte[1 + length];
-    System.arraycopy(bytes, queued.sentBytes, frame, 1, length);
     queued.sent = queued.sentBytes + length == bytes.length;
-    frame[0] = (byte) ((queued.sentBytes == 0 ? FIRST : 0) | (queued.sent ? LAST : 0));
+    out.number((queued.sentBytes == 0 ? FIRST : 0) | (queued.sent ? LAST : 0));
+    out.raw(bytes, queued.sentBytes, length);
     queued.sentBytes += length;
     if (queued.sent) {
       queued.account(-bytes.length);
       queued.bytes = null;
       queue.remove();
     }
-    return frame;
   }
 
   /** Accepts a frame from the peer, and returns the message that it completes, if any. */

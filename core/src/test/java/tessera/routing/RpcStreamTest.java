@@ -60,10 +60,11 @@ class RpcStreamTest {
   private List<byte[]> carry(int maxFrames) {
     var messages = new ArrayList<byte[]>();
     for (int i = 0; i < maxFrames; i++) {
-      byte[] frame = sender.poll(PEER);
-      if (frame == null) {
+      var out = new Encoder();
+      if (!sender.poll(PEER, out)) {
         break;
       }
+      byte[] frame = out.toBytes();
       assertThat(frame.length).isLessThanOrEqualTo(Links.MAX_MESSAGE_BYTES);
       Decoder message = receiver.onFrame(frame);
       if (message != null) {

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,10 +30,13 @@ final class DatagramSender {
 
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  private record OutgoingDatagram(InetSocketAddress to, byte[] datagram) {}
+  /** A reusable buffer that the kernel reads directly. There are at most {@link #MAX_WAITING}. */
+  private static final class OutgoingDatagram {
+    final ByteBuffer bytes = ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES);
+    @Nullable InetSocketAddress to;
+  }
 
   private final DatagramChannel channel;
-  private final ByteBuffer leaving = ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES);
   private final Queue<OutgoingDatagram> waiting = new SpscArrayQueue<>(MAX_WAITING);
   private final LongAdder unsent = new LongAdder();
   private final boolean hasSpareCore = Runtime.getRuntime().availableProcessors() > 2;
@@ -41,6 +45,13 @@ final class DatagramSender {
   /** The thread that is sending holds this lock. The event loop never waits for it. */
   private final Lock sending = new ReentrantLock();
 
+  /** Takes the buffers of sent datagrams back to the event loop. */
+  private final Queue<OutgoingDatagram> sent = new SpscArrayQueue<>(MAX_WAITING);
+
+  /** The event loop uses this as a stack, so that it keeps to a few buffers even after a burst. */
+  private final ArrayDeque<OutgoingDatagram> free = new ArrayDeque<>();
+
+  private int buffers;
   private volatile boolean closed;
 
   DatagramSender(DatagramChannel channel) {
@@ -53,10 +64,27 @@ final class DatagramSender {
     return unsent.sum();
   }
 
-  void add(@Nullable InetSocketAddress to, byte[] datagram) {
-    if (to == null || !waiting.offer(new OutgoingDatagram(to, datagram))) {
+  /** Queues a copy of the buffer's first bytes. */
+  void add(@Nullable InetSocketAddress to, byte[] buffer, int length) {
+    OutgoingDatagram outgoing = to == null ? null : acquire();
+    if (outgoing == null) {
       unsent.increment();
+      return;
     }
+    outgoing.to = to;
+    outgoing.bytes.clear().put(buffer, 0, length).flip();
+    waiting.add(outgoing);
+  }
+
+  private @Nullable OutgoingDatagram acquire() {
+    for (OutgoingDatagram done = sent.poll(); done != null; done = sent.poll()) {
+      free.push(done);
+    }
+    if (free.isEmpty() && buffers < MAX_WAITING) {
+      buffers++;
+      return new OutgoingDatagram();
+    }
+    return free.poll();
   }
 
   void flush() {
@@ -90,7 +118,7 @@ final class DatagramSender {
         if (!trySend(next)) {
           return false;
         }
-        waiting.remove();
+        sent.add(waiting.remove());
       }
       return true;
     } finally {
@@ -100,7 +128,7 @@ final class DatagramSender {
 
   private boolean trySend(OutgoingDatagram outgoing) {
     try {
-      return channel.send(leaving.clear().put(outgoing.datagram()).flip(), outgoing.to()) > 0;
+      return channel.send(outgoing.bytes, outgoing.to) > 0;
     } catch (IOException | UnsupportedAddressTypeException noRoute) {
       unsent.increment();
       return true;

@@ -2,6 +2,7 @@ package tessera.io;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,11 +124,16 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void write(long segment, int offset, byte[] bytes, Runnable synced) {
+    writeFrom(segment, offset, bytes, bytes.length, synced);
+  }
+
+  @Override
+  public void writeFrom(long segment, int offset, byte[] buffer, int length, Runnable synced) {
     submit(
         writer,
         () -> {
           long startNanos = System.nanoTime();
-          files.write(segment, offset, bytes);
+          files.write(segment, offset, ByteBuffer.wrap(buffer, 0, length));
           long tookNanos = System.nanoTime() - startNanos;
           return () -> {
             syncTimes.record(tookNanos);

@@ -140,9 +140,9 @@ final class SegmentFiles implements Closeable {
     return bytes;
   }
 
-  void write(long segment, int offset, byte[] bytes) throws IOException {
+  void write(long segment, int offset, ByteBuffer bytes) throws IOException {
     FileChannel channel = channel(segment);
-    writeFully(channel, ByteBuffer.wrap(bytes), offset);
+    writeFully(channel, bytes, offset);
     channel.force(false);
   }
 

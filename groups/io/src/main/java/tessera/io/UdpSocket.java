@@ -10,7 +10,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.runtime.Network;
@@ -20,12 +20,26 @@ import tessera.runtime.Network;
  * sent once per turn.
  */
 final class UdpSocket implements Network, Closeable {
+  /** Takes one datagram. The address and the bytes are valid only during the call. */
+  interface Receiver {
+    void onDatagram(Supplier<Address> from, byte[] buffer, int length);
+  }
+
+  /** Formats a source address on demand, because a datagram within a session does not need it. */
+  private record Source(InetSocketAddress socket) implements Supplier<Address> {
+    @Override
+    public Address get() {
+      return AddressResolver.addressOf(socket);
+    }
+  }
+
   /** Enough for a burst from every neighbour. Linux grants at most {@code net.core.rmem_max}. */
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
   /** This is longer than any valid datagram, so that a truncated one cannot look complete. */
   private final ByteBuffer arriving = ByteBuffer.allocateDirect(2048);
 
+  private final byte[] arrived = new byte[arriving.capacity()];
   private final AddressResolver addresses;
   private final DatagramChannel channel;
   private final Selector selector;
@@ -57,7 +71,12 @@ final class UdpSocket implements Network, Closeable {
 
   @Override
   public void send(Address to, byte[] datagram) {
-    sender.add(addresses.socketOf(to), datagram);
+    sendCopy(to, datagram, datagram.length);
+  }
+
+  @Override
+  public void sendCopy(Address to, byte[] buffer, int length) {
+    sender.add(addresses.socketOf(to), buffer, length);
   }
 
   /**
@@ -66,7 +85,7 @@ final class UdpSocket implements Network, Closeable {
    */
   @Override
   public void reply(Address unauthenticatedSender, byte[] datagram) {
-    sender.add(AddressResolver.literalOf(unauthenticatedSender), datagram);
+    sender.add(AddressResolver.literalOf(unauthenticatedSender), datagram, datagram.length);
   }
 
   void flush() {
@@ -77,15 +96,15 @@ final class UdpSocket implements Network, Closeable {
    * Passes received datagrams to the receiver until there are no more or a limit is reached, and
    * returns their number.
    */
-  int receive(int max, long maxNanos, BiConsumer<Address, byte[]> receiver) {
+  int receive(int max, long maxNanos, Receiver receiver) {
     try {
       long startNanos = System.nanoTime();
       int count = 0;
       isBacklogged = false;
       while (!isBacklogged && channel.receive(arriving.clear()) instanceof InetSocketAddress from) {
-        byte[] datagram = new byte[arriving.flip().remaining()];
-        arriving.get(datagram);
-        receiver.accept(AddressResolver.addressOf(from), datagram);
+        int length = arriving.position();
+        arriving.get(0, arrived, 0, length);
+        receiver.onDatagram(new Source(from), arrived, length);
         isBacklogged = ++count == max || System.nanoTime() - startNanos >= maxNanos;
       }
       return count;

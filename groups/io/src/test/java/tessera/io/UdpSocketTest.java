@@ -39,6 +39,17 @@ class UdpSocketTest {
   }
 
   @Test
+  void theCallerMayReuseItsBufferBeforeTheTurnEnds() {
+    byte[] buffer = {1, 0};
+    socket.sendCopy(address, buffer, 1);
+    buffer[0] = 2;
+    socket.sendCopy(address, buffer, 1);
+    socket.flush();
+
+    assertThat(receive(2)).containsExactly(1, 2);
+  }
+
+  @Test
   void aDatagramThatCannotBeSentHoldsUpNoOther() {
     socket.send(new Address("255.255.255.255", 9), new byte[] {1});
     socket.send(address, new byte[] {2});
@@ -54,7 +65,7 @@ class UdpSocketTest {
     socket.flush();
     socket.await(HOURS.toNanos(1));
 
-    assertThat(socket.receive(256, 0, (from, datagram) -> {})).isOne();
+    assertThat(socket.receive(256, 0, (from, datagram, length) -> {})).isOne();
     assertThat(socket.isBacklogged()).isTrue();
     assertThat(receive(1)).containsExactly(2);
   }
@@ -63,7 +74,8 @@ class UdpSocketTest {
     var firstBytes = new ArrayList<Integer>();
     while (firstBytes.size() < count && !Thread.currentThread().isInterrupted()) {
       socket.await(HOURS.toNanos(1));
-      socket.receive(count, Long.MAX_VALUE, (from, datagram) -> firstBytes.add((int) datagram[0]));
+      socket.receive(
+          count, Long.MAX_VALUE, (from, datagram, length) -> firstBytes.add((int) datagram[0]));
     }
     return firstBytes;
   }

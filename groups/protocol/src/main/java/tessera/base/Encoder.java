@@ -61,10 +61,14 @@ public final class Encoder {
   }
 
   public Encoder bytes(byte[] value) {
-    number(value.length);
-    reserve(value.length);
-    System.arraycopy(value, 0, buffer, size, value.length);
-    size += value.length;
+    return number(value.length).raw(value, 0, value.length);
+  }
+
+  /** Writes bytes as they are, without their length. */
+  public Encoder raw(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
     return this;
   }
 

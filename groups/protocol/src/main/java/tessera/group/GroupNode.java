@@ -1,6 +1,7 @@
 package tessera.group;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tessera.base.Address;
 import tessera.base.Member;
@@ -77,8 +78,13 @@ public final class GroupNode {
   }
 
   public void onDatagram(Address from, byte[] datagram) {
+    onDatagram(() -> from, datagram, datagram.length);
+  }
+
+  /** See {@link DatagramLinks#onDatagram(Supplier, byte[], int)}. */
+  public void onDatagram(Supplier<Address> from, byte[] buffer, int length) {
     if (!stopped) {
-      links.onDatagram(from, datagram);
+      links.onDatagram(from, buffer, length);
     }
   }
 

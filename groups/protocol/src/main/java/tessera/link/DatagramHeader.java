@@ -1,6 +1,8 @@
 package tessera.link;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import tessera.base.Formats;
 
 /**
@@ -38,23 +40,32 @@ final class DatagramHeader {
    */
   static final int MIN_DATAGRAM_BYTES = HEADER_BYTES + TAG_BYTES;
 
+  private static final int SESSION = PREFIX_BYTES;
+  private static final int NUMBER = SESSION + Long.BYTES;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private DatagramHeader() {}
 
   /** Allocates a datagram and fills in its header. */
   static byte[] allocate(byte kind, long session, long number, int bodyBytes) {
-    return ByteBuffer.allocate(MIN_DATAGRAM_BYTES + bodyBytes)
-        .put(VERSION)
-        .put(kind)
-        .putLong(session)
-        .putLong(number)
-        .array();
+    byte[] datagram = new byte[MIN_DATAGRAM_BYTES + bodyBytes];
+    write(datagram, kind, session, number);
+    return datagram;
+  }
+
+  static void write(byte[] datagram, byte kind, long session, long number) {
+    datagram[0] = VERSION;
+    datagram[1] = kind;
+    LONG.set(datagram, SESSION, session);
+    LONG.set(datagram, NUMBER, number);
   }
 
   static long session(byte[] datagram) {
-    return ByteBuffer.wrap(datagram).getLong(PREFIX_BYTES);
+    return (long) LONG.get(datagram, SESSION);
   }
 
   static long number(byte[] datagram) {
-    return ByteBuffer.wrap(datagram).getLong(PREFIX_BYTES + Long.BYTES);
+    return (long) LONG.get(datagram, NUMBER);
   }
 }

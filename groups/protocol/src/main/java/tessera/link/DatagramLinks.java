@@ -1,7 +1,9 @@
 package tessera.link;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -109,16 +111,23 @@ public final class DatagramLinks implements Links {
 
   /** Handles an untrusted incoming datagram. {@code from} is never used to identify the sender. */
   public void onDatagram(Address from, byte[] datagram) {
-    if (datagram.length < DatagramHeader.MIN_DATAGRAM_BYTES
-        || datagram.length > Network.MAX_DATAGRAM_BYTES) {
+    onDatagram(() -> from, datagram, datagram.length);
+  }
+
+  /**
+   * Handles a datagram that fills the first bytes of a buffer, which the caller may reuse
+   * afterwards. The source address is asked for only outside a session, and only during the call.
+   */
+  public void onDatagram(Supplier<Address> from, byte[] buffer, int length) {
+    if (length < DatagramHeader.MIN_DATAGRAM_BYTES || length > Network.MAX_DATAGRAM_BYTES) {
       endpoint.metrics.count(DropReason.MALFORMED);
-    } else if (datagram[0] != DatagramHeader.VERSION) {
+    } else if (buffer[0] != DatagramHeader.VERSION) {
       endpoint.metrics.count(DropReason.UNKNOWN_VERSION);
     } else {
-      switch (datagram[1]) {
-        case DatagramHeader.SEALED -> onSealed(from, datagram);
-        case DatagramHeader.HELLO -> handshakes.onHello(from, datagram);
-        case DatagramHeader.PROMPT -> statelessReset.onPrompt(datagram);
+      switch (buffer[1]) {
+        case DatagramHeader.SEALED -> onSealed(from, buffer, length);
+        case DatagramHeader.HELLO -> handshakes.onHello(from.get(), Arrays.copyOf(buffer, length));
+        case DatagramHeader.PROMPT -> statelessReset.onPrompt(Arrays.copyOf(buffer, length));
         default -> endpoint.metrics.count(DropReason.MALFORMED);
       }
     }
@@ -251,12 +260,12 @@ public final class DatagramLinks implements Links {
     return handshakes.isNameTaken();
   }
 
-  private void onSealed(Address from, byte[] datagram) {
+  private void onSealed(Supplier<Address> from, byte[] datagram, int length) {
     Link link = linkTable.findBySession(DatagramHeader.session(datagram));
     if (link == null) {
-      statelessReset.onUnknownSession(from, datagram);
+      statelessReset.onUnknownSession(from.get(), datagram);
     } else {
-      link.onSealed(datagram);
+      link.onSealed(datagram, length);
       handshakes.onSealed(link);
     }
   }

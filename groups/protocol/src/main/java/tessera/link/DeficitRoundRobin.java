@@ -3,6 +3,7 @@ package tessera.link;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.link.Links.Channel;
 import tessera.link.Links.Source;
@@ -137,15 +138,15 @@ final class DeficitRoundRobin {
       return stream;
     }
 
-    byte @Nullable [] poll(Member peer) {
+    boolean poll(Member peer, Encoder out) {
       // The flag is cleared first, so that a wake from within the poll is not lost.
       awake = false;
-      byte[] message = source.poll(peer);
-      awake |= message != null;
-      if (message != null && !isOrdered) {
+      boolean hasMessage = source.poll(peer, out);
+      awake |= hasMessage;
+      if (hasMessage && !isOrdered) {
         stream = StreamKey.next(stream);
       }
-      return message;
+      return hasMessage;
     }
 
     void charge(int bytes) {

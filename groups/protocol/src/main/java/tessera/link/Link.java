@@ -161,8 +161,8 @@ final class Link {
     markReady();
   }
 
-  void onSealed(byte[] datagram) {
-    if (session != null && session.onDatagram(datagram, clock.nanos())) {
+  void onSealed(byte[] datagram, int length) {
+    if (session != null && session.onDatagram(datagram, length, clock.nanos())) {
       hellos.reset(clock.nanos());
       markReady();
     }

@@ -3,13 +3,11 @@ package tessera.link;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.MalformedException;
 import tessera.base.Member;
-import tessera.link.SendBuffer.Sent;
 import tessera.runtime.Clock;
 
 /**
@@ -51,8 +49,9 @@ final class LinkSession {
   private final LinkListeners listeners;
   private final ReplayWindow replayWindow;
   private final CongestionWindow window = new CongestionWindow();
-  private final LossDetector lossDetector = new LossDetector(window);
+  private final LossDetector lossDetector;
   private final ReceiveBuffer receiveBuffer;
+  private final SendWindow sendWindow;
   private final SendBuffer sendBuffer;
   private final DeficitRoundRobin scheduler;
 
@@ -90,7 +89,9 @@ final class LinkSession {
     this.nextNumber = from.nextNumber();
     this.highestPrompted = from.highestPrompted();
     this.replayWindow = new ReplayWindow(from.highestArrived());
-    this.sendBuffer = new SendBuffer(from.nextFrame(), peer, scheduler, endpoint.metrics.heldBytes);
+    this.sendWindow = new SendWindow(from.nextFrame());
+    this.sendBuffer = new SendBuffer(sendWindow, peer, scheduler, endpoint);
+    this.lossDetector = new LossDetector(window, sendWindow);
     this.receiveBuffer =
         new ReceiveBuffer(
             from.deliveredBelow(),
@@ -129,7 +130,7 @@ final class LinkSession {
             nextNumber,
             replayWindow.highest(),
             Math.max(highestPrompted, lossDetector.highestAcked()),
-            sendBuffer.nextFrame(),
+            sendWindow.next(),
             receiveBuffer.deliveredBelow())
         : null;
   }
@@ -201,12 +202,12 @@ final class LinkSession {
   }
 
   /** Processes an incoming datagram. Returns false if it was dropped. */
-  boolean onDatagram(byte[] datagram, long nowNanos) {
+  boolean onDatagram(byte[] datagram, int datagramBytes, long nowNanos) {
     long number = DatagramHeader.number(datagram);
     if (!replayWindow.isNew(number)) {
       return drop(DropReason.REPLAYED);
     }
-    int length = cipherOf(datagram).open(datagram, endpoint.plaintext);
+    int length = cipherOf(datagram).open(datagram, datagramBytes, endpoint.plaintext);
     if (length < 0) {
       return drop(DropReason.UNAUTHENTIC);
     }
@@ -253,11 +254,10 @@ final class LinkSession {
         heldUntilNanos = lossDetector.pacedUntilNanos();
         break;
       }
-      List<Sent> frames = fill(nowNanos);
-      if (frames.isEmpty()) {
+      if (!fill(nowNanos)) {
         break;
       }
-      send(frames, ackUrgency(isPrompt), nowNanos);
+      send(ackUrgency(isPrompt), nowNanos);
     }
     if (lossDetector.isProbeDue(nowNanos)) {
       probe(nowNanos);
@@ -267,7 +267,7 @@ final class LinkSession {
         endpoint.metrics.acksSent.increment();
       }
       begin(nowNanos);
-      send(List.of(), AckUrgency.LAZY, nowNanos);
+      send(AckUrgency.LAZY, nowNanos);
     }
   }
 
@@ -297,7 +297,7 @@ final class LinkSession {
       }
     }
     Ack ack = payload.ack();
-    return ack.highest() < nextNumber && sendBuffer.hasSentFramesBelow(ack.framesBelow());
+    return ack.highest() < nextNumber && ack.framesBelow() <= sendWindow.next();
   }
 
   private void accept(long number, DatagramPayload payload, long nowNanos) {
@@ -316,26 +316,27 @@ final class LinkSession {
     }
   }
 
-  /** Fills a datagram with retransmissions first and then new frames, as far as they fit. */
-  private List<Sent> fill(long nowNanos) {
+  /**
+   * Fills a datagram with retransmissions first and then new frames, as far as they fit. Returns
+   * whether there were any.
+   */
+  private boolean fill(long nowNanos) {
     PayloadWriter writer = begin(nowNanos);
-    var frames = new ArrayList<Sent>();
     while (writer.room() >= MIN_PIECE_BYTES) {
       boolean retransmitting = lossDetector.hasRetransmissions();
-      Sent sent =
+      long frame =
           retransmitting
               ? lossDetector.nextRetransmission(writer.room())
               : sendBuffer.next(writer.room());
-      if (sent == null) {
+      if (frame == SendWindow.NONE) {
         break;
       }
       if (retransmitting) {
-        endpoint.metrics.resentBytes.add(sent.frame.length());
+        endpoint.metrics.resentBytes.add(sendWindow.length(frame));
       }
-      writer.frame(sent.frame);
-      frames.add(sent);
+      writer.frame(sendWindow, frame);
     }
-    return frames;
+    return writer.hasFrames();
   }
 
   private long lazyDeadlineNanos(long nowNanos) {
@@ -354,16 +355,14 @@ final class LinkSession {
 
   private void probe(long nowNanos) {
     PayloadWriter writer = begin(nowNanos);
-    var frames = new ArrayList<Sent>();
-    for (Sent sent : lossDetector.probe(nowNanos)) {
-      if (!sent.acked && sent.frame.length() <= writer.room()) {
-        endpoint.metrics.resentBytes.add(sent.frame.length());
-        writer.frame(sent.frame);
-        frames.add(sent);
+    for (long frame : lossDetector.probe(nowNanos)) {
+      if (!sendWindow.isAcked(frame) && sendWindow.length(frame) <= writer.room()) {
+        endpoint.metrics.resentBytes.add(sendWindow.length(frame));
+        writer.frame(sendWindow, frame);
       }
     }
     endpoint.metrics.probesSent.increment();
-    send(frames, AckUrgency.NOW, nowNanos);
+    send(AckUrgency.NOW, nowNanos);
     if (!listeners.isMonitoring(peer.server())) {
       lossDetector.deferProbe(nowNanos - unansweredSinceNanos, nowNanos);
     }
@@ -375,9 +374,9 @@ final class LinkSession {
     return endpoint.writer;
   }
 
-  private void send(List<Sent> frames, AckUrgency urgency, long nowNanos) {
+  private void send(AckUrgency urgency, long nowNanos) {
     PayloadWriter writer = endpoint.writer;
-    if (urgency == AckUrgency.NOW || signal != Signal.NONE || !frames.isEmpty()) {
+    if (urgency == AckUrgency.NOW || signal != Signal.NONE || writer.hasFrames()) {
       unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
     }
     if (signal != Signal.NONE) {
@@ -392,12 +391,11 @@ final class LinkSession {
     }
     sentNanos = nowNanos;
     long number = nextNumber++;
-    byte[] datagram = writer.seal(ciphers.get(0), number);
-    if (!frames.isEmpty()) {
-      lossDetector.onSent(number, datagram.length, frames, urgency, nowNanos);
+    int length = endpoint.sendPayload(address, ciphers.get(0), number);
+    if (writer.hasFrames()) {
+      lossDetector.onSent(number, length, writer.frames(), urgency, nowNanos);
     }
     replayWindow.onAckSent();
-    endpoint.send(address, datagram);
   }
 
   private boolean drop(DropReason reason) {

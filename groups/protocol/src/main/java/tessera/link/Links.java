@@ -2,8 +2,10 @@ package tessera.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
@@ -25,11 +27,24 @@ public interface Links {
    */
   interface Source {
     /**
-     * Returns the next message for {@code peer}, of at most {@link #MAX_MESSAGE_BYTES}, or null to
-     * stop being polled until the next {@link Channel#wake}. It is never called from within a call
-     * to the links. The array is not copied, so it must not change afterwards.
+     * Writes the next message for {@code peer}, of at most {@link #MAX_MESSAGE_BYTES}, or returns
+     * false to stop being polled until the next {@link Channel#wake}. It is never called from
+     * within a call to the links.
+     *
+     * @param out is empty, and valid only during the call
      */
-    byte @Nullable [] poll(Member peer);
+    boolean poll(Member peer, Encoder out);
+
+    /** Adapts a supplier of encoded messages, which returns null when it has none. */
+    static Source of(Supplier<byte @Nullable []> messages) {
+      return (peer, out) -> {
+        byte[] message = messages.get();
+        if (message != null) {
+          out.raw(message, 0, message.length);
+        }
+        return message != null;
+      };
+    }
   }
 
   /** The sending end of one stream to one peer. An idle one costs only its own few fields. */

@@ -1,6 +1,7 @@
 package tessera.link;
 
 import tessera.base.Address;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.runtime.Network;
 
@@ -14,9 +15,11 @@ final class LocalEndpoint {
   long gapNanos;
 
   // These buffers are shared, because only one datagram is written and one read at a time.
+  final Encoder message = new Encoder();
   final PayloadWriter writer = new PayloadWriter();
   final byte[] plaintext = new byte[Network.MAX_DATAGRAM_BYTES];
 
+  private final byte[] sealed = new byte[Network.MAX_DATAGRAM_BYTES];
   private final Network network;
   private long cluster;
 
@@ -41,17 +44,25 @@ final class LocalEndpoint {
   }
 
   void send(Address to, byte[] datagram) {
-    count(datagram);
+    count(datagram.length);
     network.send(to, datagram);
   }
 
+  /** Encrypts and sends what the {@link #writer} holds, and returns the datagram's length. */
+  int sendPayload(Address to, SessionCipher cipher, long number) {
+    int length = writer.seal(cipher, number, sealed);
+    count(length);
+    network.sendCopy(to, sealed, length);
+    return length;
+  }
+
   void reply(Address source, byte[] datagram) {
-    count(datagram);
+    count(datagram.length);
     network.reply(source, datagram);
   }
 
-  private void count(byte[] datagram) {
+  private void count(int datagramBytes) {
     metrics.datagramsSent.increment();
-    metrics.sentBytes.add(datagram.length);
+    metrics.sentBytes.add(datagramBytes);
   }
 }

@@ -4,9 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tessera.link.SendBuffer.Sent;
+import org.agrona.collections.LongArrayQueue;
 import tessera.runtime.Clock;
 
 /**
@@ -46,19 +44,20 @@ final class LossDetector {
   /** Even a very narrow or lossy path passes a probe within this time, so longer is an outage. */
   private static final long SILENCE_NANOS = SECONDS.toNanos(1);
 
-  private record SentDatagram(long number, long sentNanos, int bytes, List<Sent> frames) {}
+  private record SentDatagram(long number, long sentNanos, int bytes, long[] frames) {}
 
   private final CongestionWindow window;
+  private final SendWindow sent;
   private final RttEstimator rtt = new RttEstimator();
 
   /** The datagrams in flight, oldest first. The congestion window bounds their number. */
   private final ArrayDeque<SentDatagram> inFlight = new ArrayDeque<>();
 
   /**
-   * The frames to retransmit. Each appears at most once, so the window of the {@link SendBuffer}
-   * bounds the queue.
+   * The frames to retransmit. Each appears at most once, so the {@link SendWindow} bounds the
+   * queue.
    */
-  private final ArrayDeque<Sent> retransmissions = new ArrayDeque<>();
+  private final LongArrayQueue retransmissions = new LongArrayQueue();
 
   private long highestAcked;
   private long highestAckedNanos;
@@ -68,7 +67,8 @@ final class LossDetector {
   private int probes;
   private long deferredUntilNanos;
 
-  LossDetector(CongestionWindow window) {
+  LossDetector(CongestionWindow window, SendWindow sent) {
+    this.sent = sent;
     this.window = window;
   }
 
@@ -88,7 +88,7 @@ final class LossDetector {
     return highestAcked;
   }
 
-  void onSent(long number, int bytes, List<Sent> frames, AckUrgency urgency, long nowNanos) {
+  void onSent(long number, int bytes, long[] frames, AckUrgency urgency, long nowNanos) {
     inFlight.addLast(new SentDatagram(number, nowNanos, bytes, frames));
     window.onSent(number, bytes);
     ackDelayNanos = urgency.delayNanos();
@@ -134,30 +134,31 @@ final class LossDetector {
     while (lossDueNanos() <= nowNanos) {
       SentDatagram lost = inFlight.removeFirst();
       window.onLost(lost.number(), lost.bytes());
-      for (Sent sent : lost.frames()) {
-        if (!sent.acked && !sent.awaitsRetransmission) {
-          sent.awaitsRetransmission = true;
-          retransmissions.addLast(sent);
+      for (long frame : lost.frames()) {
+        if (!sent.isAcked(frame) && !sent.awaitsRetransmission(frame)) {
+          sent.setAwaitsRetransmission(frame, true);
+          retransmissions.addLong(frame);
         }
       }
     }
   }
 
   /**
-   * Returns the next frame to retransmit, if there is one and it has at most {@code room} bytes.
+   * Returns the next frame to retransmit, if there is one and it has at most {@code room} bytes, or
+   * else {@link SendWindow#NONE}.
    */
-  @Nullable Sent nextRetransmission(int room) {
-    if (!hasRetransmissions() || retransmissions.getFirst().frame.length() > room) {
-      return null;
+  long nextRetransmission(int room) {
+    if (!hasRetransmissions() || sent.length(retransmissions.peekLong()) > room) {
+      return SendWindow.NONE;
     }
-    Sent sent = retransmissions.removeFirst();
-    sent.awaitsRetransmission = false;
-    return sent;
+    long frame = retransmissions.pollLong();
+    sent.setAwaitsRetransmission(frame, false);
+    return frame;
   }
 
   boolean hasRetransmissions() {
-    while (!retransmissions.isEmpty() && retransmissions.getFirst().acked) {
-      retransmissions.removeFirst();
+    while (!retransmissions.isEmpty() && sent.isAcked(retransmissions.peekLong())) {
+      retransmissions.pollLong();
     }
     return !retransmissions.isEmpty();
   }
@@ -172,11 +173,11 @@ final class LossDetector {
   }
 
   /** Records that a probe is being sent, and returns the frames that it should repeat. */
-  List<Sent> probe(long nowNanos) {
-    List<Sent> frames =
+  long[] probe(long nowNanos) {
+    long[] frames =
         probes < PROBES_WITH_FRAMES && window.gapNanos() == 0
             ? inFlight.getFirst().frames()
-            : List.of();
+            : new long[0];
     probes = Math.min(probes + 1, PROBES_BEFORE_BACKOFF + MAX_DOUBLINGS * probesPerDoubling());
     lastSentNanos = nowNanos;
     return frames;
@@ -200,8 +201,8 @@ final class LossDetector {
       rtt.onSample(nowNanos - datagram.sentNanos() - MICROSECONDS.toNanos(ack.heldMicros()));
     }
     window.onAcked(datagram.number(), datagram.bytes());
-    for (Sent sent : datagram.frames()) {
-      sent.acked = true;
+    for (long frame : datagram.frames()) {
+      sent.onAcked(frame);
     }
     probes = 0;
   }

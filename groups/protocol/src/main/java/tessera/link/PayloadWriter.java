@@ -2,6 +2,7 @@ package tessera.link;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.Arrays;
 import tessera.link.DatagramPayload.Item;
 import tessera.runtime.Network;
 
@@ -30,8 +31,14 @@ final class PayloadWriter {
   private final byte[] buffer = new byte[MAX_BYTES];
   private int size;
 
+  /** The numbers of the frames written so far. A frame takes at least five bytes. */
+  private final long[] frames = new long[MAX_BYTES / 5];
+
+  private int frameCount;
+
   void begin(long cluster, Ack ack) {
     size = 0;
+    frameCount = 0;
     for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
       buffer[size++] = (byte) (cluster >>> shift);
     }
@@ -54,17 +61,32 @@ final class PayloadWriter {
     return Math.min(free, MAX_FRAME_CONTENT_BYTES);
   }
 
-  void frame(StreamFrame frame) {
-    number((frame.last() ? Item.LAST_FRAME : Item.PARTIAL_FRAME).ordinal());
-    number(frame.number());
-    number(frame.previous() == 0 ? 0 : frame.number() - frame.previous());
-    number(frame.stream());
-    bytes(frame.bytes(), frame.offset(), frame.length());
+  void frame(SendWindow window, long frame) {
+    long previous = window.previous(frame);
+    int length = window.length(frame);
+    number((window.isLast(frame) ? Item.LAST_FRAME : Item.PARTIAL_FRAME).ordinal());
+    number(frame);
+    number(previous == SendWindow.NONE ? 0 : frame - previous);
+    number(window.stream(frame));
+    number(length);
+    window.copyContent(frame, buffer, size);
+    size += length;
+    frames[frameCount++] = frame;
+  }
+
+  boolean hasFrames() {
+    return frameCount > 0;
+  }
+
+  long[] frames() {
+    return Arrays.copyOf(frames, frameCount);
   }
 
   void signal(byte[] signal) {
     number(Item.SIGNAL.ordinal());
-    bytes(signal, 0, signal.length);
+    number(signal.length);
+    System.arraycopy(signal, 0, buffer, size, signal.length);
+    size += signal.length;
   }
 
   void ackUrgency(AckUrgency urgency) {
@@ -82,14 +104,9 @@ final class PayloadWriter {
     return size;
   }
 
-  byte[] seal(SessionCipher cipher, long number) {
-    return cipher.seal(number, buffer, size);
-  }
-
-  private void bytes(byte[] bytes, int offset, int length) {
-    number(length);
-    System.arraycopy(bytes, offset, buffer, size, length);
-    size += length;
+  /** Encrypts the payload into {@code datagram}, and returns the datagram's length. */
+  int seal(SessionCipher cipher, long number, byte[] datagram) {
+    return cipher.seal(number, buffer, size, datagram);
   }
 
   private void number(long value) {

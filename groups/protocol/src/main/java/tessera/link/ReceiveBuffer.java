@@ -1,9 +1,11 @@
 package tessera.link;
 
-import java.io.ByteArrayOutputStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
+import tessera.base.Encoder;
+import tessera.runtime.Network;
 
 /**
  * Reassembles each stream's messages from a session's frames, which may arrive out of order or
@@ -30,8 +32,14 @@ final class ReceiveBuffer {
   private final LongHashSet deliveredEarly = new LongHashSet();
   private final Long2ObjectHashMap<StreamFrame> waitingByPrevious = new Long2ObjectHashMap<>();
 
-  private final Long2ObjectHashMap<ByteArrayOutputStream> piecesByStream =
-      new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Encoder> piecesByStream = new Long2ObjectHashMap<>();
+
+  /**
+   * A small buffer for the next message in pieces. A full datagram usually ends in the middle of a
+   * message, which the next one completes.
+   */
+  private @Nullable Encoder spare;
+
   private long piecesBytes;
   private long deliveredBelow;
 
@@ -56,6 +64,12 @@ final class ReceiveBuffer {
   }
 
   void onFrame(StreamFrame frame) {
+    if (isEmpty() && frame.number() == deliveredBelow && frame.last()) {
+      // This is the usual case, and needs none of the tables.
+      deliveredBelow++;
+      delivery.deliver(frame);
+      return;
+    }
     if (isDelivered(frame.number())) {
       return;
     }
@@ -84,24 +98,28 @@ final class ReceiveBuffer {
   }
 
   private void assemble(StreamFrame frame) {
-    ByteArrayOutputStream pieces = piecesByStream.get(frame.stream());
+    Encoder pieces = piecesByStream.get(frame.stream());
     if (pieces == null && frame.last()) {
       delivery.deliver(frame);
       return;
     }
     if (pieces == null) {
-      pieces = new ByteArrayOutputStream(2 * frame.length());
+      pieces = spare != null ? spare.clear() : new Encoder(2 * frame.length());
+      spare = null;
       piecesByStream.put(frame.stream(), pieces);
     }
-    pieces.write(frame.bytes(), frame.offset(), frame.length());
+    pieces.raw(frame.bytes(), frame.offset(), frame.length());
     piecesBytes += frame.length();
     if (frame.last()) {
       piecesByStream.remove(frame.stream());
       piecesBytes -= pieces.size();
       if (pieces.size() <= Links.MAX_MESSAGE_BYTES) {
-        delivery.deliver(frame.with(pieces.toByteArray()));
+        delivery.deliver(frame.with(pieces.buffer(), pieces.size()));
       } else {
         malformed.increment();
+      }
+      if (pieces.size() <= Network.MAX_DATAGRAM_BYTES) {
+        spare = pieces;
       }
     }
   }

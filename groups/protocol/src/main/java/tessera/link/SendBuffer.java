@@ -2,17 +2,17 @@ package tessera.link;
 
 import static tessera.base.Invariants.invariant;
 
-import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
+import tessera.base.Encoder;
 import tessera.base.Member;
 
 /**
- * Splits a session's messages into frames and keeps each until it is acknowledged. Its limits
- * provide flow control: the peer's {@link ReceiveBuffer} never holds more than they allow.
+ * Splits a session's messages into frames, which a {@link SendWindow} keeps until they are
+ * acknowledged. Its limits provide flow control: the peer's {@link ReceiveBuffer} never holds more
+ * than they allow.
  */
 final class SendBuffer {
   /** The most bytes of content between the oldest unacknowledged frame and the newest. */
@@ -32,120 +32,81 @@ final class SendBuffer {
 
   static final int SHARE_BYTES = 32 << 10;
 
-  /** A frame that has been sent at least once. */
-  static final class Sent {
-    final StreamFrame frame;
-    boolean acked;
-    boolean awaitsRetransmission;
-
-    Sent(StreamFrame frame) {
-      this.frame = frame;
-    }
-  }
-
-  /** A message, and how much of it has been framed. */
-  private static final class Cursor {
+  /** What remains to be framed of a message that did not fit in one datagram. */
+  private static final class Remainder {
     final long stream;
-    final byte[] message;
+    final int messageBytes;
+    final byte[] bytes;
     int offset;
 
-    Cursor(long stream, byte[] message) {
+    Remainder(long stream, int messageBytes, byte[] bytes) {
       this.stream = stream;
-      this.message = message;
+      this.messageBytes = messageBytes;
+      this.bytes = bytes;
     }
   }
 
+  private final SendWindow window;
   private final Member peer;
   private final DeficitRoundRobin scheduler;
+  private final Encoder message;
   private final Counter allHeldBytes;
-  private final ArrayDeque<Sent> window = new ArrayDeque<>();
-
-  /** The newest frame of each stream that has one in the window. Any other stream maps to zero. */
-  private final Long2LongHashMap newestFrameByStream = new Long2LongHashMap(0);
 
   /**
    * Partly sent messages. They are keyed by stream, so that two channels on one stream cannot
    * interleave their fragments.
    */
-  private final Map<Long, Cursor> splitByStream = new LinkedHashMap<>();
+  private final Map<Long, Remainder> splitByStream = new LinkedHashMap<>();
 
-  private long nextFrame;
-  private long windowBytes;
   private long splitBytes;
   private long unframedBytes;
 
-  SendBuffer(long nextFrame, Member peer, DeficitRoundRobin scheduler, Counter allHeldBytes) {
-    this.allHeldBytes = allHeldBytes;
-    this.nextFrame = nextFrame;
+  SendBuffer(SendWindow window, Member peer, DeficitRoundRobin scheduler, LocalEndpoint endpoint) {
+    this.window = window;
     this.peer = peer;
     this.scheduler = scheduler;
+    this.message = endpoint.message;
+    this.allHeldBytes = endpoint.metrics.heldBytes;
   }
 
   /**
-   * Returns a new frame of at most {@code room} bytes, if flow control allows it and a source has
-   * data.
+   * Adds a frame of at most {@code room} bytes to the window and returns its number, if flow
+   * control allows it and a source has data. Otherwise it returns {@link SendWindow#NONE}.
    */
-  @Nullable Sent next(int room) {
-    if (window.size() >= StreamFrame.WINDOW || windowBytes >= WINDOW_BYTES) {
-      return null;
+  long next(int room) {
+    if (window.frames() >= StreamFrame.WINDOW || window.bytes() >= WINDOW_BYTES) {
+      return SendWindow.NONE;
     }
     if (!mayBegin()) {
       return splitByStream.isEmpty()
-          ? null
+          ? SendWindow.NONE
           : nextFragment(splitByStream.values().iterator().next(), room);
     }
     for (var channel = scheduler.next(); channel != null; channel = scheduler.next()) {
-      Cursor cursor = splitByStream.isEmpty() ? null : splitByStream.get(channel.stream());
-      if (cursor == null) {
-        byte[] message = channel.poll(peer);
-        if (message == null) {
-          continue;
-        }
-        invariant(message.length <= Links.MAX_MESSAGE_BYTES, "a message keeps to the size limit");
-        cursor = new Cursor(channel.stream(), message);
-        unframedBytes += message.length;
-        allHeldBytes.add(message.length);
+      Remainder remainder = splitByStream.isEmpty() ? null : splitByStream.get(channel.stream());
+      if (remainder != null || channel.poll(peer, message.clear())) {
+        long frame =
+            remainder != null
+                ? nextFragment(remainder, room)
+                : firstFragment(channel.stream(), room);
+        channel.charge(window.length(frame) + StreamFrame.MAX_OVERHEAD_BYTES);
+        return frame;
       }
-      Sent sent = nextFragment(cursor, room);
-      channel.charge(sent.frame.length() + StreamFrame.MAX_OVERHEAD_BYTES);
-      return sent;
     }
-    return null;
+    return SendWindow.NONE;
   }
 
-  /**
-   * Releases the oldest frames, as far as they were acknowledged individually or cumulatively by
-   * {@code below}.
-   */
+  /** See {@link SendWindow#release}. */
   void release(long below) {
-    while (!window.isEmpty()
-        && (window.getFirst().acked || window.getFirst().frame.number() < below)) {
-      Sent sent = window.removeFirst();
-      sent.acked = true;
-      windowBytes -= sent.frame.length();
-      allHeldBytes.add(-sent.frame.length());
-      // The entry cannot be removed as soon as the frame is acknowledged, because the receiver may
-      // still be holding the frame until all earlier ones arrive.
-      if (newestFrameByStream.get(sent.frame.stream()) == sent.frame.number()) {
-        newestFrameByStream.remove(sent.frame.stream());
-      }
-    }
-  }
-
-  long nextFrame() {
-    return nextFrame;
+    allHeldBytes.add(-window.release(below));
   }
 
   boolean isEmpty() {
-    return window.isEmpty() && splitByStream.isEmpty();
-  }
-
-  boolean hasSentFramesBelow(long number) {
-    return number <= nextFrame;
+    return window.frames() == 0 && splitByStream.isEmpty();
   }
 
   long heldBytes() {
-    return windowBytes + unframedBytes;
+    return window.bytes() + unframedBytes;
   }
 
   private boolean mayBegin() {
@@ -153,27 +114,30 @@ final class SendBuffer {
         && (allHeldBytes.value() < TOTAL_SOFT_LIMIT_BYTES || heldBytes() < SHARE_BYTES);
   }
 
-  private Sent nextFragment(Cursor cursor, int room) {
-    int offset = cursor.offset;
-    int length = Math.min(room, cursor.message.length - offset);
-    boolean last = offset + length == cursor.message.length;
-    if (offset == 0 && !last) {
-      splitByStream.put(cursor.stream, cursor);
-      splitBytes += cursor.message.length;
-    } else if (offset > 0 && last) {
-      splitByStream.remove(cursor.stream);
-      splitBytes -= cursor.message.length;
+  /** Frames the message that has just been polled, and sets aside what does not fit. */
+  private long firstFragment(long stream, int room) {
+    int size = message.size();
+    invariant(size <= Links.MAX_MESSAGE_BYTES, "a message keeps to the size limit");
+    allHeldBytes.add(size);
+    if (size > room) {
+      byte[] rest = Arrays.copyOfRange(message.buffer(), room, size);
+      splitByStream.put(stream, new Remainder(stream, size, rest));
+      splitBytes += size;
+      unframedBytes += rest.length;
     }
-    cursor.offset += length;
-    unframedBytes -= length;
+    return window.add(stream, size <= room, message.buffer(), 0, Math.min(size, room));
+  }
 
-    long number = nextFrame++;
-    long previous = newestFrameByStream.put(cursor.stream, number);
-    var sent =
-        new Sent(
-            new StreamFrame(number, previous, cursor.stream, last, cursor.message, offset, length));
-    window.addLast(sent);
-    windowBytes += length;
-    return sent;
+  private long nextFragment(Remainder remainder, int room) {
+    int offset = remainder.offset;
+    int length = Math.min(room, remainder.bytes.length - offset);
+    boolean last = offset + length == remainder.bytes.length;
+    if (last) {
+      splitByStream.remove(remainder.stream);
+      splitBytes -= remainder.messageBytes;
+    }
+    remainder.offset += length;
+    unframedBytes -= length;
+    return window.add(remainder.stream, last, remainder.bytes, offset, length);
   }
 }

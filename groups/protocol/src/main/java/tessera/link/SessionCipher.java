@@ -36,13 +36,14 @@ final class SessionCipher {
     return id;
   }
 
-  byte[] seal(long number, byte[] plaintext, int length) {
-    byte[] datagram = DatagramHeader.allocate(DatagramHeader.SEALED, id, number, length);
+  /** Writes the header and the ciphertext into {@code datagram}, and returns their length. */
+  int seal(long number, byte[] plaintext, int length, byte[] datagram) {
+    DatagramHeader.write(datagram, DatagramHeader.SEALED, id, number);
     try {
       sealer.init(Cipher.ENCRYPT_MODE, sealingKey, parameters(number));
       sealer.updateAAD(datagram, 0, DatagramHeader.HEADER_BYTES);
       sealer.doFinal(plaintext, 0, length, datagram, DatagramHeader.HEADER_BYTES);
-      return datagram;
+      return DatagramHeader.MIN_DATAGRAM_BYTES + length;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot encrypt", e);
     }
@@ -51,11 +52,11 @@ final class SessionCipher {
   /**
    * Decrypts into {@code plaintext} and returns the length, or -1 if the datagram is not authentic.
    */
-  int open(byte[] datagram, byte[] plaintext) {
+  int open(byte[] datagram, int length, byte[] plaintext) {
     try {
       opener.init(Cipher.DECRYPT_MODE, openingKey, parameters(DatagramHeader.number(datagram)));
       opener.updateAAD(datagram, 0, DatagramHeader.HEADER_BYTES);
-      int sealedBytes = datagram.length - DatagramHeader.HEADER_BYTES;
+      int sealedBytes = length - DatagramHeader.HEADER_BYTES;
       return opener.doFinal(datagram, DatagramHeader.HEADER_BYTES, sealedBytes, plaintext, 0);
     } catch (AEADBadTagException e) {
       return -1;

@@ -19,13 +19,13 @@ record StreamFrame(
   /** How far past its oldest unacknowledged frame a sender may go. */
   static final int WINDOW = 8192;
 
-  /** Returns this frame with the whole of the given array as its content. */
-  StreamFrame with(byte[] content) {
-    return new StreamFrame(number, previous, stream, last, content, 0, content.length);
+  /** Returns this frame with the first bytes of the given array as its content. */
+  StreamFrame with(byte[] content, int contentBytes) {
+    return new StreamFrame(number, previous, stream, last, content, 0, contentBytes);
   }
 
   /** Returns a copy that stays valid after the datagram's buffer is reused. */
   StreamFrame copy() {
-    return with(Arrays.copyOfRange(bytes, offset, offset + length));
+    return with(Arrays.copyOfRange(bytes, offset, offset + length), length);
   }
 }

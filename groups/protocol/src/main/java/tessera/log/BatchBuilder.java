@@ -3,6 +3,7 @@ package tessera.log;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tessera.log.LedgerOperation.Kind;
 
 /**
@@ -14,10 +15,14 @@ import tessera.log.LedgerOperation.Kind;
  * written, and could otherwise destroy the end of the previous batch, which was acknowledged.
  */
 final class BatchBuilder {
-  /** The bytes of one write. */
-  record Batch(long position, byte[] bytes, BatchHeader header) {
+  /** One write, which fills the first bytes of its buffer. */
+  record Batch(long position, byte[] buffer, BatchHeader header) {
+    int length() {
+      return header.batchBytes();
+    }
+
     long end() {
-      return position + bytes.length;
+      return position + length();
     }
   }
 
@@ -30,6 +35,10 @@ final class BatchBuilder {
   private final Consumer<Batch> onClosed;
   private final BatchManifest manifest = new BatchManifest();
   private byte[] buffer = new byte[BatchHeader.BYTES];
+
+  /** The buffer of the last synced batch. One is enough, since one write is in flight at a time. */
+  private byte @Nullable [] spare;
+
   private byte[] previousManifest;
   private long previousEnd;
   private long serial;
@@ -146,7 +155,9 @@ final class BatchBuilder {
             size - BatchHeader.BYTES - previousManifest.length,
             framesDigest);
     header.write(buffer, position);
-    var batch = new Batch(position, Arrays.copyOf(buffer, size), header);
+    var batch = new Batch(position, buffer, header);
+    buffer = spare != null ? spare : new byte[size];
+    spare = null;
     position = nextSector(batch.end());
     previousEnd = batch.end();
     previousManifest = manifest.toBytes();
@@ -154,6 +165,11 @@ final class BatchBuilder {
     limit = 0;
     framesDigest = 0;
     onClosed.accept(batch);
+  }
+
+  /** Takes back the buffer of a batch that the disk no longer reads. */
+  void recycle(Batch synced) {
+    spare = synced.buffer();
   }
 
   /**

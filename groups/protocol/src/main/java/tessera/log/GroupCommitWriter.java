@@ -150,10 +150,11 @@ final class GroupCommitWriter {
     if (mayWrite()) {
       Batch batch = closed.element();
       writing = true;
-      disk.write(
+      disk.writeFrom(
           LogOffset.segment(batch.position()),
           LogOffset.offset(batch.position()),
-          batch.bytes(),
+          batch.buffer(),
+          batch.length(),
           this::onWritten);
     }
   }
@@ -173,22 +174,23 @@ final class GroupCommitWriter {
       pendingSinceNanos = clock.nanos();
     }
     closed.add(batch);
-    closedBytes += batch.bytes().length;
+    closedBytes += batch.length();
     linger.cancel();
     segments.onReached(LogOffset.segment(batch.position()));
   }
 
   private void onWritten() {
     Batch batch = closed.remove();
+    builder.recycle(batch);
     writing = false;
     pendingSinceNanos = clock.nanos();
-    closedBytes -= batch.bytes().length;
+    closedBytes -= batch.length();
     syncedSerial = batch.header().serial();
     syncedThrough = batch.end();
     syncedFloor = batch.header().floor();
     syncs.increment();
-    writtenBytes.add(batch.bytes().length);
-    paddingBytes.add(Math.floorMod(-batch.bytes().length, sectorBytes()));
+    writtenBytes.add(batch.length());
+    paddingBytes.add(Math.floorMod(-batch.length(), sectorBytes()));
     if (batch.header().framesBytes() > 0 && closed.isEmpty()) {
       linger.setWithin(lingerNanos);
     }
@@ -254,7 +256,7 @@ final class GroupCommitWriter {
     for (Batch batch : closed) {
       if (position < batch.end()) {
         int offset = (int) (position - batch.position());
-        return Arrays.copyOfRange(batch.bytes(), offset, offset + length);
+        return Arrays.copyOfRange(batch.buffer(), offset, offset + length);
       }
     }
     return builder.copyFromOpenBatch(position, length);

@@ -1,5 +1,6 @@
 package tessera.runtime;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +59,14 @@ public interface Disk {
    * that the write touches, also in place of bytes that were synced earlier.
    */
   void write(long segment, int offset, byte[] bytes, Runnable synced);
+
+  /**
+   * Like {@link #write}, for the first bytes of a buffer. The caller leaves them unchanged until
+   * {@code synced} runs, and may then reuse the buffer.
+   */
+  default void writeFrom(long segment, int offset, byte[] buffer, int length, Runnable synced) {
+    write(segment, offset, Arrays.copyOf(buffer, length), synced);
+  }
 
   /** Reads bytes that were synced earlier. Unreadable bytes are returned as zeros. */
   void read(long segment, int offset, int length, Consumer<byte[]> done);

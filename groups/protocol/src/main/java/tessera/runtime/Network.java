@@ -1,5 +1,6 @@
 package tessera.runtime;
 
+import java.util.Arrays;
 import tessera.base.Address;
 
 /** Sends datagrams, which may be lost, delayed, reordered, duplicated or garbled. */
@@ -9,6 +10,11 @@ public interface Network {
 
   /** Sends a datagram and takes ownership of the array, which the caller must not use again. */
   void send(Address to, byte[] datagram);
+
+  /** Sends the first bytes of a buffer, which the caller may reuse as soon as this returns. */
+  default void sendCopy(Address to, byte[] buffer, int length) {
+    send(to, Arrays.copyOf(buffer, length));
+  }
 
   /**
    * Like {@link #send}, but to the unauthenticated source address of a datagram. No state is kept

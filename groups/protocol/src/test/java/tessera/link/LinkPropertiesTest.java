@@ -171,14 +171,15 @@ final class LinkPropertiesTest {
       var unsent = new ArrayList<>(List.of(message));
       unpolled++;
       Links.Source source =
-          peer -> {
+          (peer, out) -> {
             if (unsent.isEmpty()) {
-              return null;
+              return false;
             }
             unpolled--;
             var stream = new Stream(from.member, peer, number);
             polled.computeIfAbsent(stream, unused -> new ArrayList<>()).add(message);
-            return unsent.remove(0);
+            out.raw(unsent.remove(0), 0, message.length);
+            return true;
           };
       var channel = from.links.channel(to.id, Protocol.GROUP, number, source);
       if (random.nextInt(5) == 0) {

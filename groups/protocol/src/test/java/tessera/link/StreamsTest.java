@@ -166,10 +166,10 @@ final class StreamsTest {
   void aSourceMayWakeOtherChannelsWhileItIsPolled() {
     TestServer c = network.start("c");
     Links.Source waker =
-        peer -> {
+        (peer, out) -> {
           a.send(b, 2, new byte[1]);
           a.send(c, 3, new byte[1]);
-          return null;
+          return false;
         };
     a.links.channel(b.id, Protocol.GROUP, 1, waker).wake();
 
@@ -193,7 +193,10 @@ final class StreamsTest {
     var messages = new ArrayList<>(List.of(new byte[0], new byte[] {42}));
     Channel channel =
         a.links.channel(
-            b.id, Protocol.ROUTING, 1, peer -> messages.isEmpty() ? null : messages.remove(0));
+            b.id,
+            Protocol.ROUTING,
+            1,
+            Links.Source.of(() -> messages.isEmpty() ? null : messages.remove(0)));
     channel.wake();
     network.runMillis(10);
 

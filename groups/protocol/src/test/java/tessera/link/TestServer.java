@@ -76,7 +76,8 @@ public final class TestServer {
             unused -> {
               var messages = new ArrayDeque<byte[]>();
               return new Backlog(
-                  messages, links.channel(to.id, Protocol.GROUP, stream, peer -> messages.poll()));
+                  messages,
+                  links.channel(to.id, Protocol.GROUP, stream, Links.Source.of(messages::poll)));
             });
     backlog.messages().add(message);
     return backlog.channel();
@@ -85,7 +86,7 @@ public final class TestServer {
   /** Starts a stream that always has another message. */
   public Channel flood(TestServer to, int stream, int messageBytes) {
     byte[] message = new byte[messageBytes];
-    Channel channel = links.channel(to.id, Protocol.GROUP, stream, peer -> message);
+    Channel channel = links.channel(to.id, Protocol.GROUP, stream, Links.Source.of(() -> message));
     channel.wake();
     return channel;
   }

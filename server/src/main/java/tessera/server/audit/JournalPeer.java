@@ -30,7 +30,7 @@ final class JournalPeer {
   JournalPeer(ServerId server, LocalJournals journals, Links links, Clock clock) {
     this.journals = journals;
     this.clock = clock;
-    this.channel = links.channel(server, Links.Protocol.AUDIT, 0, unused -> outbox.poll());
+    this.channel = links.channel(server, Links.Protocol.AUDIT, 0, Links.Source.of(outbox::poll));
   }
 
   /** Returns how many bytes of a journal the peer has confirmed, or -1 if it was never asked. */

@@ -79,7 +79,7 @@ final class Recordings {
     var messages = new ArrayDeque<>(List.of(bytes("message")));
     var b = new ServerId("b");
     ends.get(0).learn(b, new Address("b", 7400));
-    ends.get(0).channel(b, Links.Protocol.GROUP, 300, peer -> messages.poll()).wake();
+    ends.get(0).channel(b, Links.Protocol.GROUP, 300, Links.Source.of(messages::poll)).wake();
     takeTurns(() -> ends.forEach(DatagramLinks::flush));
     return written.toByteArray();
   }

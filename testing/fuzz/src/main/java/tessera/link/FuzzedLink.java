@@ -62,6 +62,12 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
         .toDatagram();
   }
 
+  static byte[] seal(SessionCipher cipher, long number, byte[] plaintext, int length) {
+    byte[] datagram = new byte[DatagramHeader.MIN_DATAGRAM_BYTES + length];
+    cipher.seal(number, plaintext, length, datagram);
+    return datagram;
+  }
+
   void turn(byte[] datagram) {
     clock.advance(clock.nanos() + TURN_NANOS, 0);
     links.onDatagram(PEER_ADDRESS, datagram);

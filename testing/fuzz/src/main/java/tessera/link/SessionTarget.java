@@ -51,16 +51,17 @@ public final class SessionTarget implements Target {
     var pair = new FuzzedLink();
     var outgoing = new ArrayDeque<>(List.of(new byte[10], new byte[1500]));
     pair.links
-        .channel(FuzzedLink.PEER.server(), Links.Protocol.GROUP, 0, to -> outgoing.poll())
+        .channel(FuzzedLink.PEER.server(), Links.Protocol.GROUP, 0, Links.Source.of(outgoing::poll))
         .wake();
     pair.turn(hello);
-    cipher.seal(0, hello, 0); // A cipher refuses to use its last nonce again.
+    FuzzedLink.seal(cipher, 0, hello, 0); // A cipher refuses to use its last nonce again.
     List<byte[]> payloads = InputSplitter.of(input);
     for (int i = 0; i < Math.min(payloads.size(), MAX_DATAGRAMS); i++) {
       byte[] payload = payloads.get(i);
       // Pairs are swapped, so that there are gaps to report and to fill.
       long number = (i ^ 1) + 1L;
-      pair.turn(cipher.seal(number, payload, Math.min(payload.length, MAX_PAYLOAD_BYTES)));
+      pair.turn(
+          FuzzedLink.seal(cipher, number, payload, Math.min(payload.length, MAX_PAYLOAD_BYTES)));
     }
     return pair.messages > 0;
   }

@@ -18,7 +18,7 @@ public final class UnauthenticatedDatagramTarget implements Target {
     FuzzedLink.handshake().forEach(hello -> recorded.add(FuzzedLink.KEYS.sign(hello)));
     SessionCipher cipher = FuzzedLink.KEYS.cipher(FuzzedLink.PEER, FuzzedLink.SERVER);
     byte[] payload = SessionTarget.message(1, 0, true);
-    recorded.add(cipher.seal(1, payload, payload.length));
+    recorded.add(FuzzedLink.seal(cipher, 1, payload, payload.length));
     recorded.add(
         FuzzedLink.KEYS.sign(DatagramHeader.allocate(DatagramHeader.PROMPT, cipher.id(), 1, 0)));
     recorded.forEach(pair::turn);

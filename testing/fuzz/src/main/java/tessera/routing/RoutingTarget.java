@@ -2,7 +2,6 @@ package tessera.routing;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Counter;
 import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -77,7 +77,9 @@ public final class RoutingTarget implements Target {
   private byte[] asFrame(RpcMessage message) {
     RpcStream rpcStream = newStream();
     rpcStream.send(codec.write(message), false, new Counter());
-    return Objects.requireNonNull(rpcStream.poll(new Member(PEER, 1)));
+    var frame = new Encoder();
+    rpcStream.poll(new Member(PEER, 1), frame);
+    return frame.toBytes();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tessera.group.message;
 
+import java.util.Arrays;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -19,9 +20,13 @@ public record GroupSnapshot(PrefixSummary prefix, long digest, byte[] state) {
     return prefix.position();
   }
 
+  /** Copies the state, which may be large, only once. */
   public byte[] toBytes() {
-    var out = new Encoder(state.length + 256);
-    prefix.write(out);
-    return out.fixed64(digest).bytes(state).toBytes();
+    var head = new Encoder(256);
+    prefix.write(head);
+    head.fixed64(digest).number(state.length);
+    byte[] bytes = Arrays.copyOf(head.buffer(), head.size() + state.length);
+    System.arraycopy(state, 0, bytes, head.size(), state.length);
+    return bytes;
   }
 }

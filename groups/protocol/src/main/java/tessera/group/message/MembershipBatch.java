@@ -20,10 +20,10 @@ public record MembershipBatch(List<Item> items) {
   /**
    * Encodes the batch. Items are sorted by group so that the group numbers can be delta-encoded.
    */
-  public byte[] toBytes() {
+  public void write(Encoder out) {
     var sorted = new ArrayList<>(items);
     sorted.sort(Comparator.comparingInt(Item::group));
-    var out = new Encoder(16 * sorted.size()).number(sorted.size());
+    out.number(sorted.size());
     var tables = new MemberStatus.InternTables();
     var common = new InternTable<GroupMessage>();
     int group = 0;
@@ -37,6 +37,11 @@ public record MembershipBatch(List<Item> items) {
         message.write(out.number(distance << 1), tables);
       }
     }
+  }
+
+  public byte[] toBytes() {
+    var out = new Encoder();
+    write(out);
     return out.toBytes();
   }
 

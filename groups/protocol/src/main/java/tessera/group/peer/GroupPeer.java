@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.Configuration;
@@ -28,7 +29,7 @@ import tessera.liveness.Liveness;
 public final class GroupPeer implements Links.Source {
   /** The replica, as the source of the messages on its stream to each peer. */
   public interface Outbox {
-    byte @Nullable [] poll(GroupPeer peer);
+    boolean poll(GroupPeer peer, Encoder out);
   }
 
   private final NeighbourTable.Neighbour neighbour;
@@ -283,8 +284,8 @@ public final class GroupPeer implements Links.Source {
   }
 
   @Override
-  public byte @Nullable [] poll(Member peer) {
-    return isClosed ? null : outbox.poll(this);
+  public boolean poll(Member peer, Encoder out) {
+    return !isClosed && outbox.poll(this, out);
   }
 
   public @Nullable StateTransferMessage pollTransfer() {

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -82,7 +82,7 @@ public final class MembershipBatcher implements Links.Source {
   }
 
   @Override
-  public byte @Nullable [] poll(Member peer) {
+  public boolean poll(Member peer, Encoder out) {
     var items = new ArrayList<MembershipBatch.Item>();
     int slots = 0;
     while (!highPriority.isEmpty() && slots++ < MAX_SLOTS) {
@@ -97,9 +97,10 @@ public final class MembershipBatcher implements Links.Source {
     }
     isDue &= !lingering.isEmpty();
     if (items.isEmpty()) {
-      return highPriority.isEmpty() ? null : poll(peer);
+      return !highPriority.isEmpty() && poll(peer, out);
     }
-    return new MembershipBatch(items).toBytes();
+    new MembershipBatch(items).write(out);
+    return true;
   }
 
   private static void write(GroupSlot groupSlot, List<MembershipBatch.Item> items) {

@@ -1,7 +1,6 @@
 package tessera.group.peer;
 
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.link.Links;
@@ -33,7 +32,6 @@ public final class ProgressBatcher implements Links.Source {
 
   private final NeighbourTable.Neighbour reader;
   private final Links.Channel channel;
-  private final Encoder out = new Encoder();
 
   /**
    * Contains each working view at most once. Ended views are swept out, so they cannot accumulate.
@@ -65,11 +63,10 @@ public final class ProgressBatcher implements Links.Source {
   }
 
   @Override
-  public byte @Nullable [] poll(Member peer) {
-    out.clear();
+  public boolean poll(Member peer, Encoder out) {
     while (!pending.isEmpty() && out.size() < MAX_BYTES) {
       pending.remove().report(reader, out);
     }
-    return out.size() == 0 ? null : out.toBytes();
+    return out.size() > 0;
   }
 }

@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
@@ -360,17 +361,17 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
   }
 
   @Override
-  public byte @Nullable [] poll(GroupPeer peer) {
+  public boolean poll(GroupPeer peer, Encoder out) {
     GroupMessage message = peer.pollTransfer();
     OrderedMulticast multicast = multicast();
     if (message == null && multicast != null) {
       message = multicast.poll(peer);
     }
     if (message == null) {
-      return null;
+      return false;
     }
-    message.write(resources.scratch().clear());
-    return resources.scratch().toBytes();
+    message.write(out);
+    return true;
   }
 
   private void writeMembershipMessages(GroupPeer peer, Consumer<GroupMessage> out) {

@@ -1,5 +1,8 @@
 package tessera.sim.world;
 
+import static tessera.base.Invariants.invariant;
+
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.base.ServerId;
@@ -77,6 +80,22 @@ final class ObservedDisk implements Disk {
         () -> {
           world.tell(observer -> observer.onSynced(server, bytes));
           finish(synced);
+        });
+  }
+
+  /** A real disk may read the buffer at any time until the sync, whereas this one has a copy. */
+  @Override
+  public void writeFrom(long segment, int offset, byte[] buffer, int length, Runnable synced) {
+    byte[] bytes = Arrays.copyOf(buffer, length);
+    write(
+        segment,
+        offset,
+        bytes,
+        () -> {
+          invariant(
+              Arrays.equals(bytes, 0, length, buffer, 0, length),
+              "a buffer does not change while it is being written");
+          synced.run();
         });
   }
 
