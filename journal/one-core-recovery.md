@@ -67,4 +67,7 @@ So **a late server is still sent more, by traffic between cells.** At 99 servers
 The simulator shows a milder form. After `./tessera simulate starved --scene power --servers 200 --pipelined --fault-seconds 5 --seconds 90`, quiet boards were well 40 s after the restart.
 But a dozen servers stayed unready to the end, and busy boards needed over 90 s for their backlog, although the average core was only 62% busy.
 
-The next step is to reproduce the whole collapse in `simulate starved --scene power` with 800 servers at the full load, which has so far run only at 5% of it. Replicas were also not yet [placed by load](placement-by-load.md), which may explain the busy boards' p99.
+## What followed
+
+Smaller simulated fleets with slower machines reproduced the collapse. Its causes were [timeouts that dropped answers](late-boards.md), and [batches that stopped growing](goodput.md) when they were needed most.
+The forwarding by slow servers, which we had blamed, was only a symptom. With those changes 99 real machines held every limit in one run. The compiler's priority has still not had its trial.

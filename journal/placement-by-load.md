@@ -2,7 +2,7 @@
 
 **Decision:** Sequencers report the rates of busy boards to the directory, and boards with 500 or more edits a second move apart within their cell.
 If most members of a heavy board are slow, they still share its clients.
-**Commits:** "directory: move busy boards off hot servers" and "routing: a busy board's members keep sharing its clients when most of them are slow". **Status:** still holds. It has not run on real machines.
+**Commits:** "directory: move busy boards off hot servers" and "routing: a busy board's members keep sharing its clients when most of them are slow". **Status:** still holds. Its worth has been shown only in the simulator.
 
 ## The problem
 
