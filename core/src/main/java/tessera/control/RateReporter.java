@@ -3,8 +3,10 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -12,6 +14,7 @@ import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryChange.ReportRates;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryClient;
+import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
@@ -33,28 +36,40 @@ public final class RateReporter {
   private static final long MIN_WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_RATES = 512;
 
+  /** Replicas are sampled in slices, so that a server with many does not delay its edits. */
+  private static final int REPLICAS_PER_SLICE = 128;
+
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
+
   /** Measures one replica. Every member does so, because the ordering token may move. */
   private static final class Meter {
+    final Board board;
+    boolean isClosed;
+    long sampledNanos = -1;
     long deliveries;
-    int previousRate;
+    int previousRate = -1;
 
     /** Negative at first, so that no rate is steady until two whole windows have been measured. */
     int rate = -1;
 
-    Meter(long deliveries) {
-      this.deliveries = deliveries;
+    Meter(Board board) {
+      this.board = board;
     }
 
-    void sample(long total, double seconds) {
-      previousRate = rate;
-      rate = (int) ((total - deliveries) / seconds);
-      rate = rate < RESOLUTION ? 0 : rate;
-      deliveries = total;
+    void sample(long nowNanos) {
+      if (sampledNanos >= 0) {
+        double seconds = (double) (nowNanos - sampledNanos) / SECONDS.toNanos(1);
+        previousRate = rate;
+        rate = (int) ((board.deliveries() - deliveries) / seconds);
+        rate = rate < RESOLUTION ? 0 : rate;
+      }
+      sampledNanos = nowNanos;
+      deliveries = board.deliveries();
     }
 
     /** This also rules out the burst when a replica catches up. */
     boolean isSteady() {
-      return Math.abs(rate - previousRate) <= rate / 4;
+      return rate >= 0 && Math.abs(rate - previousRate) <= rate / 4;
     }
   }
 
@@ -65,7 +80,12 @@ public final class RateReporter {
   private final Clock.Timer timer;
   private final long windowNanos;
   private final Map<GroupId, Meter> meters = new HashMap<>();
-  private long sampledNanos;
+
+  /** The meters in the order of sampling. Each goes to the back when it has been sampled. */
+  private final ArrayDeque<Meter> rotation = new ArrayDeque<>();
+
+  private final List<ReportRates.Rate> news = new ArrayList<>();
+  private int leftInWindow;
   private boolean isReporting;
 
   public RateReporter(
@@ -78,39 +98,64 @@ public final class RateReporter {
     this.directory = directory;
     this.boards = boards;
     this.clock = clock;
-    this.timer = clock.timer(this::onWindowEnded);
+    this.timer = clock.timer(this::sampleSlice);
     this.windowNanos = Math.max(MIN_WINDOW_NANOS, settings.calmNanos() / WINDOWS_PER_CALM);
-    boards.addCloseListener(meters::remove);
+    boards.addListener(this::onReplicaChanged);
+    boards.addCloseListener(this::onReplicaClosed);
   }
 
   public void start() {
-    sampledNanos = clock.nanos();
     timer.setAfter(windowNanos);
   }
 
-  private void onWindowEnded() {
-    double seconds = (double) (clock.nanos() - sampledNanos) / SECONDS.toNanos(1);
-    var rates = new ArrayList<ReportRates.Rate>();
-    for (Board board : boards.all()) {
-      GroupId group = board.group().id();
-      Meter meter = meters.get(group);
-      if (meter == null) {
-        meters.put(group, new Meter(board.deliveries()));
-        continue;
-      }
-      meter.sample(board.deliveries(), seconds);
-      if (board.group().isSequencer()
-          && meter.isSteady()
-          && rates.size() < MAX_RATES
-          && isNews(group, meter.rate)) {
-        rates.add(new ReportRates.Rate(group, meter.rate));
+  private void onReplicaChanged(Board board) {
+    GroupId group = board.group().id();
+    if (!meters.containsKey(group) && board.equals(boards.get(group))) {
+      var meter = new Meter(board);
+      meters.put(group, meter);
+      rotation.add(meter);
+    }
+  }
+
+  private void onReplicaClosed(GroupId group) {
+    Meter meter = meters.remove(group);
+    if (meter != null) {
+      meter.isClosed = true;
+    }
+  }
+
+  private void sampleSlice() {
+    if (leftInWindow == 0) {
+      leftInWindow = rotation.size();
+    }
+    for (int i = 0; i < REPLICAS_PER_SLICE && leftInWindow > 0; i++, leftInWindow--) {
+      Meter meter = rotation.remove();
+      if (!meter.isClosed) {
+        sample(meter);
+        rotation.add(meter);
       }
     }
-    if (!rates.isEmpty() && !isReporting) {
+    if (leftInWindow > 0) {
+      timer.setAfter(SLICE_NANOS);
+      return;
+    }
+    if (!news.isEmpty() && !isReporting) {
       isReporting = true;
-      directory.submit(new ReportRates(rates), unused -> isReporting = false);
+      directory.submit(new ReportRates(List.copyOf(news)), unused -> isReporting = false);
     }
+    news.clear();
     start();
+  }
+
+  private void sample(Meter meter) {
+    meter.sample(clock.nanos());
+    Group group = meter.board.group();
+    if (meter.isSteady()
+        && group.isSequencer()
+        && news.size() < MAX_RATES
+        && isNews(group.id(), meter.rate)) {
+      news.add(new ReportRates.Rate(group.id(), meter.rate));
+    }
   }
 
   private boolean isNews(GroupId group, int rate) {

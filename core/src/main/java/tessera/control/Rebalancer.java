@@ -29,9 +29,12 @@ import tessera.runtime.Clock;
  */
 public final class Rebalancer implements DirectoryMirror.Listener {
   /** Boards are scanned in slices, so that a pass never delays this server's edits. */
-  private static final int BOARDS_PER_SLICE = 256;
+  private static final int BOARDS_PER_SLICE = 32;
 
-  private static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
+  /** The boards that should move are nominated together after this many slices. */
+  private static final int SLICES_PER_REVIEW = 8;
+
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
   private static final long PASS_NANOS = MILLISECONDS.toNanos(200);
   private static final int MAX_REVIEWS = 64;
 
@@ -57,6 +60,8 @@ public final class Rebalancer implements DirectoryMirror.Listener {
 
   private RebalanceScope scope = new RebalanceScope(List.of(), false);
   private String cursor = "";
+  private final List<GroupId> wanting = new ArrayList<>();
+  private int slices;
   private boolean isReviewing;
 
   public Rebalancer(
@@ -132,16 +137,18 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     if (cursor.isEmpty() && !beginPass()) {
       return;
     }
-    List<GroupId> wanting = scanSlice();
-    if (wanting.isEmpty()) {
+    scanSlice();
+    boolean isReviewDue =
+        ++slices % SLICES_PER_REVIEW == 0 || wanting.size() == MAX_REVIEWS || cursor.isEmpty();
+    if (wanting.isEmpty() || !isReviewDue) {
       timer.setWithin(cursor.isEmpty() ? PASS_NANOS : SLICE_NANOS);
       return;
     }
     isReviewing = true;
     hasNews = true;
-    directory.submit(
-        new DirectoryChange.Review(wanting, scope),
-        outcome -> directory.afterMirroring(outcome, this::onReviewed));
+    var review = new DirectoryChange.Review(List.copyOf(wanting), scope);
+    wanting.clear();
+    directory.submit(review, outcome -> directory.afterMirroring(outcome, this::onReviewed));
   }
 
   private void onReviewed() {
@@ -181,9 +188,8 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     return nanos <= clock.nanos();
   }
 
-  private List<GroupId> scanSlice() {
+  private void scanSlice() {
     Directory copy = mirror.directory();
-    var wanting = new ArrayList<GroupId>();
     Iterator<BoardEntry> rest = copy.boardsAfter(cursor).iterator();
     for (int i = 0; i < BOARDS_PER_SLICE && wanting.size() < MAX_REVIEWS && rest.hasNext(); i++) {
       BoardEntry board = rest.next();
@@ -193,6 +199,5 @@ public final class Rebalancer implements DirectoryMirror.Listener {
       }
     }
     cursor = rest.hasNext() ? cursor : "";
-    return wanting;
   }
 }
