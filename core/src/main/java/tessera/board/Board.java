@@ -12,6 +12,7 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
@@ -321,14 +322,19 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   @Override
   public byte[] snapshot() {
+    return openSnapshot().readAll();
+  }
+
+  @Override
+  public ByteSource openSnapshot() {
     lender.recall();
-    var out = new Encoder().number(Formats.DISK_WRITTEN).number(publisher.view()).flag(isCreated());
-    if (isCreated()) {
-      machine().write(out);
-    }
-    history.write(out);
-    initializer.write(out);
-    return out.toBytes();
+    var head =
+        new Encoder().number(Formats.DISK_WRITTEN).number(publisher.view()).flag(isCreated());
+    var tail = new Encoder();
+    ByteSource state = isCreated() ? machine().write(head, tail) : ByteSource.of(new byte[0]);
+    history.write(tail);
+    initializer.write(tail);
+    return ByteSource.of(head).followedBy(state).followedBy(ByteSource.of(tail));
   }
 
   @Override

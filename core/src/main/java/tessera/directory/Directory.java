@@ -21,6 +21,7 @@ import tessera.base.ServerId;
 import tessera.group.api.EraAware;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
+import tessera.group.api.StreamedState;
 
 /**
  * The directory's replicated state: the tables of servers and boards, their hash, and derived
@@ -29,7 +30,7 @@ import tessera.group.api.Roster;
  * <p>A copy that is not {@link #isWhole} contains only the entries that it received in {@link
  * DirectoryExcerpt}s. Those entries are correct, but the absence of an entry proves nothing.
  */
-public final class Directory implements State, EraAware {
+public final class Directory implements State, StreamedState, EraAware {
 
   /**
    * The part of the state that is neither a server nor a board.
@@ -287,7 +288,8 @@ public final class Directory implements State, EraAware {
   }
 
   /** Returns the text of a {@link Document}, or of a {@link DirectoryExcerpt} if this is one. */
-  DirectoryText toText() {
+  @Override
+  public DirectoryText toText() {
     var text = new DirectoryText().member("header", header);
     if (orphans == null) {
       text.member("seats", positions()).table("boards", serializedBoards);

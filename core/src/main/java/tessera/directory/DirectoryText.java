@@ -7,13 +7,14 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import tessera.base.ByteSource;
 
 /**
  * The JSON object that describes a directory at one moment, to be read once from start to end.
  * Making it takes no longer for more boards, and later changes do not affect it, so its reader may
  * take many turns.
  */
-public final class DirectoryText {
+public final class DirectoryText implements ByteSource {
   /** Fragments of text, with a comma between any two. */
   private final ArrayDeque<Iterator<byte[]>> runs = new ArrayDeque<>();
 
@@ -41,32 +42,27 @@ public final class DirectoryText {
     return append("}");
   }
 
-  /** Returns the number of bytes that have not been read. */
+  @Override
   public int remaining() {
     return remaining;
   }
 
-  /** Returns the next bytes, which are fewer than the limit only at the end. */
-  public byte[] read(int maxBytes) {
-    byte[] piece = new byte[Math.min(maxBytes, remaining)];
-    for (int at = 0; at < piece.length; ) {
+  @Override
+  public void read(byte[] target, int offset, int length) {
+    int end = offset + length;
+    for (int at = offset; at < end; ) {
       if (fragment.hasRemaining()) {
-        int length = Math.min(fragment.remaining(), piece.length - at);
-        fragment.get(piece, at, length);
-        at += length;
+        int taken = Math.min(fragment.remaining(), end - at);
+        fragment.get(target, at, taken);
+        at += taken;
       } else if (isCommaDue) {
-        piece[at++] = ',';
+        target[at++] = ',';
         isCommaDue = false;
       } else {
         takeFragment();
       }
     }
-    remaining -= piece.length;
-    return piece;
-  }
-
-  public byte[] readAll() {
-    return read(remaining);
+    remaining -= length;
   }
 
   private void takeFragment() {

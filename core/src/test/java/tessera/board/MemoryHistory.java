@@ -125,6 +125,16 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public void writePiece(int number, byte[] piece) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void completeCheckpoint(long index, byte[] lastPiece, List<byte[]> recordsAfter) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void replace(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
     throw new UnsupportedOperationException();
   }

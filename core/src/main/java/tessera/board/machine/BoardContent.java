@@ -14,10 +14,12 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.group.api.EraAware;
 import tessera.group.api.Roster;
+import tessera.group.api.StreamedState;
 import tessera.guard.GuardedState;
 
 /**
@@ -185,9 +187,19 @@ public final class BoardContent {
     return new Answer.Rejected(name, seq, rejection.reason(), rejection.message());
   }
 
-  void write(Encoder out) {
-    byte[] saved = state instanceof GuardedState guarded ? guarded.snapshot() : state.toJson();
-    out.string(name).string(app.name()).bytes(saved).number(seq);
+  /**
+   * Writes the fields that precede the state's bytes to {@code head}, and those that follow them to
+   * {@code tail}. It returns those bytes, which are not copied.
+   */
+  ByteSource write(Encoder head, Encoder tail) {
+    ByteSource saved =
+        state instanceof StreamedState streamed
+            ? streamed.toText()
+            : ByteSource.of(
+                state instanceof GuardedState guarded ? guarded.snapshot() : state.toJson());
+    head.string(name).string(app.name()).number(saved.remaining());
+    tail.number(seq);
+    return saved;
   }
 
   public static BoardContent read(Decoder in, AppRegistry apps, Observer observer) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -74,11 +75,15 @@ public final class BoardStateMachine {
     return onStep(((BoardMessage.Asked) message).step(), position);
   }
 
-  public void write(Encoder out) {
-    content.write(out);
-    dedupTable.write(out);
-    timestampQueue.write(out);
-    decisions.write(out);
+  /**
+   * Writes around the application's state, and returns that, as {@link BoardContent#write} does.
+   */
+  public ByteSource write(Encoder head, Encoder tail) {
+    ByteSource state = content.write(head, tail);
+    dedupTable.write(tail);
+    timestampQueue.write(tail);
+    decisions.write(tail);
+    return state;
   }
 
   public static BoardStateMachine read(

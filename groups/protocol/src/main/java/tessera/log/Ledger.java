@@ -54,6 +54,16 @@ public interface Ledger {
   void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter);
 
   /**
+   * Writes a piece of a checkpoint that is too large for one turn. Pieces are numbered from 0, and
+   * records may be appended between them. They have no effect until {@link #completeCheckpoint},
+   * and any other checkpoint discards them.
+   */
+  void writePiece(int number, byte[] piece);
+
+  /** Works like {@link #checkpoint}, for the pieces that were written followed by the last one. */
+  void completeCheckpoint(long index, byte[] lastPiece, List<byte[]> recordsAfter);
+
+  /**
    * Works like {@link #checkpoint}, for a checkpoint from another server: all earlier records are
    * dropped.
    */

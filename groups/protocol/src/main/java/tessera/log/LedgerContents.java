@@ -1,5 +1,7 @@
 package tessera.log;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ final class LedgerContents {
   private byte @Nullable [] state;
   private long @Nullable [] checkpoint;
   private long checkpointIndex;
+  private @Nullable CheckpointPieces pieces;
   private boolean damaged;
   private long basePosition = LogOffset.NONE;
   private long baseBytes;
@@ -30,13 +33,25 @@ final class LedgerContents {
         records.clear();
         openBase(changePosition);
       }
-      case REBASE -> openBase(changePosition);
+      case REBASE -> {
+        CheckpointPieces adopted = part.index() > 0 ? pieces : null;
+        openBase(adopted == null ? changePosition : adopted.firstPosition());
+        if (adopted != null) {
+          checkpoint = adopted.places();
+          countInBase(checkpoint);
+        }
+      }
+      case PIECE -> onPiece(part, changePosition);
       case STATE -> {
         state = part.payload();
         damaged = false;
       }
       case CHECKPOINT -> {
-        checkpoint = part.places();
+        checkpoint =
+            checkpoint == null
+                ? part.places()
+                : LongStream.concat(Arrays.stream(checkpoint), Arrays.stream(part.places()))
+                    .toArray();
         checkpointIndex = part.index();
         records.endAt(checkpointIndex);
       }
@@ -45,16 +60,41 @@ final class LedgerContents {
       case END -> inBase = false;
     }
     if (inBase) {
-      for (long place : part.places()) {
-        baseBytes += FrameLocation.length(place);
-      }
+      countInBase(part.places());
     }
+  }
+
+  private void countInBase(long[] places) {
+    for (long place : places) {
+      baseBytes += FrameLocation.length(place);
+    }
+  }
+
+  private void onPiece(LedgerOperation piece, long position) {
+    if (piece.index() == 0) {
+      pieces = new CheckpointPieces(position);
+    }
+    if (pieces != null && piece.index() == pieces.count()) {
+      pieces.add(piece.places());
+    } else {
+      dropPieces();
+    }
+  }
+
+  /** Returns how many pieces the next base could adopt. */
+  int pieceCount() {
+    return pieces == null ? 0 : pieces.count();
+  }
+
+  void dropPieces() {
+    pieces = null;
   }
 
   private void openBase(long position) {
     state = null;
     checkpoint = null;
     checkpointIndex = 0;
+    pieces = null;
     damaged = false;
     basePosition = position;
     baseBytes = BASE_OVERHEAD_BYTES + LogFrame.HEADER_BYTES;

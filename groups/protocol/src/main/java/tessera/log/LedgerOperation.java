@@ -28,7 +28,12 @@ record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
      * Records that a recovery found damage, and that the ledger continues from the change whose
      * position is this operation's index. The changes in between are ignored.
      */
-    RESUME;
+    RESUME,
+    /**
+     * A piece of the next checkpoint, in a change of its own. Its index counts from 0. It has no
+     * effect until a base adopts the pieces, by giving their number as the index that opens it.
+     */
+    PIECE;
 
     boolean opensBase() {
       return this == ERASE || this == REBASE;

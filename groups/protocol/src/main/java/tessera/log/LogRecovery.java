@@ -59,7 +59,15 @@ final class LogRecovery implements LogScanner.Listener {
 
     private void onChange(List<LedgerOperation> parts, long position) {
       LedgerOperation first = parts.get(0);
+      if (first.kind() == Kind.PIECE) {
+        contents.apply(first, position); // Like its base, it depends on nothing before it.
+        return;
+      }
       if (first.kind().opensBase()) {
+        if (first.index() > 0 && first.index() != contents.pieceCount()) {
+          onFlaw(); // Its pieces are damaged, or were reclaimed after a later base.
+          return;
+        }
         if (flawed && !isHistory()) {
           contents.records().clear();
         }
@@ -77,6 +85,7 @@ final class LogRecovery implements LogScanner.Listener {
 
     private void onFlaw() {
       flawed = true;
+      contents.dropPieces(); // The lost frames may have begun another checkpoint.
       if (isHistory()) {
         contents.records().clear();
       }

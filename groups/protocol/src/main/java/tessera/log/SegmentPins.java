@@ -1,23 +1,27 @@
 package tessera.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
-/**
- * Tracks the oldest segment that each ledger needs, which the ledger is said to pin. A new base is
- * always at the end of the log, so insertion order is also age order.
- */
+/** Tracks the oldest segment that each ledger needs, which the ledger is said to pin. */
 final class SegmentPins {
   private record Pin(long segment, long baseBytes) {}
 
-  private final Map<StoredLedger, Pin> pins = new LinkedHashMap<>();
+  private final Map<StoredLedger, Pin> pins = new HashMap<>();
+  private final TreeMap<Long, Set<StoredLedger>> bySegment = new TreeMap<>();
   private long baseBytes;
 
   void pin(StoredLedger ledger, long segment, long bytes) {
     unpin(ledger);
     pins.put(ledger, new Pin(segment, bytes));
+    bySegment.computeIfAbsent(segment, unused -> new LinkedHashSet<>()).add(ledger);
     baseBytes += bytes;
   }
 
@@ -25,11 +29,16 @@ final class SegmentPins {
     Pin pin = pins.remove(ledger);
     if (pin != null) {
       baseBytes -= pin.baseBytes();
+      Set<StoredLedger> others = requireNonNull(bySegment.get(pin.segment()));
+      others.remove(ledger);
+      if (others.isEmpty()) {
+        bySegment.remove(pin.segment());
+      }
     }
   }
 
   long oldestSegment() {
-    return pins.isEmpty() ? Long.MAX_VALUE : pins.values().iterator().next().segment();
+    return bySegment.isEmpty() ? Long.MAX_VALUE : bySegment.firstKey();
   }
 
   boolean isPinning(StoredLedger ledger, long segment) {
@@ -39,12 +48,7 @@ final class SegmentPins {
 
   List<StoredLedger> pinning(long segment) {
     var ledgers = new ArrayList<StoredLedger>();
-    for (var entry : pins.entrySet()) {
-      if (entry.getValue().segment() > segment) {
-        break;
-      }
-      ledgers.add(entry.getKey());
-    }
+    bySegment.headMap(segment, true).values().forEach(ledgers::addAll);
     return ledgers;
   }
 

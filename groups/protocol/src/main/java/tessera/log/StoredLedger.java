@@ -20,7 +20,8 @@ import tessera.log.Log.Namespace;
  *
  * <p>A ledger's first change, and each checkpoint, is a <em>base</em>: a self-contained copy of
  * everything that the ledger must keep, including its state. Nothing before the latest base is
- * needed, and damage before it does not matter.
+ * needed, and damage before it does not matter. A base whose checkpoint was written in pieces
+ * begins at the first piece.
  */
 final class StoredLedger implements Ledger {
   private static final int REPLAY_BYTES = 1 << 20;
@@ -115,6 +116,21 @@ final class StoredLedger implements Ledger {
   @Override
   public void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
     writeCheckpoint(Kind.REBASE, index, checkpoint, recordsAfter);
+  }
+
+  @Override
+  public void writePiece(int number, byte[] piece) {
+    invariant(needsCheckpointToMove(), "an earlier base keeps the pieces from being reclaimed");
+    invariant(number == 0 || number == contents.pieceCount(), "pieces leave no gap");
+    write(Kind.PIECE, OPENS | CLOSES, number, piece);
+  }
+
+  @Override
+  public void completeCheckpoint(long index, byte[] lastPiece, List<byte[]> recordsAfter) {
+    invariant(contents.pieceCount() > 0, "no other checkpoint has discarded the pieces");
+    openBase(Kind.REBASE, contents.pieceCount(), state(), wasDamaged());
+    write(Kind.CHECKPOINT, 0, index, lastPiece);
+    closeBase(index, recordsAfter);
   }
 
   @Override
@@ -278,7 +294,11 @@ final class StoredLedger implements Ledger {
   }
 
   private void openBase(Kind kind, byte @Nullable [] state, boolean damaged) {
-    write(kind, OPENS, 0, NO_PAYLOAD);
+    openBase(kind, 0, state, damaged);
+  }
+
+  private void openBase(Kind kind, int adoptedPieces, byte @Nullable [] state, boolean damaged) {
+    write(kind, OPENS, adoptedPieces, NO_PAYLOAD);
     if (state != null) {
       write(Kind.STATE, 0, 0, state);
     }

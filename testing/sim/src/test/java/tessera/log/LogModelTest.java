@@ -1,5 +1,6 @@
 package tessera.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.log.LogFixture.bytes;
@@ -22,13 +23,22 @@ import tessera.log.Log.Namespace;
 final class LogModelTest {
   @Test
   void aCrashKeepsAPrefixAndDamageIsNeverSilent() {
+    runSeeds(false);
+  }
+
+  @Test
+  void theSameHoldsForCheckpointsInPieces() {
+    runSeeds(true);
+  }
+
+  private static void runSeeds(boolean withPieces) {
     long first = Long.getLong("log.firstSeed", 0);
     Map<String, Long> reached = new TreeMap<>();
     LongStream.range(first, first + Long.getLong("log.seeds", 300))
         .forEach(
             seed -> {
               try {
-                new Run(seed, reached).run();
+                new Run(seed, withPieces, reached).run();
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("replay: -Dlog.seeds=1 -Dlog.firstSeed=" + seed, e);
               }
@@ -65,12 +75,18 @@ final class LogModelTest {
     /** The same for all earlier starts, as far as it outlived them. */
     private final List<List<LedgerModel>> past = new ArrayList<>();
 
+    private final boolean withPieces;
+
+    /** The pieces that each ledger has written for its next checkpoint. */
+    private final Map<Integer, List<String>> pieces = new TreeMap<>();
+
     private int synced;
     private int flips;
     private boolean reclaimed;
     private int payloads;
 
-    Run(long seed, Map<String, Long> reached) {
+    Run(long seed, boolean withPieces, Map<String, Long> reached) {
+      this.withPieces = withPieces;
       this.random = new SplittableRandom(seed);
       this.reached = reached;
       int segmentBytes = 1024 << random.nextInt(3);
@@ -109,6 +125,10 @@ final class LogModelTest {
 
     private void change(int id) {
       LedgerModel model = now(id);
+      if (withPieces && !isHistory(id) && model.lastIndex() > 0 && random.nextInt(4) == 0) {
+        writePiece(id);
+        return;
+      }
       int choice = random.nextInt(100);
       if (choice < 10) {
         String state = payload();
@@ -116,6 +136,7 @@ final class LogModelTest {
         record(id, model.putState(state));
       } else if (choice < 12) {
         ledger(id).erase();
+        pieces.remove(id);
         record(id, LedgerModel.blank());
       } else if (choice < 18 && !isHistory(id)) {
         checkpoint(id, choice < 16);
@@ -130,6 +151,16 @@ final class LogModelTest {
       }
     }
 
+    private void writePiece(int id) {
+      if (!pieces.containsKey(id) || random.nextInt(5) == 0) {
+        pieces.put(id, new ArrayList<>());
+      }
+      List<String> written = requireNonNull(pieces.get(id));
+      String piece = payload();
+      ledger(id).writePiece(written.size(), bytes(piece));
+      written.add(piece);
+    }
+
     private void checkpoint(int id, boolean own) {
       LedgerModel model = now(id);
       long index =
@@ -140,7 +171,11 @@ final class LogModelTest {
       List<String> after =
           own ? List.copyOf(model.records().tailMap(index, false).values()) : List.of(payload());
       List<byte[]> afterBytes = after.stream().map(LogFixture::bytes).toList();
-      if (own) {
+      List<String> written = pieces.remove(id);
+      if (own && written != null && random.nextInt(5) > 0) {
+        ledger(id).completeCheckpoint(index, bytes(checkpoint), afterBytes);
+        checkpoint = String.join("", written) + checkpoint;
+      } else if (own) {
         ledger(id).checkpoint(index, bytes(checkpoint), afterBytes);
       } else {
         ledger(id).replace(index, bytes(checkpoint), afterBytes);
@@ -209,6 +244,7 @@ final class LogModelTest {
       RARE_PATHS.forEach(name -> reached.merge(name, rig.metric(name), Long::sum));
       reclaimed |= rig.metric("log_segments_reclaimed_total") > 0;
       rig.restart();
+      pieces.clear();
       List<LedgerModel> found = observe();
       int kept = timeline.size() - 1;
       while (kept >= synced && !explains(timeline.get(kept), found)) {

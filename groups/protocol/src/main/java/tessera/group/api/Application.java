@@ -3,6 +3,7 @@ package tessera.group.api;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
+import tessera.base.ByteSource;
 
 /**
  * The replicated state machine to which a group delivers. Every member's application receives the
@@ -66,6 +67,15 @@ public interface Application {
 
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
+
+  /**
+   * Returns the bytes of a {@link #snapshot}, which later deliveries must not affect. A large
+   * checkpoint is read from it over many turns, so an application whose state is immutable or
+   * persistent need never serialise all of it at once.
+   */
+  default ByteSource openSnapshot() {
+    return ByteSource.of(snapshot());
+  }
 
   /**
    * Replaces the state with a snapshot. Every outstanding ticket becomes invalid: its message may

@@ -1,6 +1,6 @@
 package tessera.group.message;
 
-import java.util.Arrays;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -22,11 +22,13 @@ public record GroupSnapshot(PrefixSummary prefix, long digest, byte[] state) {
 
   /** Copies the state, which may be large, only once. */
   public byte[] toBytes() {
+    return encode(prefix, digest, ByteSource.of(state)).readAll();
+  }
+
+  /** Returns what {@link #toBytes} would, for a state that is read only as the result is. */
+  public static ByteSource encode(PrefixSummary prefix, long digest, ByteSource state) {
     var head = new Encoder(256);
     prefix.write(head);
-    head.fixed64(digest).number(state.length);
-    byte[] bytes = Arrays.copyOf(head.buffer(), head.size() + state.length);
-    System.arraycopy(state, 0, bytes, head.size(), state.length);
-    return bytes;
+    return ByteSource.of(head.fixed64(digest).number(state.remaining())).followedBy(state);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.ByteSource;
 import tessera.group.api.Application;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
@@ -28,6 +29,8 @@ import tessera.runtime.Clock;
  * at the position of the request, and logs the draft once a majority agrees with it. A member whose
  * state nobody can confirm still has its last checkpoint and the log after it. In a roster of one,
  * the only member is the majority, and so confirms its own state.
+ *
+ * <p>A large checkpoint is logged over many turns ({@link LargeCheckpoint}).
  */
 public final class Checkpointer {
   /** Checkpoints add at most a quarter to what a group writes. */
@@ -63,7 +66,8 @@ public final class Checkpointer {
   private long recentUntilNanos;
   private boolean isWanted;
   private long dueSinceNanos = Clock.NEVER;
-  private @Nullable GroupSnapshot draft;
+  private @Nullable OpenSnapshot draft;
+  private @Nullable LargeCheckpoint underWay;
   private long draftedNanos;
 
   public Checkpointer(
@@ -89,8 +93,12 @@ public final class Checkpointer {
 
   /** Records that this snapshot is, or is about to become, the log's checkpoint. */
   void onLogged(GroupSnapshot snapshot) {
-    lastPosition = snapshot.position();
-    lastBytes = snapshot.state().length;
+    onLogged(snapshot.position(), snapshot.state().length);
+  }
+
+  private void onLogged(long position, int stateBytes) {
+    lastPosition = position;
+    lastBytes = stateBytes;
     bytesSinceLast = 0;
     dueBytes = usualBytes() * RECENT_FACTOR;
     recentUntilNanos = trigger.nowNanos() + resources.settings().checkpointGapNanos();
@@ -119,6 +127,13 @@ public final class Checkpointer {
   }
 
   void step() {
+    if (underWay != null) {
+      if (!mayTakeTurns()) {
+        dropDraft();
+      } else if (underWay.step()) {
+        onLogged(underWay.position(), underWay.stateBytes());
+      }
+    }
     if (draft != null
         && (resources.memory().isOverdrawn() || trigger.isPast(draftedNanos + DRAFT_NANOS))) {
       dropDraft();
@@ -135,6 +150,12 @@ public final class Checkpointer {
    * Is called when the log needs to reclaim old segments. The log repeats the call until it can.
    */
   public void onWantedByLog() {
+    if (underWay != null) {
+      if (mayTakeTurns()) {
+        return;
+      }
+      dropDraft();
+    }
     if (groupLog.hasSpilledAfter(0)) {
       groupLog.carryForward();
     } else if (divergenceDetector.isConfirmed()) {
@@ -161,7 +182,7 @@ public final class Checkpointer {
       want();
       done.accept(Optional.empty());
     } else if (divergenceDetector.isConfirmed()) {
-      done.accept(Optional.of(snapshot().toBytes()));
+      done.accept(Optional.of(snapshot().bytes().readAll()));
     } else {
       groupLog.readCheckpoint(
           bytes -> {
@@ -185,6 +206,7 @@ public final class Checkpointer {
 
   private boolean isDue() {
     return (isWanted || bytesSinceLast >= dueBytes)
+        && underWay == null
         && resources.log().hasRoom()
         && !groupLog.hasSpilledAfter(0);
   }
@@ -197,27 +219,50 @@ public final class Checkpointer {
     return draft != null && draft.position() == groupLog.deliveredPosition();
   }
 
-  private GroupSnapshot snapshot() {
-    return new GroupSnapshot(groupLog.delivered(), application.digest(), application.snapshot());
+  private OpenSnapshot snapshot() {
+    return new OpenSnapshot(groupLog.delivered(), application.digest(), application.openSnapshot());
   }
 
   /**
    * Logs a checkpoint, after recomputing its hash if the budget allows. A flipped bit need not
    * change an incrementally maintained hash, so a peer may have confirmed a corrupt state.
    */
-  private void log(GroupSnapshot snapshot) {
-    if (resources.scrubLimiter().affords(snapshot.state().length, trigger.nowNanos())
-        && application.digestOf(snapshot.state()) != snapshot.digest()) {
-      dropDraft();
-      divergenceDetector.onCorrupt();
-      return;
+  private void log(OpenSnapshot snapshot) {
+    int stateBytes = snapshot.state().remaining();
+    if (resources.scrubLimiter().affords(stateBytes, trigger.nowNanos())) {
+      byte[] state = snapshot.state().readAll();
+      if (application.digestOf(state) != snapshot.digest()) {
+        dropDraft();
+        divergenceDetector.onCorrupt();
+        return;
+      }
+      snapshot = new OpenSnapshot(snapshot.prefix(), snapshot.digest(), ByteSource.of(state));
     }
-    groupLog.checkpoint(snapshot);
-    onLogged(snapshot);
+    if (LargeCheckpoint.isLarge(stateBytes, resources.settings()) && mayTakeTurns()) {
+      draft = null;
+      groupLog.retainAfter(snapshot.position());
+      underWay = new LargeCheckpoint(snapshot, groupLog, resources.settings(), trigger);
+      trigger.wake();
+    } else {
+      groupLog.checkpoint(snapshot.position(), snapshot.bytes().readAll());
+      onLogged(snapshot.position(), stateBytes);
+    }
   }
 
+  /**
+   * Returns whether a checkpoint may take many turns. Meanwhile it holds all later entries in
+   * memory, and frees no space on the disk.
+   */
+  private boolean mayTakeTurns() {
+    return !resources.log().isExhausted()
+        && !resources.memory().isOverdrawn()
+        && !groupLog.hasSpilledAfter(0);
+  }
+
+  /** Gives up any snapshot that is not yet the log's checkpoint. */
   private void dropDraft() {
     draft = null;
+    underWay = null;
     groupLog.retainAfter(Long.MAX_VALUE);
   }
 }

@@ -111,7 +111,7 @@ public final class DivergenceDetector {
    * Returns whether the snapshot was taken at the latest comparison, and a majority voted for its
    * hash.
    */
-  boolean hasMajorityFor(GroupSnapshot snapshot) {
+  boolean hasMajorityFor(OpenSnapshot snapshot) {
     return snapshot.position() == comparisonPosition && hasMajority(snapshot.digest());
   }
 

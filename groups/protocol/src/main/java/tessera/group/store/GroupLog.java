@@ -289,8 +289,18 @@ public final class GroupLog extends RingBuffer<LogEntry> {
    * Logs a checkpoint, so that the log may discard the entries that it covers. All later entries
    * must be in memory.
    */
-  public void checkpoint(GroupSnapshot snapshot) {
-    ledger.checkpoint(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
+  public void checkpoint(long position, byte[] snapshot) {
+    ledger.checkpoint(position, snapshot, recordsAfter(position));
+  }
+
+  /** See {@link Ledger#writePiece}. */
+  public void writePiece(int number, byte[] piece) {
+    ledger.writePiece(number, piece);
+  }
+
+  /** Works like {@link #checkpoint}, for the pieces that were written followed by the last one. */
+  public void completeCheckpoint(long position, byte[] lastPiece) {
+    ledger.completeCheckpoint(position, lastPiece, recordsAfter(position));
   }
 
   /**

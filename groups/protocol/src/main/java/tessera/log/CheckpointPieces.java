@@ -1,0 +1,32 @@
+package tessera.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The locations of the pieces that a ledger has written so far for its next checkpoint. */
+final class CheckpointPieces {
+  private final long firstPosition;
+  private final List<long[]> places = new ArrayList<>();
+
+  CheckpointPieces(long firstPosition) {
+    this.firstPosition = firstPosition;
+  }
+
+  long firstPosition() {
+    return firstPosition;
+  }
+
+  int count() {
+    return places.size();
+  }
+
+  void add(long[] piece) {
+    places.add(piece);
+  }
+
+  /** Returns the locations of all their frames, in order. */
+  long[] places() {
+    return places.stream().flatMapToLong(Arrays::stream).toArray();
+  }
+}
