@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -68,6 +69,7 @@ public final class AdmissionQueue {
   // These hold only the boards and subjects that have an open or a waiting edit.
   private final Map<String, Board> boards = new HashMap<>();
   private final Map<String, Subject> subjects = new HashMap<>();
+  private final Function<String, Subject> newSubject = Subject::new;
 
   /** The subjects that have a flow which is not known to be blocked, in the order of service. */
   private final Set<Subject> ready = new LinkedHashSet<>();
@@ -99,7 +101,7 @@ public final class AdmissionQueue {
 
   /** Starts the edit now or later, or refuses it while half of its time is still left. */
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
-    Subject subject = subjects.computeIfAbsent(edit.subject(), Subject::new);
+    Subject subject = subjects.computeIfAbsent(edit.subject(), newSubject);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
     subject.detector.onOffered(clock.nanos());
     boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);
@@ -166,7 +168,9 @@ public final class AdmissionQueue {
   private void enqueue(
       Board board, Subject subject, Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     Flow flow = subject.flows.computeIfAbsent(board, unused -> new Flow(board, subject));
-    flow.edits.add(new WaitingEdit(flow, edit, deadlineNanos, reply));
+    var waitingEdit = new WaitingEdit(flow, edit, deadlineNanos, reply);
+    timeouts.schedule(waitingEdit, waitingEdit.expiresNanos);
+    flow.edits.add(waitingEdit);
     waiting.increment();
     subject.waiting++;
     board.waiting++;
@@ -245,19 +249,7 @@ public final class AdmissionQueue {
     started.increment();
     subject.detector.onAdmitted(waitedNanos);
     addOpenWeight(board, subject, weight, isExcess);
-    handler.start(
-        edit,
-        deadlineNanos,
-        given -> {
-          open.add(-1);
-          addOpenWeight(board, subject, -weight, isExcess);
-          if (!board.blocked.isEmpty()) {
-            board.blocked.forEach(this::makeReady);
-            board.blocked.clear();
-          }
-          forgetIfIdle(board, subject);
-          reply.accept(given);
-        });
+    handler.start(edit, deadlineNanos, new OpenEdit(board, subject, weight, isExcess, reply));
   }
 
   private void addOpenWeight(Board board, Subject subject, int weight, boolean isExcess) {
@@ -292,6 +284,35 @@ public final class AdmissionQueue {
       bytes += part.opsJson().length;
     }
     return 1 + bytes / BYTES_PER_WEIGHT;
+  }
+
+  /** An admitted edit, which gives back its share of the window when it is answered. */
+  private final class OpenEdit implements Consumer<Reply> {
+    final Board board;
+    final Subject subject;
+    final int weight;
+    final boolean isExcess;
+    final Consumer<Reply> reply;
+
+    OpenEdit(Board board, Subject subject, int weight, boolean isExcess, Consumer<Reply> reply) {
+      this.board = board;
+      this.subject = subject;
+      this.weight = weight;
+      this.isExcess = isExcess;
+      this.reply = reply;
+    }
+
+    @Override
+    public void accept(Reply given) {
+      open.add(-1);
+      addOpenWeight(board, subject, -weight, isExcess);
+      if (!board.blocked.isEmpty()) {
+        board.blocked.forEach(AdmissionQueue.this::makeReady);
+        board.blocked.clear();
+      }
+      forgetIfIdle(board, subject);
+      reply.accept(given);
+    }
   }
 
   /** A multi-board edit counts against its first board, which decides it. */
@@ -392,7 +413,7 @@ public final class AdmissionQueue {
     }
   }
 
-  private final class WaitingEdit {
+  private final class WaitingEdit extends TimeoutQueue.Deadline {
     final Flow flow;
     final Request.Edit edit;
     final long deadlineNanos;
@@ -400,7 +421,6 @@ public final class AdmissionQueue {
     final long arrival = arrivals++;
     final long arrivedNanos = clock.nanos();
     final long expiresNanos;
-    final TimeoutQueue.Deadline expiry;
 
     WaitingEdit(Flow flow, Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
       this.flow = flow;
@@ -408,7 +428,11 @@ public final class AdmissionQueue {
       this.deadlineNanos = deadlineNanos;
       this.reply = reply;
       this.expiresNanos = arrivedNanos + (deadlineNanos - arrivedNanos) / 2;
-      this.expiry = timeouts.at(expiresNanos, this::refuse);
+    }
+
+    @Override
+    protected void onDue() {
+      refuse();
     }
 
     void refuse() {
@@ -417,7 +441,7 @@ public final class AdmissionQueue {
     }
 
     void leaveQueue() {
-      expiry.cancel();
+      cancel();
       waiting.add(-1);
       flow.subject.waiting--;
       flow.board.waiting--;

@@ -38,8 +38,20 @@ public final class LatencyHistogram {
 
   /** Wraps the reply to an edit that arrives now. */
   public Consumer<Reply> timing(Consumer<Reply> reply) {
-    long sinceNanos = clock.nanos();
-    return given -> {
+    return new Timing(reply);
+  }
+
+  /** This is a class, because a capturing lambda is slow to create on a server. */
+  private final class Timing implements Consumer<Reply> {
+    private final long sinceNanos = clock.nanos();
+    private final Consumer<Reply> reply;
+
+    Timing(Consumer<Reply> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void accept(Reply given) {
       if (given.answer() instanceof Answer.Confirmed) {
         roll();
         long tookNanos = clock.nanos() - sinceNanos;
@@ -47,7 +59,7 @@ public final class LatencyHistogram {
         sinceStart.record(tookNanos);
       }
       reply.accept(given);
-    };
+    }
   }
 
   long editsPerSecond() {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -21,6 +22,8 @@ import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.group.api.GroupId;
+import tessera.routing.LocalRoute;
+import tessera.routing.RefusalHandler;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
@@ -52,6 +55,13 @@ public final class BoardResolver {
    */
   private final Map<String, GroupId> unlisted = new HashMap<>();
 
+  /**
+   * The routes to this server's own replicas that have been used, so that the usual request needs
+   * one lookup. Any change of the mirror empties the cache, and so does a replica that closes.
+   */
+  private final Map<String, LocalRoute> localRoutes = new HashMap<>();
+
+  private final RefusalHandler refusals = this::onRefused;
   private long nextVerifyNanos;
 
   public BoardResolver(
@@ -68,8 +78,14 @@ public final class BoardResolver {
     this.router = router;
     this.clock = clock;
     boards.addListener(this::onReplicaChanged);
+    boards.addCloseListener(unused -> localRoutes.clear());
     mirror.addListener(
         new DirectoryMirror.Listener() {
+          @Override
+          public void onAdvanced(Event event) {
+            localRoutes.clear();
+          }
+
           @Override
           public void onBoardChanged(BoardEntry board) {
             if (board.founding() == null) {
@@ -88,18 +104,22 @@ public final class BoardResolver {
 
   /** The board's route, if this server knows it without asking. */
   public @Nullable Route known(String name) {
-    BoardEntry board = mirror.directory().board(name);
-    if (board != null && board.founding() == null) {
-      return new Route(name, board.group(), board.roster());
-    }
-    Route route = unlistedRoute(name);
-    if (route != null || board != null || mirror.isWhole()) {
+    Route listed = listedRoute(name);
+    Route route = listed != null ? listed : unlistedRoute(name);
+    if (route != null || mirror.directory().board(name) != null || mirror.isWhole()) {
       return route;
     }
     BoardLocationCache.CachedLocation cached = locations.cached(name);
     return cached == null || mirror.directory().isOrphan(cached.route().group())
         ? null
         : cached.route();
+  }
+
+  private @Nullable Route listedRoute(String name) {
+    BoardEntry board = mirror.directory().board(name);
+    return board != null && board.founding() == null
+        ? new Route(name, board.group(), board.roster())
+        : null;
   }
 
   /**
@@ -234,37 +254,58 @@ public final class BoardResolver {
 
   /** Routes a request to the named board, and replies as {@link Router#submit} does. */
   public void submit(String name, Request request, long deadlineNanos, Consumer<Reply> reply) {
+    LocalRoute local = localRoute(name);
+    if (local != null) {
+      submit(local.route(), local, request, deadlineNanos, reply);
+      return;
+    }
     resolve(
         name,
         deadlineNanos,
-        route -> submit(route, request, deadlineNanos, reply),
+        route -> submit(route, null, request, deadlineNanos, reply),
         answer -> reply.accept(new Reply(answer, null)));
   }
 
-  public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
+  private void submit(
+      Route route,
+      @Nullable LocalRoute local,
+      Request request,
+      long deadlineNanos,
+      Consumer<Reply> reply) {
     ServerId relief = request instanceof Request.Edit ? router.redirectTargetFor(route) : null;
     if (relief != null) {
       // If the edit were forwarded, its answer would return through the same congested input.
       reply.accept(
           new Reply(RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief));
-      return;
+    } else {
+      router.submit(route, local, request, deadlineNanos, refusals, reply);
     }
-    router.submit(
+  }
+
+  private @Nullable LocalRoute localRoute(String name) {
+    LocalRoute local = localRoutes.get(name);
+    if (local == null) {
+      Route listed = listedRoute(name);
+      local = listed == null ? null : router.localize(listed);
+      if (local != null) {
+        localRoutes.put(name, local);
+      }
+    }
+    return local;
+  }
+
+  private void onRefused(
+      Route route,
+      Request request,
+      long deadlineNanos,
+      Answer.Refused refused,
+      Consumer<Reply> reply) {
+    reconsider(
         route,
-        request,
+        refused,
         deadlineNanos,
-        given -> {
-          if (given.answer() instanceof Answer.Refused refused) {
-            reconsider(
-                route,
-                refused,
-                deadlineNanos,
-                other -> submit(other, request, deadlineNanos, reply),
-                answer -> reply.accept(new Reply(answer, null)));
-          } else {
-            reply.accept(given);
-          }
-        });
+        other -> submit(other, null, request, deadlineNanos, reply),
+        answer -> reply.accept(new Reply(answer, null)));
   }
 
   /**

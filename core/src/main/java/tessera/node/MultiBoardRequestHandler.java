@@ -71,15 +71,15 @@ final class MultiBoardRequestHandler {
    */
   private void vet(Request.Edit edit, int index, long deadlineNanos, Consumer<Reply> reply) {
     Request.Part part = edit.parts().get(index);
+    if (index == 0) {
+      resolver.submit(part.board(), edit, deadlineNanos, reply);
+      return;
+    }
     Consumer<Answer> fail = answer -> reply.accept(new Reply(answer, null));
     resolver.resolve(
         part.board(),
         deadlineNanos,
         route -> {
-          if (index == 0) {
-            resolver.submit(route, edit, deadlineNanos, reply);
-            return;
-          }
           Answer invalid = apps.validate(resolver.appOf(route), part.opsJson());
           if (invalid != null) {
             fail.accept(invalid);

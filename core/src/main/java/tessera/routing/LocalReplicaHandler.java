@@ -36,27 +36,63 @@ final class LocalReplicaHandler {
       return;
     }
     Board board = boards.get(group);
-    if (board == null
-        || !(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
-      reply.accept(
-          new Reply(RoutingRefusals.catchingUp(self + " has no copy of the board yet"), null));
-      return;
-    }
-    if (board.group().isLeaving()) {
-      reply.accept(
-          new Reply(RoutingRefusals.catchingUp(self + " is handing the board over"), null));
+    if (board == null) {
+      reply.accept(new Reply(noCopy(), null));
       return;
     }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, sequencerElsewhere(board)));
     String displacedName = serverHandler.displacedNameOf(group);
     String name = displacedName != null ? displacedName : board.name();
-    if (board.isCreated() && !isFor(name, request)) {
+    Answer refusal = refusalBy(board, request);
+    if (refusal != null) {
+      reply.accept(new Reply(refusal, null));
+    } else if (board.isCreated() && !isFor(name, request)) {
       // A client's rights were checked by name, so an old route must not lead it to another board.
       reply.accept(
           new Reply(RoutingRefusals.catchingUp("the route to the board is out of date"), null));
     } else if (displacedName != null) {
       serveDisplaced(board, displacedName, request, answer);
-    } else if (request instanceof Request.Edit edit) {
+    } else {
+      dispatch(board, request, answer);
+    }
+  }
+
+  /** Serves a request that names the route's board. It answers at most once. */
+  void serve(LocalRoute local, Request request, Consumer<Answer> answer) {
+    Answer refusal = refusalBy(local.replica(), request);
+    if (refusal != null) {
+      answer.accept(refusal);
+    } else {
+      dispatch(local.replica(), request, answer);
+    }
+  }
+
+  /** Returns the route with its replica, or null if the two do not make a {@link LocalRoute}. */
+  @Nullable LocalRoute localize(Route route) {
+    Board board = boards.get(route.group());
+    return board != null
+            && board.name().equals(route.board())
+            && route.roster().rankOf(self) >= 0
+            && serverHandler.displacedNameOf(route.group()) == null
+        ? new LocalRoute(route, board)
+        : null;
+  }
+
+  private @Nullable Answer refusalBy(Board board, Request request) {
+    if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
+      return noCopy();
+    }
+    return board.group().isLeaving()
+        ? RoutingRefusals.catchingUp(self + " is handing the board over")
+        : null;
+  }
+
+  private Answer noCopy() {
+    return RoutingRefusals.catchingUp(self + " has no copy of the board yet");
+  }
+
+  private void dispatch(Board board, Request request, Consumer<Answer> answer) {
+    if (request instanceof Request.Edit edit) {
       board.edit(edit, answer);
     } else if (request instanceof MultiBoardStep step) {
       board.step(step, answer);

@@ -72,14 +72,20 @@ final class RequestForwarder {
     this.timedOut = metrics.counter("requests_timed_out_total", "Requests that met their deadline");
   }
 
-  void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
-    if (open.value() >= MAX_OPEN) {
-      reply.accept(
-          new Reply(RoutingRefusals.overloaded(self + " has too many requests open"), null));
-      return;
-    }
+  void submit(
+      Route route,
+      @Nullable LocalRoute local,
+      Request request,
+      long deadlineNanos,
+      RefusalHandler refusals,
+      Consumer<Reply> reply) {
     open.increment();
-    new ForwardedRequest(route, request, deadlineNanos, reply).start();
+    var forwarded = new ForwardedRequest(route, local, request, deadlineNanos, refusals, reply);
+    if (open.value() > MAX_OPEN) {
+      forwarded.fail(RoutingRefusals.overloaded(self + " has too many requests open"));
+    } else {
+      forwarded.start();
+    }
   }
 
   int likelySequencerRank(Route route) {
@@ -102,14 +108,19 @@ final class RequestForwarder {
    * One request, with one attempt in progress at a time. Retrying an edit elsewhere is safe,
    * because a board applies it only once. The subtle part is which answer may be given when all
    * attempts fail.
+   *
+   * <p>It is also its own timeout, and the receiver of the local replica's answer. The usual
+   * request therefore needs no other object.
    */
-  private final class ForwardedRequest implements Runnable {
+  private final class ForwardedRequest extends TimeoutQueue.Deadline
+      implements Runnable, Consumer<Answer> {
     private final Route route;
+    private final @Nullable LocalRoute local;
+    private final RefusalHandler refusals;
     private final Request request;
     private final Consumer<Reply> reply;
     private final long deadlineNanos;
     private final @Nullable ServerId coordinator;
-    private TimeoutQueue.Deadline deadline;
     private @Nullable RosterIterator candidates;
     private OutstandingCalls.@Nullable Call call;
     private boolean isLocalUntried;
@@ -127,18 +138,27 @@ final class RequestForwarder {
     /** The most informative failure so far. */
     private @Nullable Answer failure;
 
-    ForwardedRequest(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
+    ForwardedRequest(
+        Route route,
+        @Nullable LocalRoute local,
+        Request request,
+        long deadlineNanos,
+        RefusalHandler refusals,
+        Consumer<Reply> reply) {
       this.route = route;
+      this.local = local;
+      this.refusals = refusals;
       this.request = request;
       this.reply = reply;
       this.deadlineNanos = deadlineNanos;
       this.coordinator = coordinators.coordinatorFor(request);
-      this.deadline = deadlines.at(deadlineNanos, this::onDeadline);
     }
 
     void start() {
+      deadlines.schedule(this, deadlineNanos);
       // A server whose own disk has stalled skips its local replica and asks the others.
-      isLocalUntried = route.roster().rankOf(self) >= 0 && !monitoredServers.isDown(self);
+      isLocalUntried =
+          (local != null || route.roster().rankOf(self) >= 0) && !monitoredServers.isDown(self);
       if (coordinator != null && !coordinator.equals(self)) {
         int rank = Math.max(0, route.roster().rankOf(coordinator));
         candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
@@ -159,8 +179,7 @@ final class RequestForwarder {
     }
 
     private boolean isShedding() {
-      return monitoredServers.isSlow(self)
-          && !spreader.usesSlowMembers(replicas.group(route.group()));
+      return monitoredServers.isSlow(self) && !spreader.usesSlowMembers(localGroup());
     }
 
     private boolean hasWaitedTooLong() {
@@ -174,7 +193,21 @@ final class RequestForwarder {
       }
       isLocalUntried = false;
       withLocalReplica = true;
-      replicas.serve(route.group(), request, local -> onReply(self, local));
+      if (local != null) {
+        replicas.serve(local, request, this);
+      } else {
+        replicas.serve(route.group(), request, given -> accept(given.answer()));
+      }
+    }
+
+    /** Takes the local replica's answer. */
+    @Override
+    public void accept(Answer answer) {
+      onAnswer(self, answer, null);
+    }
+
+    private @Nullable Group localGroup() {
+      return local != null ? local.replica().group() : replicas.group(route.group());
     }
 
     /** Makes the next attempt, waits until one can be made, or gives up. */
@@ -184,7 +217,7 @@ final class RequestForwarder {
         return;
       }
       if (isPastDeadline) {
-        onDeadline();
+        onDue();
         return;
       }
       if (candidates == null) {
@@ -257,20 +290,24 @@ final class RequestForwarder {
 
     private void send(ServerId peer, Request sent) {
       long leftNanos = deadlineNanos - clock.nanos();
-      call = calls.call(peer, route.group(), sent, leftNanos, remote -> onReply(peer, remote));
+      call =
+          calls.call(
+              peer,
+              route.group(),
+              sent,
+              leftNanos,
+              remote -> onAnswer(peer, remote.answer(), remote.sooner()));
       if (call == null) {
-        onReply(
-            peer, new Reply(RoutingRefusals.overloaded("too much is queued for " + peer), null));
+        onAnswer(peer, RoutingRefusals.overloaded("too much is queued for " + peer), null);
       }
     }
 
-    private void onReply(ServerId from, Reply given) {
+    private void onAnswer(ServerId from, Answer answer, @Nullable ServerId sooner) {
       if (done) {
         return;
       }
       withLocalReplica = false;
       call = null;
-      Answer answer = given.answer();
       coordinators.onAnswer(
           request, answer, route.roster(), coordinator == null ? from : coordinator);
       if (isProbing) {
@@ -289,12 +326,12 @@ final class RequestForwarder {
           fail(answer);
         }
       } else if (from.equals(self)) {
-        Group group = replicas.group(route.group());
-        finish(group == null ? given : new Reply(answer, spreader.hintFor(request, group)));
+        Group group = localGroup();
+        finish(answer, group == null ? null : spreader.hintFor(request, group));
       } else {
-        ServerId sequencer = given.sooner() == null ? from : given.sooner();
+        ServerId sequencer = sooner == null ? from : sooner;
         noteSequencer(sequencer);
-        finish(new Reply(answer, sequencer.equals(self) ? null : sequencer));
+        finish(answer, sequencer.equals(self) ? null : sequencer);
       }
     }
 
@@ -341,10 +378,11 @@ final class RequestForwarder {
       }
     }
 
-    private void onDeadline() {
+    @Override
+    protected void onDue() {
       if (!isPastDeadline && isUsefulLate(request) && (withLocalReplica || call != null)) {
         isPastDeadline = true;
-        deadline = deadlines.after(GRACE_NANOS, this::onDeadline);
+        deadlines.schedule(this, clock.nanos() + GRACE_NANOS);
         return;
       }
       timedOut.increment();
@@ -359,24 +397,25 @@ final class RequestForwarder {
      */
     private void fail(Answer answer) {
       if (inDoubt && request instanceof Request.Referral referral && !referral.isQuestion()) {
-        finish(new Reply(new Answer.Unknown("the outcome is not known: ask again"), null));
-        return;
+        finish(new Answer.Unknown("the outcome is not known: ask again"), null);
+      } else if (inDoubt && request instanceof Request.Edit) {
+        finish(
+            new Answer.Unknown(route.board() + " has not told the edit's outcome: send it again"),
+            null);
+      } else {
+        finish(answer, null);
       }
-      boolean unknown = inDoubt && request instanceof Request.Edit;
-      finish(
-          new Reply(
-              unknown
-                  ? new Answer.Unknown(
-                      route.board() + " has not told the edit's outcome: send it again")
-                  : answer,
-              null));
     }
 
-    private void finish(Reply last) {
+    private void finish(Answer answer, @Nullable ServerId sooner) {
       done = true;
-      deadline.cancel();
+      cancel();
       open.add(-1);
-      reply.accept(last);
+      if (answer instanceof Answer.Refused refused) {
+        refusals.onRefused(route, request, deadlineNanos, refused, reply);
+      } else {
+        reply.accept(new Reply(answer, sooner));
+      }
     }
   }
 }

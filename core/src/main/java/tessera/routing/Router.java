@@ -26,6 +26,7 @@ import tessera.runtime.Clock;
 public final class Router {
   private final Liveness liveness;
   private final MonitoredServers monitoredServers;
+  private final LocalReplicaHandler replicas;
   private final RpcStreams rpcStreams;
   private final OutstandingCalls calls;
   private final RemoteFeeds remoteFeeds;
@@ -43,7 +44,7 @@ public final class Router {
       Clock clock,
       TimeoutQueue deadlines,
       Metrics metrics) {
-    var replicas = new LocalReplicaHandler(self, boards, serverHandler);
+    this.replicas = new LocalReplicaHandler(self, boards, serverHandler);
     var localFeeds = new LocalFeeds(replicas);
     this.liveness = liveness;
     this.monitoredServers = monitoredServers;
@@ -68,7 +69,28 @@ public final class Router {
    * one by the deadline, its answer is awaited for several seconds more.
    */
   public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
-    forwarder.submit(route, request, deadlineNanos, reply);
+    submit(route, null, request, deadlineNanos, RefusalHandler.NONE, reply);
+  }
+
+  /**
+   * Works like the other form, but a refusal goes to the handler instead.
+   *
+   * @param local the route's {@link #localize local form}, if the caller has it and the request
+   *     names its board
+   */
+  public void submit(
+      Route route,
+      @Nullable LocalRoute local,
+      Request request,
+      long deadlineNanos,
+      RefusalHandler refusals,
+      Consumer<Reply> reply) {
+    forwarder.submit(route, local, request, deadlineNanos, refusals, reply);
+  }
+
+  /** Returns the route with this server's replica, or null if that cannot serve it directly. */
+  public @Nullable LocalRoute localize(Route route) {
+    return replicas.localize(route);
   }
 
   /**

@@ -18,25 +18,38 @@ public final class TimeoutQueue {
    */
   private static final long MAX_SLOT_NANOS = 1 << 24;
 
-  /** A scheduled action, which is also a node in its slot's list. */
-  public static final class Deadline {
-    private final Runnable action;
+  /**
+   * A scheduled action, which is also a node in its slot's list. A request may extend this class,
+   * so that its timeout needs no object of its own.
+   */
+  public abstract static class Deadline {
     private Deadline previous = this;
     private Deadline next = this;
 
-    private Deadline(Runnable action) {
-      this.action = action;
-    }
+    protected abstract void onDue();
 
     /**
      * Unlinks the deadline at once, so that an answered request can be collected in the young
      * generation.
      */
-    public void cancel() {
+    public final void cancel() {
       previous.next = next;
       next.previous = previous;
       previous = this;
       next = this;
+    }
+  }
+
+  private static final class Action extends Deadline {
+    private final Runnable action;
+
+    Action(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    protected void onDue() {
+      action.run();
     }
   }
 
@@ -64,20 +77,25 @@ public final class TimeoutQueue {
 
   /** Runs the action at {@code dueNanos} or a little before, and never within this call. */
   public Deadline at(long dueNanos, Runnable action) {
+    var deadline = new Action(action);
+    schedule(deadline, dueNanos);
+    return deadline;
+  }
+
+  /** Works like {@link #at}, for a deadline that is not scheduled now. */
+  public void schedule(Deadline deadline, long dueNanos) {
     long width =
         Math.min(MAX_SLOT_NANOS, Long.highestOneBit(Math.max(1, (dueNanos - clock.nanos()) / 16)));
     Deadline head = slotAt(dueNanos & -width);
-    var deadline = new Deadline(action);
     deadline.previous = head.previous;
     deadline.next = head;
     head.previous.next = deadline;
     head.previous = deadline;
-    return deadline;
   }
 
   private Deadline slotAt(long slotNanos) {
     if (lastSlot == null || lastSlotNanos != slotNanos) {
-      lastSlot = slots.computeIfAbsent(slotNanos, unused -> new Deadline(() -> {}));
+      lastSlot = slots.computeIfAbsent(slotNanos, unused -> new Action(() -> {}));
       lastSlotNanos = slotNanos;
       timer.setWithin(slotNanos - clock.nanos());
     }
@@ -91,7 +109,7 @@ public final class TimeoutQueue {
       while (head.next != head) {
         Deadline due = head.next;
         due.cancel();
-        due.action.run();
+        due.onDue();
       }
     }
     if (!slots.isEmpty()) {
