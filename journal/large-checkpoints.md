@@ -20,13 +20,35 @@ in one turn. Seven servers stalled for 113 to 186 ms, and 277 views followed alt
 We took serialising for the whole cost. In a small test on a busy machine, making the text of 20,000 boards took 20 ms of CPU before the change and 7 ms after it.
 Copying it on its way to the log took 6 ms more, but 76 to 91 ms the first time, probably because that memory had never been touched. So the text must not exist in one piece.
 
+## The group's own checkpoint
+
+That left the checkpoint of the directory's replica. We ran three servers with 20,000 boards and a log of 192 MiB, and logged every timer and turn by the **CPU time of its thread**, because the machine was busy.
+
+| path | period | CPU in one turn |
+| --- | --- | ---: |
+| The reclaimer asks the directory's replica for a checkpoint. | each pass of the log | 94 and 103 ms |
+| `RateReporter` samples every replica. | 5 s | 5 to 16 ms |
+| `Rebalancer` scans 256 boards. | 20 ms, for one pass after each change of the directory | up to 7 ms |
+
+The last two now work in smaller slices. For the first, we considered these options:
+
+- **Fewer copies.** The text was copied six times, and now twice. That alone would still put 6 MB into one turn, and into the syncs that every other board waits for.
+- **A ledger for each piece,** as the mirror has. Erasing, setting aside, salvage, state transfer and the attribution of damage would all have to know of those ledgers. Not built.
+- **Pieces within the group's ledger.** Chosen. A checkpoint was already a list of frames, so nothing that reads one changed. Each piece is a change without effect, and the base that
+  follows adopts the pieces and pins the segment of the first. Recovery rejects that base if a piece is missing. `Application.openSnapshot` lets the directory give its text unassembled.
+
+Every checkpoint above 128 KiB is written so, and in the simulator every one above 2 KiB, so that the random runs cover it. While the disk is full or memory is short, a checkpoint still takes one turn.
+`CheckpointInPiecesTest`, `LogModelTest` and the planted bugs `reclaim-early-pieces` and `ignore-missing-pieces` check the pieces.
+
 ## What still grows with the boards
 
-- A member of the directory takes its replica's checkpoint in one turn, like that of any large board. It now only copies bytes, but **that is no cure**.
-  With 20,000 boards on three real servers and a busy machine, it took 8 to 105 ms of CPU, against 33 to 122 ms before. In the same runs, the mirror's
-  first turn fell from 35 to 97 ms to under 0.5 ms. A cure needs a log that accepts a group's checkpoint in pieces, and an `Application` that can give one.
+None of these happens without a fault, a new server or an operator.
+
+- A state transfer of the directory's group takes one turn on each side.
+- A verdict on a peer visits every replica that is shared with it, and `tessera status` visits every replica.
 - A keeper sends a whole snapshot to a new keeper, and the new keeper parses it, in one turn each.
-- The last turn of a mirror's checkpoint erases the former pieces, with two small frames for every 200 boards.
+
+Without a fault, the last turn of a mirror's checkpoint erases the former pieces, with two small frames for every 200 boards.
 
 ## What checks it
 

@@ -79,6 +79,8 @@ run, and counts how many of the 72 named scenarios that the group layer had then
 | `unaligned-batches` ([the log's](torn-sectors.md), added later) | 23 | 24 of 300 | promise 2 | |
 | `floor-never-falls` ([the clocks'](wrong-clocks.md), added later) | 12 | 3 of 44 | `expired` without a reason | |
 | `forget-without-trace` (the same) | 269 | 3 of 833 | two effects or outcomes of one edit | |
+| `reclaim-early-pieces` ([the checkpoints'](large-checkpoints.md), added later) | 16 | 1 of 18 | progress | |
+| `ignore-missing-pieces` (the same) | 60 | 1 of 63 | a server stops | |
 | `keep-stale-suffix` | 10 | 5 of 28 | a server stops | 6 |
 | `snapshot-forgets-outcomes` | 1 | 5 of 37 | two effects or outcomes of one edit | 1 |
 | `trust-restarted-disk` | 7 | 5 of 37 | promise 2 | 8 |
