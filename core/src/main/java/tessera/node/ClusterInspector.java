@@ -1,5 +1,7 @@
 package tessera.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -107,14 +109,36 @@ final class ClusterInspector {
     return server.equals(self) || monitoredServers.isAlive(server) ? "up" : "unknown";
   }
 
+  /**
+   * Each slice continues after the last name of the one before, so nothing is copied in advance.
+   */
   Iterator<Map<String, List<ServerId>>> placement() {
-    return inSlices(mirror.directory().boards(), this::placementOf);
+    Directory whole = mirror.directory(); // The mirror may become an excerpt meanwhile.
+    return new Iterator<>() {
+      private @Nullable String after = "";
+
+      @Override
+      public boolean hasNext() {
+        return after != null;
+      }
+
+      @Override
+      public Map<String, List<ServerId>> next() {
+        Report.Rosters slice = rostersAfter(whole, requireNonNull(after));
+        after = slice.last();
+        return slice.rosters();
+      }
+    };
   }
 
   /** One slice of the placement, for a server that has only an excerpt. */
   Report.Rosters rostersAfter(String name) {
+    return rostersAfter(mirror.directory(), name);
+  }
+
+  private Report.Rosters rostersAfter(Directory directory, String name) {
     var slice = new ArrayList<BoardEntry>();
-    Iterator<BoardEntry> rest = mirror.directory().boardsAfter(name).iterator();
+    Iterator<BoardEntry> rest = directory.boardsAfter(name).iterator();
     while (slice.size() < BOARDS_PER_SLICE && rest.hasNext()) {
       slice.add(rest.next());
     }

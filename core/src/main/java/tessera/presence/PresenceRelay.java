@@ -3,7 +3,6 @@ package tessera.presence;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -42,11 +41,10 @@ public final class PresenceRelay {
   private final Function<String, List<ServerId>> rosters;
   private final Predicate<ServerId> isUp;
   private final Clock clock;
-  private final Clock.Timer renewal;
   private final Counter passed;
   private final Counter dropped;
   private final TokenBucket copies = new TokenBucket(MAX_COPIES_PER_SECOND);
-  private final Map<String, PresenceSubscribers> byBoard = new LinkedHashMap<>();
+  private final Map<String, PresenceSubscribers> byBoard = new HashMap<>();
   private final Map<ServerId, ConflatingQueue> queues = new HashMap<>();
 
   /**
@@ -68,7 +66,6 @@ public final class PresenceRelay {
     this.rosters = rosters;
     this.isUp = isUp;
     this.clock = clock;
-    this.renewal = clock.timer(this::renew);
     this.passed = metrics.counter("presence_passed_total", "Presence passed to a seat or a peer");
     this.dropped = metrics.counter("presence_dropped_total", "Presence over a limit, or overtaken");
     metrics.gauge("presence_rooms", "Boards whose presence somebody wants", byBoard::size);
@@ -92,7 +89,7 @@ public final class PresenceRelay {
       subscribers = new PresenceSubscribers(board);
       if (byBoard.size() < MAX_BOARDS) {
         byBoard.put(board, subscribers);
-        renewal.setWithin(RENEW_NANOS);
+        scheduleRenewal(subscribers);
       }
     }
     return subscribers;
@@ -106,17 +103,21 @@ public final class PresenceRelay {
     }
   }
 
-  private void renew() {
-    for (PresenceSubscribers subscribers : byBoard.values()) {
-      subscribers.listeners.values().removeIf(untilNanos -> untilNanos <= clock.nanos());
-      if (!subscribers.participants.isEmpty()) {
-        listen(subscribers.board);
-      }
+  private void renew(PresenceSubscribers subscribers) {
+    subscribers.listeners.values().removeIf(untilNanos -> untilNanos <= clock.nanos());
+    if (!subscribers.participants.isEmpty()) {
+      listen(subscribers.board);
     }
-    byBoard.values().removeIf(PresenceSubscribers::isEmpty);
-    if (!byBoard.isEmpty()) {
-      renewal.setAfter(RENEW_NANOS);
+    if (subscribers.isEmpty()) {
+      byBoard.remove(subscribers.board);
+    } else {
+      scheduleRenewal(subscribers);
     }
+  }
+
+  /** Each board has its own timer, so that no turn has to visit them all. */
+  private void scheduleRenewal(PresenceSubscribers subscribers) {
+    clock.timer(() -> renew(subscribers)).setAfter(RENEW_NANOS);
   }
 
   private void publish(PresenceSubscribers subscribers, Presence presence, Participant sender) {
