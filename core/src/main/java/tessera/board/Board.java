@@ -170,6 +170,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   /** Whether the board is sealed and its multi-board edits have ended. Then it may be erased. */
   public boolean isWoundUp() {
+    group.deliverDeferred();
     return isSealed() && openMultiBoardEntries() == 0;
   }
 
@@ -231,6 +232,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
    * included, so a caller that splices two streams must drop any view that it has already seen.
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
+    group.deliverDeferred();
     lender.recall();
     group.onObserved();
     return watchers.add(after, events);
@@ -239,6 +241,18 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   @Override
   public boolean isObserved() {
     return watchers.size() > 0 || reads.awaitHolds() || participant.awaitsTurns();
+  }
+
+  /**
+   * A board's first edit, which shows that it was founded, and the directory's changes matter to
+   * this server without any request. So does the end of a multi-board edit that is being timed.
+   */
+  @Override
+  public boolean mayDefer() {
+    return seq() > 0
+        && !isSealed()
+        && !(state() instanceof EraAware)
+        && machine().timestampQueue().isEmpty();
   }
 
   /** Tells every present watcher that its stream has ended. */
@@ -422,6 +436,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   /** Returns whether this replica's state may be shown to clients, though it may be stale. */
   @Override
   public boolean canAnswer() {
+    group.deliverDeferred();
     lender.recall();
     if (closed || lender.isEmpty()) {
       return false;

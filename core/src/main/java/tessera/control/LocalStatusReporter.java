@@ -165,6 +165,7 @@ public final class LocalStatusReporter {
 
   private Report.Replica describe(Board board) {
     Group group = board.group();
+    group.deliverDeferred();
     return new Report.Replica(
         self,
         board.name(),

@@ -208,6 +208,7 @@ final class ClusterInspector {
       if ((board != null ? !board.isDirectory() : isClients(replica))
           && !mirror.directory().isOrphan(group.id())
           && replica.equals(boards.get(group.id()))) {
+        group.deliverDeferred();
         replicas.add(
             new Service.ReplicaInfo(
                 name,

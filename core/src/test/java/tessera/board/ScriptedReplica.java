@@ -313,6 +313,9 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public void deliverDeferred() {}
+
+  @Override
   public void onObserved() {}
 
   @Override

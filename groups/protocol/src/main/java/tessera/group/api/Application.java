@@ -40,6 +40,16 @@ public interface Application {
     return true;
   }
 
+  /**
+   * Whether a follower that is not observed may keep other members' messages for up to two seconds,
+   * and deliver them in a batch, which takes less CPU time. The replica asks again after every
+   * delivery. An application that answers true calls {@link Group#deliverDeferred} before it shows
+   * its state without a barrier.
+   */
+  default boolean mayDefer() {
+    return false;
+  }
+
   /** A message and its position in the group's order. */
   record Delivered(long position, byte[] message) {}
 

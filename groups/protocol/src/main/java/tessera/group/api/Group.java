@@ -131,6 +131,12 @@ public interface Group {
    */
   void afterBarrier(Runnable action, Runnable stalled);
 
+  /**
+   * Delivers, before it returns, the messages that were {@linkplain Application#mayDefer deferred}.
+   * A {@link #multicast} or a barrier does not need this call.
+   */
+  void deliverDeferred();
+
   /** Reports that {@link Application#isObserved} has become true. */
   void onObserved();
 

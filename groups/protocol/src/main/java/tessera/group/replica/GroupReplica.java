@@ -264,9 +264,7 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
 
   private void routineStep(OrderedMulticast multicast) {
     multicast.beforeDelivery();
-    if (groupLog.hasSafeEntry()) {
-      delivery.step();
-    }
+    delivery.routineStep(hasBarriers);
     afterDelivery(multicast);
     if (groupLog.summaryVersion() != landmarks) {
       wake();
@@ -321,7 +319,7 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
 
   private void afterDelivery(@Nullable OrderedMulticast multicast) {
     if (multicast != null) {
-      multicast.afterDelivery(application.isObserved(), hasBarriers);
+      multicast.afterDelivery(delivery.isObserved(), hasBarriers);
       if (groupLog.deliveredPosition() >= meteredPosition + TrafficMeter.RESOLUTION_ENTRIES) {
         meteredPosition = groupLog.deliveredPosition();
         trafficMeter.onDelivered(meteredPosition, nowNanos());
@@ -475,7 +473,13 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
   }
 
   @Override
+  public void deliverDeferred() {
+    delivery.deliverDeferred();
+  }
+
+  @Override
   public void onObserved() {
+    delivery.onObserved();
     nudge();
   }
 

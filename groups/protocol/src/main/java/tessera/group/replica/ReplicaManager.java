@@ -33,6 +33,7 @@ import tessera.group.peer.MembershipBatcher;
 import tessera.group.peer.NeighbourTable;
 import tessera.group.schedule.BurstLimiter;
 import tessera.group.schedule.CatchUpLimiter;
+import tessera.group.schedule.DeferredDeliveries;
 import tessera.group.schedule.GroupCounters;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.HedgePolicy;
@@ -106,6 +107,7 @@ public final class ReplicaManager {
             new ScrubLimiter(),
             new SequencerBalancer(settings.busyEntries(), liveness, clock, metrics),
             new HedgePolicy(),
+            new DeferredDeliveries(clock, metrics),
             new Encoder());
     this.scheduler = new StepScheduler(resources.catchUps(), settings.workPerFlush(), clock);
     metrics.gauge(

@@ -30,4 +30,5 @@ public record GroupResources(
     ScrubLimiter scrubLimiter,
     SequencerBalancer balancer,
     HedgePolicy hedgePolicy,
+    DeferredDeliveries deferredDeliveries,
     Encoder scratch) {}

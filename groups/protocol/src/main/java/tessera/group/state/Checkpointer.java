@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ByteSource;
 import tessera.group.api.Application;
 import tessera.group.message.GroupSnapshot;
-import tessera.group.message.LogEntry;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
@@ -84,8 +83,8 @@ public final class Checkpointer {
     this.dueBytes = usualBytes();
   }
 
-  void onDelivered(LogEntry entry) {
-    bytesSinceLast += entry.weight();
+  void onDelivered(int bytes) {
+    bytesSinceLast += bytes;
     if (trigger.nowNanos() >= recentUntilNanos) {
       dueBytes = usualBytes();
     }

@@ -116,7 +116,7 @@ public final class DivergenceDetector {
   }
 
   /**
-   * Records that the application received a message. Even if the hash here is unchanged, the other
+   * Records that a message was delivered or deferred. Even if the hash here is unchanged, the other
    * members' hashes may have changed.
    */
   void onChanged(long position) {
@@ -126,18 +126,9 @@ public final class DivergenceDetector {
   /**
    * Reads the hash while the state is still in the CPU cache, for use in later acknowledgements.
    */
-  void onDelivered() {
-    onDelivered(digest());
-  }
-
-  void onDelivered(long digest) {
-    digestPosition = groupLog.deliveredPosition();
-    deliveredDigest = digest;
-  }
-
-  /** Returns whether a peer's hash is waiting to be compared at the position. */
-  boolean awaits(long position) {
-    return peerPosition == position;
+  void onApplied(long position) {
+    digestPosition = position;
+    deliveredDigest = digest();
   }
 
   public long deliveredDigest() {
@@ -155,12 +146,12 @@ public final class DivergenceDetector {
 
   /**
    * Records a peer's hash. The nearest one that is still ahead is kept, because otherwise a lagging
-   * member would never reach one.
+   * member would never reach one. Among those at deferred messages the last is kept, because it
+   * covers the others.
    */
   public void onPeerDigest(long position, long digest) {
     long delivered = groupLog.deliveredPosition();
-    if (position >= delivered
-        && (peerPosition == 0 || peerPosition < delivered || position < peerPosition)) {
+    if (position >= delivered && (peerPosition <= delivered || position < peerPosition)) {
       peerPosition = position;
       peerDigest = digest;
       compare();

@@ -1,8 +1,5 @@
 package tessera.group.state;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
@@ -15,15 +12,18 @@ import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 
-/** Delivers safe entries to the application in order, or installs a snapshot that replaces them. */
+/**
+ * Delivers safe entries to the application in order, or installs a snapshot that replaces them.
+ *
+ * <p>A follower in a stable view <em>defers</em> the messages that nobody on its server is waiting
+ * for, and gives them to its application in batches. The rest of the protocol counts them as
+ * delivered. The application only lags, as it would if the network had been slow, so nothing is
+ * wrong with a look at its state that forgets to {@link #deliverDeferred}. A snapshot is the
+ * exception, since it carries the log's position. The {@link Checkpointer} takes none meanwhile,
+ * because no peer can have confirmed a state that does not exist yet.
+ */
 public final class SafeDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(SafeDelivery.class);
-
-  /**
-   * Limits a batch, so that a caller that needs the application back from the other thread does not
-   * wait long.
-   */
-  private static final int MAX_RUN = 256;
 
   private final Application application;
   private final GroupLog groupLog;
@@ -32,11 +32,10 @@ public final class SafeDelivery {
   private final Checkpointer checkpointer;
   private final GroupResources resources;
   private final StepTrigger trigger;
+  private final DeferredMessages deferred;
 
-  /**
-   * The batch that the application is applying on another thread. Nothing is delivered meanwhile.
-   */
-  private @Nullable List<Application.Delivered> aside;
+  /** The application's last answer, which saves a visit to it for each deferred message. */
+  private boolean mayDefer;
 
   private long ownIndexView;
   private int ownIndex = -1;
@@ -56,6 +55,7 @@ public final class SafeDelivery {
     this.divergenceDetector = divergenceDetector;
     this.checkpointer = checkpointer;
     this.resources = resources;
+    this.deferred = new DeferredMessages(resources.deferredDeliveries(), this::deliverDeferred);
   }
 
   public void recover() {
@@ -71,68 +71,79 @@ public final class SafeDelivery {
         });
   }
 
+  /** Delivers every safe entry. */
   public void step() {
-    if (aside != null) {
-      return;
-    }
+    deferred.drain(this::apply);
     review();
     // A diverged replica stops delivering, so that a peer's snapshot can get ahead of it.
     while (groupLog.hasSafeEntry() && !divergenceDetector.hasDiverged()) {
-      // A member with pending multicasts has waiting clients, so it avoids the latency of a hand-
-      // off to another thread.
-      if (pendingMulticasts.isEmpty() && application.canWorkAside() && deliverAside()) {
-        return;
-      }
       deliverNext();
       review();
     }
-    checkpointer.step();
+    finish();
   }
 
   /**
-   * Hands a batch of messages to another thread. The batch ends where a peer's hash is waiting to
-   * be compared, because otherwise a busy replica's state would never be confirmed.
+   * Delivers or defers the safe entries of a stable view.
+   *
+   * @param isAwaited whether a read is waiting for this replica
    */
-  private boolean deliverAside() {
-    var run = new ArrayList<Application.Delivered>(2);
-    for (long position = groupLog.deliveredPosition() + 1;
-        run.size() < MAX_RUN
-            && groupLog.isDeliverable(position)
-            && groupLog.entry(position) instanceof LogEntry.Message message
-            && message.multicast().audience() == Multicast.Audience.APPLICATION;
-        position++) {
-      run.add(new Application.Delivered(position, message.multicast().payload()));
-      if (divergenceDetector.awaits(position)) {
-        break;
+  public void routineStep(boolean isAwaited) {
+    if (mayDefer && !isAwaited && trigger.isSettledFollower() && pendingMulticasts.isEmpty()) {
+      while (groupLog.hasSafeEntry()) {
+        if (!deferNext()) {
+          step();
+          return;
+        }
       }
+    } else if (groupLog.hasSafeEntry() || !deferred.isEmpty()) {
+      step();
     }
-    int taken =
-        run.isEmpty() ? 0 : application.onMessagesAside(run, digest -> onApplied(run, digest));
-    for (int i = 0; i < taken; i++) {
-      checkpointer.onDelivered(groupLog.takeSafeEntry());
-      divergenceDetector.onChanged(groupLog.deliveredPosition());
-      aside = run;
-    }
-    return taken > 0;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void onApplied(List<Application.Delivered> run, long digest) {
-    if (aside != run) {
-      return; // A snapshot has replaced the state, or the replica is closed.
+  public void deliverDeferred() {
+    if (!deferred.isEmpty()) {
+      deferred.drain(this::apply);
+      review();
+      finish();
     }
-    aside = null;
-    divergenceDetector.onDelivered(digest);
-    if (groupLog.hasSafeEntry()) {
-      trigger.nudge();
-    } else {
-      step();
-      trigger.nudgeUnlessSettled();
-    }
+  }
+
+  /** Returns whether anyone on this server is waiting to see other members' messages. */
+  public boolean isObserved() {
+    return !mayDefer && application.isObserved();
+  }
+
+  public void onObserved() {
+    mayDefer = false;
   }
 
   public void close() {
-    aside = null;
+    deferred.discard();
+  }
+
+  private boolean deferNext() {
+    long position = groupLog.deliveredPosition() + 1;
+    if (groupLog.entry(position) instanceof LogEntry.Message message
+        && message.multicast().audience() == Multicast.Audience.APPLICATION
+        && deferred.offer(position, message.multicast().payload())) {
+      groupLog.takeSafeEntry();
+      divergenceDetector.onChanged(position);
+      return true;
+    }
+    return false;
+  }
+
+  private void apply(long position, byte[] message) {
+    checkpointer.onDelivered(LogEntry.OVERHEAD_BYTES + message.length);
+    application.onMessage(position, message, Application.NO_TICKET);
+    divergenceDetector.onApplied(position);
+    divergenceDetector.compare();
+  }
+
+  private void finish() {
+    checkpointer.step();
+    mayDefer = application.mayDefer() && !application.isObserved();
   }
 
   /**
@@ -175,10 +186,10 @@ public final class SafeDelivery {
   }
 
   private void restore(GroupSnapshot snapshot) {
-    aside = null;
+    deferred.discard();
     divergenceDetector.onRestored(snapshot);
     application.restore(snapshot.state());
-    divergenceDetector.onDelivered();
+    divergenceDetector.onApplied(groupLog.deliveredPosition());
   }
 
   private void review() {
@@ -188,7 +199,7 @@ public final class SafeDelivery {
 
   private void deliverNext() {
     LogEntry entry = groupLog.takeSafeEntry();
-    checkpointer.onDelivered(entry);
+    checkpointer.onDelivered(entry.weight());
     if (entry instanceof LogEntry.Message message) {
       deliver(message);
     } else if (entry instanceof LogEntry.ViewStart start) {
@@ -197,7 +208,7 @@ public final class SafeDelivery {
       }
       application.onView(start.position(), start.view());
     }
-    divergenceDetector.onDelivered();
+    divergenceDetector.onApplied(groupLog.deliveredPosition());
   }
 
   private void deliver(LogEntry.Message message) {

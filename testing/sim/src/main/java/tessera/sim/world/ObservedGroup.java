@@ -98,6 +98,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public void deliverDeferred() {
+    group.deliverDeferred();
+  }
+
+  @Override
   public void onObserved() {
     group.onObserved();
   }

@@ -163,6 +163,11 @@ public final class ObservedReplica implements Application {
   }
 
   @Override
+  public boolean mayDefer() {
+    return board.mayDefer();
+  }
+
+  @Override
   public boolean canWorkAside() {
     return board.canWorkAside();
   }
