@@ -53,7 +53,6 @@ public final class BatchingPolicy {
   private long processorWindowStartNanos = -1;
   private long processorNanosBefore;
   private double processorUtilisation;
-  private boolean isThreadStrained;
   private long intervalNanos;
   private long gatewayIntervalNanos;
   private long linkGapNanos;
@@ -120,7 +119,6 @@ public final class BatchingPolicy {
     boolean areClientsBusy = clientWakeUps >= intervals / (gatewayIntervalNanos > 0 ? 2 : 1);
     gatewayIntervalNanos = areClientsBusy ? intervalNanos : 0;
     linkGapNanos = (long) (fullness * FULL_GAP_NANOS);
-    isThreadStrained = threadUtilisation >= THREAD_STRAINED * (isThreadStrained ? 0.75 : 1);
   }
 
   /** Returns the interval at which the protocol thread starts its turns, or 0 for no pacing. */
@@ -136,11 +134,6 @@ public final class BatchingPolicy {
   /** Returns the least time between two datagrams of one link, in both directions. */
   public long linkGapNanos() {
     return linkGapNanos;
-  }
-
-  /** Returns whether it is worth the cost of handing work to another thread. */
-  public boolean isThreadStrained() {
-    return isThreadStrained;
   }
 
   private static double average(double before, long busyNanos, long elapsedNanos) {

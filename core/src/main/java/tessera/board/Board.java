@@ -3,7 +3,6 @@ package tessera.board;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
@@ -55,7 +54,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   private final InDoubtResolver inDoubtResolver;
   private final BoardWatchers watchers;
 
-  private final StateMachineLender lender;
+  private final StateMachineHolder holder;
   private final ChangePublisher publisher;
   private final BoardInitializer initializer;
   private boolean sealing;
@@ -65,9 +64,8 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     this.group = group;
     this.resources = resources;
     this.listener = listener;
-    this.lender = new StateMachineLender(resources, this::onPreparedEditsChanged);
-    this.history =
-        new EditHistory(group, resources.log(), resources.counters(), lender::onProtocolThread);
+    this.holder = new StateMachineHolder(resources.counters());
+    this.history = new EditHistory(group, resources.log(), resources.counters());
     this.pendingRequests = new PendingRequests(group);
     this.reads = new ReadHandler(this, history, resources.counters());
     this.participant = new CommitParticipant(this, pendingRequests, resources.apps());
@@ -81,9 +79,9 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
             resources.counters(),
             resources.clock());
     this.watchers = new BoardWatchers(this, history, resources.clock(), resources.counters());
-    this.publisher = new ChangePublisher(lender, history, watchers, resources.counters());
+    this.publisher = new ChangePublisher(history, watchers, resources.counters());
     this.initializer =
-        new BoardInitializer(lender, publisher, history, participant, resources, this::onBegun);
+        new BoardInitializer(holder, publisher, history, participant, resources, this::onBegun);
   }
 
   @Override
@@ -92,7 +90,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   public boolean isCreated() {
-    return !lender.isEmpty();
+    return !holder.isEmpty();
   }
 
   /** Returns whether the first message has created the board, or has made it wait for a restore. */
@@ -103,29 +101,27 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   /** Empty until the board is created. */
   @Override
   public String name() {
-    return lender.name();
+    return isCreated() ? machine().content().name() : "";
   }
 
   /** Empty until the board is created. */
   @Override
   public String app() {
-    return lender.app();
+    return isCreated() ? machine().content().app().name() : "";
   }
 
   @Override
   public long seq() {
-    return lender.isEmpty() ? 0 : machine().content().seq();
+    return holder.isEmpty() ? 0 : machine().content().seq();
   }
 
-  /**
-   * Counts the messages delivered here. Unlike {@link #seq}, it never waits for a worker thread.
-   */
+  /** Counts the messages delivered here. */
   public long deliveries() {
-    return lender.deliveries();
+    return holder.deliveries();
   }
 
   public StateHash hash() {
-    return lender.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
+    return holder.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
   }
 
   /** Returns a created board's state, which is read-only. A restore replaces the object. */
@@ -136,7 +132,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   /** The multi-board edits that hold something here, oldest first. */
   @Override
   public List<Event.Held> pending() {
-    return lender.isEmpty() || machine().timestampQueue().isEmpty()
+    return holder.isEmpty() || machine().timestampQueue().isEmpty()
         ? List.of()
         : machine().timestampQueue().pending().map(PreparedEdit::toHeld).toList();
   }
@@ -144,7 +140,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   /** Whether it has voted for a multi-board edit, and has long been waiting for the outcome. */
   @Override
   public boolean isInDoubt() {
-    lender.recall();
     return inDoubtResolver.isInDoubt();
   }
 
@@ -233,7 +228,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
     group.deliverDeferred();
-    lender.recall();
     group.onObserved();
     return watchers.add(after, events);
   }
@@ -257,7 +251,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   /** Tells every present watcher that its stream has ended. */
   public void endWatches() {
-    lender.recall();
     watchers.close();
   }
 
@@ -272,7 +265,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
         pendingRequests.onDelivered(ticket, answer);
       }
     } else if (isCreated()) {
-      Answer answer = lender.deliver(message, position);
+      Answer answer = holder.deliver(message, position);
       if (!(message instanceof BoardMessage.Edit) || inDoubtResolver.isInDoubt()) {
         onPreparedEditsChanged();
       }
@@ -281,37 +274,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
         pendingRequests.onDelivered(ticket, answer);
       }
     }
-  }
-
-  @Override
-  public boolean canWorkAside() {
-    return lender.canLend();
-  }
-
-  @Override
-  public int onMessagesAside(List<Delivered> run, LongConsumer done) {
-    lender.recall();
-    boolean hasSteps = false;
-    for (Delivered next : run) {
-      switch (BoardMessage.kindOf(next.message())) {
-        case EDIT -> {}
-        case DECIDE, STEP -> hasSteps = true;
-        default -> {
-          return 0;
-        }
-      }
-    }
-    // Watchers that are catching up, and waiting commits, must see the state after each message.
-    if (!watchers.areLive() || (hasSteps && participant.awaitsTurns())) {
-      return 0;
-    }
-    lender.lend(run, hasSteps, done);
-    return run.size();
-  }
-
-  /** Returns whether a worker thread has a batch of messages whose effects are not yet visible. */
-  public boolean isWorkingAside() {
-    return lender.isLent();
   }
 
   private void onBegun() {
@@ -341,7 +303,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   @Override
   public ByteSource openSnapshot() {
-    lender.recall();
     var head =
         new Encoder().number(Formats.DISK_WRITTEN).number(publisher.view()).flag(isCreated());
     var tail = new Encoder();
@@ -357,7 +318,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     long format = readFormat(in);
     boolean hadPast = isCreated();
     publisher.onView(in.number());
-    lender.keep(
+    holder.replace(
         in.flag()
             ? BoardStateMachine.read(
                 BoardContent.read(in, resources.apps(), publisher), in, format, participant::onTurn)
@@ -424,7 +385,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   void close() {
     watchers.flush();
-    lender.close();
+    holder.close();
     closed = true;
     watchers.close();
     history.erase();
@@ -437,8 +398,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   @Override
   public boolean canAnswer() {
     group.deliverDeferred();
-    lender.recall();
-    if (closed || lender.isEmpty()) {
+    if (closed || holder.isEmpty()) {
       return false;
     }
     Group.Status status = group.status();
@@ -493,7 +453,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   int openMultiBoardEntries() {
-    return lender.isEmpty() ? 0 : machine().timestampQueue().size() + machine().decisions().size();
+    return holder.isEmpty() ? 0 : machine().timestampQueue().size() + machine().decisions().size();
   }
 
   @Override
@@ -503,7 +463,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   @Override
   public BoardStateMachine machine() {
-    return lender.machine();
+    return holder.machine();
   }
 
   /** Is called periodically while prepared edits are open, and once after the last has ended. */
@@ -519,13 +479,12 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   private void onPreparedEditsChanged() {
-    lender.countOpen(openMultiBoardEntries());
+    holder.countOpen(openMultiBoardEntries());
     inDoubtResolver.onPreparedEditsChanged();
     reads.reconsider();
   }
 
   private void abandon(String why) {
-    lender.recall();
     pendingRequests.abandon(why);
     participant.abandon(why);
     reads.reconsider();

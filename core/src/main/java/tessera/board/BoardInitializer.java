@@ -27,7 +27,7 @@ import tessera.group.api.Group;
 final class BoardInitializer {
   private static final Logger LOG = LoggerFactory.getLogger(BoardInitializer.class);
 
-  private final StateMachineLender lender;
+  private final StateMachineHolder holder;
   private final ChangePublisher publisher;
   private final EditHistory history;
   private final CommitParticipant participant;
@@ -41,13 +41,13 @@ final class BoardInitializer {
 
   /** The listener is called when the board has been created, or has begun to wait for an upload. */
   BoardInitializer(
-      StateMachineLender lender,
+      StateMachineHolder holder,
       ChangePublisher publisher,
       EditHistory history,
       CommitParticipant participant,
       BoardResources resources,
       Runnable onBegun) {
-    this.lender = lender;
+    this.holder = holder;
     this.publisher = publisher;
     this.history = history;
     this.participant = participant;
@@ -56,7 +56,7 @@ final class BoardInitializer {
   }
 
   boolean isBegun() {
-    return !lender.isEmpty() || upload != null;
+    return !holder.isEmpty() || upload != null;
   }
 
   void create(BoardMessage.Create create, Group group) {
@@ -67,7 +67,7 @@ final class BoardInitializer {
   }
 
   void load(BackupRequest.Import step, PendingRequests pendingRequests, Consumer<Answer> answer) {
-    Answer settled = RestoreUpload.settled(upload, !lender.isEmpty(), step);
+    Answer settled = RestoreUpload.settled(upload, !holder.isEmpty(), step);
     if (settled != null) {
       answer.accept(settled);
     } else {
@@ -86,7 +86,7 @@ final class BoardInitializer {
       try {
         var content =
             new BoardContent(create.name(), app, app.create(create.initJson()), 0, publisher);
-        lender.keep(new BoardStateMachine(content, new DedupTable(), participant::onTurn));
+        holder.replace(new BoardStateMachine(content, new DedupTable(), participant::onTurn));
       } catch (RuntimeException e) {
         resources.counters().appFailures().increment();
         LOG.error("app {} could not make board {}", app.name(), create.name(), e);
@@ -97,20 +97,20 @@ final class BoardInitializer {
   }
 
   Answer onImport(BackupRequest.Import step) {
-    Answer settled = RestoreUpload.settled(upload, !lender.isEmpty(), step);
+    Answer settled = RestoreUpload.settled(upload, !holder.isEmpty(), step);
     if (settled != null) {
       return settled;
     }
     if (step instanceof BackupRequest.Load load) {
       return requireNonNull(upload).load(load);
     }
-    lender.keep(requireNonNull(upload).open(resources.apps(), publisher, participant::onTurn));
-    if (lender.isEmpty()) {
+    holder.replace(requireNonNull(upload).open(resources.apps(), publisher, participant::onTurn));
+    if (holder.isEmpty()) {
       return new Answer.Invalid(
           Answer.Invalid.Reason.MALFORMED,
           "board " + step.board() + " was not loaded whole; restore it again");
     }
-    history.startAt(lender.machine().content().seq());
+    history.startAt(holder.machine().content().seq());
     onBegun.run();
     return new Answer.Created(true);
   }

@@ -6,7 +6,6 @@ import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.log.Log;
 import tessera.runtime.Clock;
-import tessera.runtime.Workers;
 
 /** The services that all boards on one server share. */
 record BoardResources(
@@ -16,6 +15,5 @@ record BoardResources(
     Clock clock,
     MajorityClock majorityClock,
     StepSender stepSender,
-    Workers workers,
     BoardCounters counters,
     SerializedStateCache stateCache) {}

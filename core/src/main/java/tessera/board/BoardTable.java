@@ -21,7 +21,6 @@ import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
 import tessera.log.Log;
 import tessera.runtime.Clock;
-import tessera.runtime.Workers;
 
 /** The table of this server's replicas, and what they share. */
 public final class BoardTable {
@@ -38,7 +37,6 @@ public final class BoardTable {
       Log log,
       Liveness liveness,
       StepSender stepSender,
-      Workers workers,
       Clock clock,
       Metrics metrics) {
     this.statusCounts = new ReplicaStatusCounts(metrics);
@@ -50,7 +48,6 @@ public final class BoardTable {
             clock,
             new MajorityClock(liveness, clock),
             stepSender,
-            workers,
             BoardCounters.in(metrics),
             new SerializedStateCache());
   }

@@ -1,6 +1,5 @@
 package tessera.board;
 
-import tessera.api.Event;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.BoardWatchers;
 import tessera.board.history.EditHistory;
@@ -8,15 +7,11 @@ import tessera.board.history.HistoryRecord;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.EditPart;
 
-/**
- * Passes each change of a board's content to its history and its watchers, whichever thread makes
- * the change.
- */
+/** Passes each change of a board's content to its history and its watchers. */
 final class ChangePublisher implements BoardContent.Observer {
   /** The approximate size of a message, excluding its operations. */
   private static final int ENVELOPE_BYTES = 64;
 
-  private final StateMachineLender lender;
   private final EditHistory history;
   private final BoardWatchers watchers;
   private final BoardCounters counters;
@@ -24,12 +19,7 @@ final class ChangePublisher implements BoardContent.Observer {
   // This is replicated state.
   private long view;
 
-  ChangePublisher(
-      StateMachineLender lender,
-      EditHistory history,
-      BoardWatchers watchers,
-      BoardCounters counters) {
-    this.lender = lender;
+  ChangePublisher(EditHistory history, BoardWatchers watchers, BoardCounters counters) {
     this.history = history;
     this.watchers = watchers;
     this.counters = counters;
@@ -41,7 +31,6 @@ final class ChangePublisher implements BoardContent.Observer {
   }
 
   void onView(long number) {
-    lender.recall();
     view = number;
   }
 
@@ -52,8 +41,7 @@ final class ChangePublisher implements BoardContent.Observer {
             part.position(), ENVELOPE_BYTES + part.opsJson().length, view, content.state().hash());
     history.onApplied(content.seq(), record);
     if (watchers.size() > 0) {
-      Event.Edit event = record.toEvent(content.name(), content.seq(), part);
-      lender.onProtocolThread(() -> watchers.onEdit(event));
+      watchers.onEdit(record.toEvent(content.name(), content.seq(), part));
     }
   }
 
@@ -62,21 +50,20 @@ final class ChangePublisher implements BoardContent.Observer {
    */
   @Override
   public void onAppFailed(boolean stateChanged) {
-    lender.onProtocolThread(counters.appFailures()::increment);
-    lender.onProtocolThread(lender::stopLending);
+    counters.appFailures().increment();
     if (stateChanged) {
-      lender.onProtocolThread(watchers::onStateReplaced);
+      watchers.onStateReplaced();
     }
   }
 
   /** Resynchronises the watchers, whose copies are wrong if they applied the edit's operations. */
   @Override
   public void onPartLost() {
-    lender.onProtocolThread(watchers::onStateReplaced);
+    watchers.onStateReplaced();
   }
 
   @Override
   public void onPartStuck() {
-    lender.onProtocolThread(counters.partsStuck()::increment);
+    counters.partsStuck().increment();
   }
 }

@@ -76,7 +76,7 @@ final class ReadHandler {
    */
   void reconsider() {
     while (!behindHolds.isEmpty()) {
-      // Accessing the board may finish a batch on the worker thread, which calls this method
+      // Accessing the board may deliver deferred messages, which calls this method
       // again. So the queue is read only afterwards, and may be empty by then.
       Answer refusal = whyNotCurrent();
       BehindHolds read = behindHolds.peekFirst();

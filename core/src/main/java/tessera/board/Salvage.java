@@ -18,7 +18,6 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.board.machine.EditPart;
 import tessera.group.SetAsideReader;
-import tessera.group.api.Application;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 
@@ -77,14 +76,14 @@ public final class Salvage {
     }
   }
 
-  private void deliver(Application.Delivered delivered) {
-    BoardMessage message = BoardMessage.read(delivered.message());
+  private void deliver(byte[] bytes, long position) {
+    BoardMessage message = BoardMessage.read(bytes);
     if (message instanceof BoardMessage.Create create) {
       onCreate(create);
     } else if (message instanceof BoardMessage.Imported imported) {
       onImport(imported.request());
     } else if (machine != null) {
-      machine.deliver(message, delivered.position());
+      machine.deliver(message, position);
     }
   }
 

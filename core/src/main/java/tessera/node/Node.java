@@ -75,7 +75,6 @@ import tessera.routing.Router;
 import tessera.routing.ServerRequestHandler;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
-import tessera.runtime.Workers;
 
 /**
  * One Tessera server process: boards, routing and the directory, built on a {@link GroupNode}. The
@@ -111,18 +110,14 @@ public final class Node {
   private final GracefulShutdown gracefulShutdown;
 
   /** Recovers this server's boards from the stack's log. */
-  public Node(NodeConfig config, GroupNode stack, Workers workers) {
-    this(config, stack, workers, UnaryOperator.identity());
+  public Node(NodeConfig config, GroupNode stack) {
+    this(config, stack, UnaryOperator.identity());
   }
 
   /**
    * Recovers the boards with a decorator around the applications, which can observe every delivery.
    */
-  public Node(
-      NodeConfig config,
-      GroupNode stack,
-      Workers workers,
-      UnaryOperator<ApplicationFactory> decorator) {
+  public Node(NodeConfig config, GroupNode stack, UnaryOperator<ApplicationFactory> decorator) {
     this.stack = stack;
     this.self = stack.self();
     this.clock = stack.clock();
@@ -135,8 +130,7 @@ public final class Node {
     ReplicaManager groups = stack.groups();
     RandomGenerator random = stack.random();
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
-    var boards =
-        new BoardTable(self.server(), apps, log, liveness, this::sendStep, workers, clock, metrics);
+    var boards = new BoardTable(self.server(), apps, log, liveness, this::sendStep, clock, metrics);
 
     var deadlines = new TimeoutQueue(clock);
     var monitoredServers = new MonitoredServers(liveness, clock);

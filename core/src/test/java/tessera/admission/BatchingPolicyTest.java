@@ -43,7 +43,7 @@ final class BatchingPolicyTest {
   }
 
   @Test
-  void aStrainedThreadWithSpareCoresGetsALongerIntervalAndHelpButNoGap() {
+  void aStrainedThreadWithSpareCoresGetsALongerIntervalButNoGap() {
     run(30, 9, 0.2, 0.1);
     long easyNanos = policy.intervalNanos();
 
@@ -51,10 +51,8 @@ final class BatchingPolicyTest {
     assertThat(policy.intervalNanos()).isGreaterThan(2 * easyNanos).isLessThanOrEqualTo(MILLI);
     assertThat(policy.linkGapNanos()).isZero();
     run(30, 9, 0.55, 0.1);
-    assertThat(policy.isThreadStrained()).isTrue();
 
     run(30, 9, 0.2, 0.1);
-    assertThat(policy.isThreadStrained()).isFalse();
     assertThat(policy.intervalNanos()).isEqualTo(easyNanos);
   }
 

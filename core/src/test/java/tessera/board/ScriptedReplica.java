@@ -42,8 +42,6 @@ final class ScriptedReplica implements Group {
   final Clock clock = new Clock();
   final SkewedClocks clocks = new SkewedClocks(clock);
   final ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
-  final ScriptedWorkers workers = new ScriptedWorkers();
-  final List<Long> digestsReported = new ArrayList<>();
   final MemoryHistory notes = new MemoryHistory(diskReads);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
@@ -83,7 +81,6 @@ final class ScriptedReplica implements Group {
             notes,
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
-            workers,
             clock,
             new Metrics());
     board = boards.open(this);
@@ -120,19 +117,6 @@ final class ScriptedReplica implements Group {
   void deliver(byte[] message, long ticket) {
     logged.put(++position, message);
     board.onMessage(position, message, ticket);
-  }
-
-  /** Delivers others' messages as a group does: in one run if the board will, else one by one. */
-  void deliverAside(List<byte[]> messages) {
-    var run = new ArrayList<Application.Delivered>();
-    for (byte[] message : messages) {
-      logged.put(++position, message);
-      run.add(new Application.Delivered(position, message));
-    }
-    int taken = board.canWorkAside() ? board.onMessagesAside(run, digestsReported::add) : 0;
-    run.stream()
-        .skip(taken)
-        .forEach(next -> board.onMessage(next.position(), next.message(), Application.NO_TICKET));
   }
 
   void deliverAll() {

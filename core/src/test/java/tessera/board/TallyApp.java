@@ -40,11 +40,6 @@ final class TallyApp implements App {
     }
   }
 
-  @Override
-  public boolean isThreadSafe() {
-    return true;
-  }
-
   private static final class Tally implements State {
     private long total;
 

@@ -27,12 +27,4 @@ public interface App {
    * @throws BadInputException if {@code opsJson} is malformed regardless of the state
    */
   void validate(byte[] opsJson);
-
-  /**
-   * Returns whether different threads may use different states at the same time, which a busy
-   * server then does. An app loaded from a jar always runs on one thread, whatever it returns.
-   */
-  default boolean isThreadSafe() {
-    return false;
-  }
 }

@@ -33,11 +33,6 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
-  @Override
-  public boolean isThreadSafe() {
-    return true;
-  }
-
   /** Builds a plan one call at a time, so that each call is a {@link SingleCallEdit}. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();

@@ -86,10 +86,6 @@ public final class BoardWatcher {
     }
   }
 
-  boolean isLive() {
-    return phase == Simple.LIVE;
-  }
-
   void end() {
     phase = Simple.ENDED;
   }

@@ -68,15 +68,6 @@ public final class BoardWatchers {
     return all.size();
   }
 
-  public boolean areLive() {
-    for (BoardWatcher watcher : all) {
-      if (!watcher.isLive()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   public void onEdit(Event.Edit edit) {
     if (batch.isEmpty()) {
       if (board.group().traffic() == Group.Traffic.LIGHT) {
@@ -99,7 +90,7 @@ public final class BoardWatchers {
   /** Publishes the edits that are waiting in the batch. */
   public void flush() {
     if (!batch.isEmpty()) {
-      // This call also recalls the worker thread's edits, which must not overtake the batch.
+      // This call may deliver deferred edits, which must not overtake the batch.
       boolean canAnswer = board.canAnswer();
       List<Event.Edit> due = batch;
       batch = List.of();

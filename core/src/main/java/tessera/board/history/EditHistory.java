@@ -26,7 +26,6 @@ public final class EditHistory {
   private final Group group;
   private final Log log;
   private final BoardCounters counters;
-  private final Consumer<Runnable> protocolThread;
   private Ledger batches;
 
   // This is replicated state.
@@ -37,10 +36,7 @@ public final class EditHistory {
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
-  /** {@code protocolThread} runs the work that must be done on the protocol thread. */
-  public EditHistory(
-      Group group, Log log, BoardCounters counters, Consumer<Runnable> protocolThread) {
-    this.protocolThread = protocolThread;
+  public EditHistory(Group group, Log log, BoardCounters counters) {
     this.group = group;
     this.log = log;
     this.counters = counters;
@@ -55,7 +51,7 @@ public final class EditHistory {
       long checksum = checksumOf(batch);
       fullBatches = index;
       lastBatchChecksum = checksum;
-      protocolThread.accept(() -> writeBatch(index, batch, checksum));
+      writeBatch(index, batch, checksum);
       openBatch.clear();
     }
   }

@@ -27,10 +27,6 @@ public sealed interface BoardMessage {
 
   byte[] toBytes();
 
-  static Kind kindOf(byte[] bytes) {
-    return new Decoder(bytes).choice(Kind.ALL);
-  }
-
   static BoardMessage read(byte[] bytes) {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.ALL)) {

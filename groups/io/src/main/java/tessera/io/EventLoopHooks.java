@@ -5,9 +5,6 @@ package tessera.io;
  * methods are called on that loop's thread.
  */
 public interface EventLoopHooks {
-  /** Is called at the start of a turn, before any datagram is read. */
-  default void beforeInput() {}
-
   /**
    * Is called after the datagrams and the queued tasks have been handled.
    *

@@ -154,7 +154,6 @@ public final class GroupServer implements Executor, AutoCloseable {
     while (!stopping) {
       long nanos = System.nanoTime() - startNanos;
       node.advance(nanos, System.currentTimeMillis());
-      hooks.beforeInput();
       int datagrams = socket.receive(MAX_DATAGRAMS_PER_TURN, MAX_READING_NANOS, node::onDatagram);
       node.setBacklogged(socket.isBacklogged());
       runTasks();

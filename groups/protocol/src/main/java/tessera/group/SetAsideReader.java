@@ -1,8 +1,8 @@
 package tessera.group;
 
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import tessera.base.Decoder;
-import tessera.group.api.Application;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
@@ -15,14 +15,11 @@ public final class SetAsideReader {
 
   /**
    * Passes the application's last checkpoint, if there is one, and then each application message
-   * that was logged after it. The last of those messages may never have become safe. This method
-   * blocks on disk reads.
+   * that was logged after it, with its position. The last of those messages may never have become
+   * safe. This method blocks on disk reads.
    */
   public static void replay(
-      SetAsideCopy copy,
-      Log log,
-      Consumer<byte[]> snapshot,
-      Consumer<Application.Delivered> messages) {
+      SetAsideCopy copy, Log log, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
     SetAsideCopy.ledgerOf(copy.number(), log)
         .replay(
             content -> {
@@ -32,8 +29,7 @@ public final class SetAsideReader {
                   snapshot.accept(GroupSnapshot.fromBytes(in.bytes()).state());
                 } else if (LogEntry.read(new Decoder(in.bytes())) instanceof LogEntry.Message entry
                     && entry.multicast().audience() == Multicast.Audience.APPLICATION) {
-                  messages.accept(
-                      new Application.Delivered(entry.position(), entry.multicast().payload()));
+                  messages.accept(entry.multicast().payload(), entry.position());
                 }
               }
             },

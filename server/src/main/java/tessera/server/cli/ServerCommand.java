@@ -252,7 +252,7 @@ final class ServerCommand implements Runnable {
             : new DevPartition(groupServer.network(), devPartition, listen.port());
     GroupNode stack =
         groupServer.recover(config.forGroupNode(), data, network, ServerCommand::halt);
-    var node = new Node(config, stack, protocol.workers());
+    var node = new Node(config, stack);
     LoggerFactory.getLogger("Server").info(ReleaseInfo.describe());
     LoggerFactory.getLogger("Server")
         .info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());

@@ -17,7 +17,6 @@ import tessera.base.Metrics;
 import tessera.io.EventLoopHooks;
 import tessera.io.GroupServer;
 import tessera.node.Node;
-import tessera.runtime.Workers;
 import tessera.server.audit.AuditLog;
 
 /**
@@ -46,9 +45,6 @@ public final class ProtocolThread implements ServiceThread {
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final BatchingPolicy batching = new BatchingPolicy(ProcessorTime.ofThisServer());
   private final ThreadPacer pacer = new ThreadPacer();
-  private final boolean hasSpareCore =
-      Runtime.getRuntime().availableProcessors() > 2 && !Boolean.getBoolean("tessera.oneThread");
-  private final WorkerThread worker;
   private final GroupServer server;
   private @Nullable AuditLog auditLog;
   private volatile @Nullable Metrics metrics;
@@ -59,11 +55,6 @@ public final class ProtocolThread implements ServiceThread {
   public ProtocolThread(GroupServer server) {
     Thread.currentThread().setName("protocol");
     this.server = server;
-    this.worker = new WorkerThread(() -> hasSpareCore && batching.isThreadStrained(), server::wake);
-  }
-
-  public Workers workers() {
-    return worker;
   }
 
   /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
@@ -78,7 +69,7 @@ public final class ProtocolThread implements ServiceThread {
     server.run(new ClientWork(node));
   }
 
-  /** Adds the requests of clients, and the results of the worker thread, to each turn. */
+  /** Adds the requests of clients to each turn. */
   private final class ClientWork implements EventLoopHooks {
     private final Node node;
     private int datagrams;
@@ -86,11 +77,6 @@ public final class ProtocolThread implements ServiceThread {
 
     ClientWork(Node node) {
       this.node = node;
-    }
-
-    @Override
-    public void beforeInput() {
-      worker.collect();
     }
 
     @Override
@@ -105,7 +91,6 @@ public final class ProtocolThread implements ServiceThread {
     @Override
     public void afterOutput(long turnStartNanos, long turnEndNanos) {
       long beganNanos = System.nanoTime();
-      worker.flush();
       gate.renew(node.overloadedSubjects());
       int clientWakeUps = requests + (afterTurn.isEmpty() ? 0 : 1);
       afterTurn.forEach(Runnable::run);
@@ -129,7 +114,7 @@ public final class ProtocolThread implements ServiceThread {
 
     @Override
     public long maxSleepNanos() {
-      return calls.isEmpty() && !worker.hasResults() ? Long.MAX_VALUE : 0;
+      return calls.isEmpty() ? Long.MAX_VALUE : 0;
     }
   }
 

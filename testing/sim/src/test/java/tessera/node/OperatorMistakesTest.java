@@ -24,7 +24,6 @@ import tessera.berthplan.BerthPlanApp;
 import tessera.group.GroupNode;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
-import tessera.runtime.Workers;
 import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
@@ -201,8 +200,7 @@ class OperatorMistakesTest {
           new Node(
               config,
               new GroupNode(
-                  config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add),
-              Workers.NONE);
+                  config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add));
       running.put(address, this);
       world.after(0, this::turn);
     }

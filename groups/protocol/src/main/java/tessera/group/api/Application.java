@@ -1,7 +1,5 @@
 package tessera.group.api;
 
-import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import tessera.base.ByteSource;
 
@@ -48,28 +46,6 @@ public interface Application {
    */
   default boolean mayDefer() {
     return false;
-  }
-
-  /** A message and its position in the group's order. */
-  record Delivered(long position, byte[] message) {}
-
-  /** Whether the application would accept messages through {@link #onMessagesAside} now. */
-  default boolean canWorkAside() {
-    return false;
-  }
-
-  /**
-   * Offers consecutive messages to be applied on another thread. This replica holds no ticket for
-   * any of them. The application must hide the background work from anyone who calls it in the
-   * meantime.
-   *
-   * @param done receives the {@link #digest} after the accepted messages, in a later turn of the
-   *     event loop
-   * @return how many messages the application accepted from the start of the list, which may be
-   *     zero
-   */
-  default int onMessagesAside(List<Delivered> run, LongConsumer done) {
-    return 0;
   }
 
   /** Delivers a view, in order with the messages. */

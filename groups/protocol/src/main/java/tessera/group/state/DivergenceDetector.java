@@ -127,16 +127,8 @@ public final class DivergenceDetector {
    * Reads the hash while the state is still in the CPU cache, for use in later acknowledgements.
    */
   void onApplied(long position) {
-    onApplied(position, digest());
-  }
-
-  void onApplied(long position, long digest) {
     digestPosition = position;
-    deliveredDigest = digest;
-  }
-
-  boolean awaits(long position) {
-    return peerPosition == position;
+    deliveredDigest = digest();
   }
 
   public long deliveredDigest() {

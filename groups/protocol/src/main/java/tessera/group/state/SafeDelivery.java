@@ -1,8 +1,5 @@
 package tessera.group.state;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
@@ -40,7 +37,6 @@ public final class SafeDelivery {
   /** The application's last answer, which saves a visit to it for each deferred message. */
   private boolean mayDefer;
 
-  private @Nullable List<Application.Delivered> aside;
   private long ownIndexView;
   private int ownIndex = -1;
 
@@ -59,7 +55,7 @@ public final class SafeDelivery {
     this.divergenceDetector = divergenceDetector;
     this.checkpointer = checkpointer;
     this.resources = resources;
-    this.deferred = new DeferredMessages(resources.deferredDeliveries(), this::deliverBatch);
+    this.deferred = new DeferredMessages(resources.deferredDeliveries(), this::deliverDeferred);
   }
 
   public void recover() {
@@ -77,16 +73,10 @@ public final class SafeDelivery {
 
   /** Delivers every safe entry. */
   public void step() {
-    if (aside != null) {
-      return;
-    }
     deferred.drain(this::apply);
     review();
     // A diverged replica stops delivering, so that a peer's snapshot can get ahead of it.
     while (groupLog.hasSafeEntry() && !divergenceDetector.hasDiverged()) {
-      if (pendingMulticasts.isEmpty() && application.canWorkAside() && deliverAside()) {
-        return;
-      }
       deliverNext();
       review();
     }
@@ -99,13 +89,10 @@ public final class SafeDelivery {
    * @param isAwaited whether a read is waiting for this replica
    */
   public void routineStep(boolean isAwaited) {
-    if (aside != null) {
-      return;
-    }
     if (mayDefer && !isAwaited && trigger.isSettledFollower() && pendingMulticasts.isEmpty()) {
       while (groupLog.hasSafeEntry()) {
         if (!deferNext()) {
-          deliverBatch();
+          step();
           return;
         }
       }
@@ -133,60 +120,6 @@ public final class SafeDelivery {
 
   public void close() {
     deferred.discard();
-    aside = null;
-  }
-
-  private void deliverBatch() {
-    if (aside == null && !(application.canWorkAside() && deliverAside())) {
-      step();
-    }
-  }
-
-  /** Hands the deferred messages, and those that are safe, to another thread. */
-  private boolean deliverAside() {
-    var run = new ArrayList<Application.Delivered>();
-    deferred.drain((position, message) -> run.add(new Application.Delivered(position, message)));
-    int drained = run.size();
-    for (long position = groupLog.deliveredPosition() + 1;
-        run.size() < 256
-            && groupLog.isDeliverable(position)
-            && groupLog.entry(position) instanceof LogEntry.Message message
-            && message.multicast().audience() == Multicast.Audience.APPLICATION;
-        position++) {
-      run.add(new Application.Delivered(position, message.multicast().payload()));
-      if (divergenceDetector.awaits(position)) {
-        break;
-      }
-    }
-    if (run.isEmpty() || application.onMessagesAside(run, digest -> onApplied(run, digest)) == 0) {
-      run.subList(0, drained).forEach(next -> apply(next.position(), next.message()));
-      return false;
-    }
-    for (int i = 0; i < run.size(); i++) {
-      checkpointer.onDelivered(LogEntry.OVERHEAD_BYTES + run.get(i).message().length);
-      if (i >= drained) {
-        groupLog.takeSafeEntry();
-      }
-    }
-    divergenceDetector.onChanged(groupLog.deliveredPosition());
-    aside = run;
-    return true;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void onApplied(List<Application.Delivered> run, long digest) {
-    if (aside != run) {
-      return; // A snapshot has replaced the state, or the replica is closed.
-    }
-    aside = null;
-    divergenceDetector.onApplied(groupLog.deliveredPosition(), digest);
-    review();
-    finish();
-    if (groupLog.hasSafeEntry()) {
-      trigger.nudge();
-    } else {
-      trigger.nudgeUnlessSettled();
-    }
   }
 
   private boolean deferNext() {
@@ -254,7 +187,6 @@ public final class SafeDelivery {
 
   private void restore(GroupSnapshot snapshot) {
     deferred.discard();
-    aside = null;
     divergenceDetector.onRestored(snapshot);
     application.restore(snapshot.state());
     divergenceDetector.onApplied(groupLog.deliveredPosition());

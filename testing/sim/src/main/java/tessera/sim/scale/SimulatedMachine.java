@@ -21,7 +21,6 @@ import tessera.group.GroupNode;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.runtime.Clock;
-import tessera.runtime.Workers;
 import tessera.sim.check.HonestErrors;
 import tessera.sim.check.Violation;
 import tessera.sim.world.EventQueue;
@@ -94,8 +93,7 @@ final class SimulatedMachine {
             HonestErrors.EPOCH_MILLIS + bornNanos / MILLIS,
             line -> {
               throw new Violation("no simulated fault is fatal", config.name() + ": " + line);
-            }),
-        Workers.NONE);
+            }));
   }
 
   /** Makes the machine's work take time from now on. */

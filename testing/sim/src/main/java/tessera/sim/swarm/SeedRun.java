@@ -51,9 +51,6 @@ public record SeedRun(
     var fleet =
         new SimulatedFleet(
             world, seed % 5 < 2 ? layout.with(layout.fleet().withKeepers(1)) : layout);
-    if (seed % 3 == 0) {
-      world.allowWorkers();
-    }
     Throwable failure = null;
     try {
       play(fleet, swarm, random);

@@ -24,14 +24,6 @@ public final class ObservedApp implements App {
    */
   record Change(Optional<Tag> applied, long seq, StateHash hash, List<Tag> holds) {}
 
-  /**
-   * The state between two messages.
-   *
-   * @param changes how many changes had yet to be taken
-   * @param appliedSeq the {@code seq} of the last edit that this object applied, or 0
-   */
-  record Moment(int changes, long appliedSeq, StateHash hash, List<Tag> holds) {}
-
   private final App app;
 
   public ObservedApp(App app) {
@@ -58,18 +50,12 @@ public final class ObservedApp implements App {
     app.validate(opsJson);
   }
 
-  @Override
-  public boolean isThreadSafe() {
-    return app.isThreadSafe();
-  }
-
   /** One replica's state. */
   static final class ObservedState implements State {
     private final State state;
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
     private StateHash hashError = StateHash.ZERO;
-    private long appliedSeq;
 
     private ObservedState(State state) {
       this.state = state;
@@ -85,10 +71,6 @@ public final class ObservedApp implements App {
       hashError = hash.minus(state.hash());
     }
 
-    Moment now() {
-      return new Moment(changes.size(), appliedSeq, hash(), holds());
-    }
-
     List<Change> takeChanges() {
       List<Change> taken = List.copyOf(changes);
       changes.clear();
@@ -97,9 +79,7 @@ public final class ObservedApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
-      Optional<Rejection> rejection = state.apply(opsJson, seq);
-      appliedSeq = rejection.isEmpty() ? seq : appliedSeq;
-      return rejection;
+      return state.apply(opsJson, seq);
     }
 
     @Override
@@ -120,7 +100,6 @@ public final class ObservedApp implements App {
             // The board would only count this failure and continue.
             throw new Violation("a held part always applies", edit + " met " + e);
           }
-          appliedSeq = seq;
           holds.remove(edit);
           note(Optional.of(edit), seq);
         }

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Member;
@@ -48,11 +46,6 @@ public final class ObservedReplica implements Application {
   private boolean wasMember;
   private boolean flushed;
   private boolean isOnLostOrder;
-
-  /**
-   * Reports the messages that were given to a worker thread, once the board shows their effects.
-   */
-  private @Nullable Runnable untold;
 
   ObservedReplica(World world, ReplicaId copy, Group group, Board board) {
     this.world = world;
@@ -138,7 +131,6 @@ public final class ObservedReplica implements Application {
   }
 
   private void tamper(byte[] opsJson) {
-    tellUntold();
     world.fault("tamper with " + copy);
     board.state().apply(opsJson, board.seq());
     tampered = true;
@@ -148,7 +140,6 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void onMessage(long position, byte[] message, long ticket) {
-    tellUntold();
     tellMessage(position, message);
     handedOver = OptionalLong.of(position);
     boolean wasCreated = board.isCreated();
@@ -165,63 +156,6 @@ public final class ObservedReplica implements Application {
   @Override
   public boolean mayDefer() {
     return board.mayDefer();
-  }
-
-  @Override
-  public boolean canWorkAside() {
-    return board.canWorkAside();
-  }
-
-  @Override
-  public int onMessagesAside(List<Delivered> run, LongConsumer done) {
-    tellUntold();
-    long seqBefore = board.seq();
-    var observed = new ObservedRun(run, observedState().orElseThrow());
-    int taken =
-        board.onMessagesAside(
-            observed,
-            digest -> {
-              tellUntoldIfBack();
-              done.accept(digest);
-            });
-    if (taken > 0) {
-      handedOver = OptionalLong.of(run.get(taken - 1).position());
-      tellMessage(run.get(0).position(), run.get(0).message());
-      untold = () -> afterRun(run.subList(0, taken), observed, seqBefore);
-    }
-    return taken;
-  }
-
-  private void afterRun(List<Delivered> run, ObservedRun observed, long seqBefore) {
-    long seq = seqBefore;
-    List<ObservedApp.Change> changes = takeHoldChanges();
-    int told = 0;
-    for (int next = 1; next < run.size(); next++) {
-      ObservedApp.Moment between = observed.before(next);
-      long accounted = tellHoldChanges(changes.subList(told, between.changes()), seq);
-      told = between.changes();
-      seq = Math.max(seq, between.appliedSeq());
-      tellApplied(run.get(next - 1).message(), accounted, seq);
-      tellState(seq, between.hash(), between.holds());
-      tellMessage(run.get(next).position(), run.get(next).message());
-    }
-    long accounted = tellHoldChanges(changes.subList(told, changes.size()), seq);
-    tellApplied(run.get(run.size() - 1).message(), accounted, board.seq());
-    tellState();
-  }
-
-  private void tellUntoldIfBack() {
-    if (!board.isWorkingAside()) {
-      tellUntold();
-    }
-  }
-
-  void tellUntold() {
-    Runnable telling = untold;
-    untold = null;
-    if (telling != null) {
-      telling.run();
-    }
   }
 
   private void tellMessage(long position, byte[] message) {
@@ -258,7 +192,6 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void onView(long position, View view) {
-    tellUntold();
     views.add(view);
     handedOver = OptionalLong.of(position);
     noteProgress(position, 0);
@@ -280,7 +213,6 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void restore(byte[] snapshot) {
-    tellUntold();
     snapshotsRestored++;
     handedOver = OptionalLong.empty();
     world.losses().onSnapshotRestored(copy, snapshot);
@@ -322,7 +254,6 @@ public final class ObservedReplica implements Application {
 
   /** Clients see nothing before a turn ends, so this is when a replica's status counts. */
   void onTurnEnded(boolean diskIsIdle) {
-    tellUntoldIfBack();
     tellRoster(diskIsIdle);
     if (flushed) {
       return;
@@ -333,7 +264,6 @@ public final class ObservedReplica implements Application {
         && status != Group.Status.CATCHING_UP
         && status != Group.Status.DIVERGED) {
       serving = true;
-      tellUntold();
       world.tell(observer -> observer.onServing(copy, board.seq()));
     }
     wasMember |= status == Group.Status.MEMBER;

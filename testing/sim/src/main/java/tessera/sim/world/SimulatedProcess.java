@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.BatchingPolicy;
@@ -92,10 +91,6 @@ final class SimulatedProcess {
                 world.newRandom(),
                 server.wallMillis(),
                 this::onFatal),
-            new SimulatedWorkers(
-                world,
-                new SplittableRandom(startNanos + server.id().name().hashCode()),
-                this::post),
             this::observe);
     // With small settings, every second server has a slow processor, and so batches its datagrams.
     boolean isSlow =
@@ -336,8 +331,6 @@ final class SimulatedProcess {
   }
 
   private void onErased(ObservedReplica replica, boolean isDissolved) {
-    replica.tellUntold(); // Its watchers will be shown that, and it takes part in no later turn.
-
     Roster roster = replica.group().roster();
     if (!isDissolved) {
       world.tell(observer -> observer.onRetired(replica.copy(), roster));

@@ -19,7 +19,6 @@ public final class World {
   private final Trace trace;
   private final AcceptedLosses losses = new AcceptedLosses(this::tell);
   private int lastId;
-  private boolean hasWorkers;
 
   /** Creates a world. If {@code traceLines} is given, it receives every event. */
   public World(long seed, @Nullable Consumer<String> traceLines) {
@@ -51,15 +50,6 @@ public final class World {
    */
   public RandomGenerator newRandom() {
     return random.split();
-  }
-
-  /** From now on, servers have other threads to hand work to. */
-  public void allowWorkers() {
-    hasWorkers = true;
-  }
-
-  boolean hasWorkers() {
-    return hasWorkers;
   }
 
   public AcceptedLosses losses() {
