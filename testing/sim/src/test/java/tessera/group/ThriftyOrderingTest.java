@@ -34,6 +34,7 @@ final class ThriftyOrderingTest extends GroupScenario {
 
     assertThat(datagramsSent() - sent).isLessThan(6 * 300);
     fleet.runFor(ofMillis(55));
+    board.deliverDeferred();
     FOLLOWERS.forEach(member -> assertThat(board.on(member).seq()).isEqualTo(WARM_UP + 300));
     assertThat(count(TAIL_ENTRIES_FETCHED)).isEqualTo(fetched);
   }

@@ -38,6 +38,7 @@ final class UnsentEntryTest extends GroupScenario {
       fleet.resume(E);
       fleet.runFor(ofSeconds(1));
 
+      fleet.boards().forEach(SimulatedBoard::deliverDeferred);
       assertThat(fleet.boards()).as("seed %d", seed).allMatch(SimulatedBoard::isCaughtUp);
     }
   }

@@ -195,6 +195,11 @@ public final class SimulatedBoard {
         && server.equals(on(server).replica().group().sequencer());
   }
 
+  /** Makes each replica apply the safe edits that it has deferred, as any request to it would. */
+  public void deliverDeferred() {
+    replicas().forEach(replica -> replica.group().deliverDeferred());
+  }
+
   /** Whether the whole roster works in one view, with the same {@code seq} and hash. */
   public boolean isCaughtUp() {
     return !roster().isEmpty()
