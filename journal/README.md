@@ -196,6 +196,8 @@ system as it is now, and explains its terms.
   costs instead.
 - [One protocol thread, plus a worker that applies edits](second-thread.md). The options for using more cores, and why
   prefetching gained nothing.
+- [Followers apply edits in batches, and the worker thread is gone](deferred-delivery.md). Where the messages wait, and what
+  the delay costs.
 - [The cost of an edit on a board that is not in the CPU cache](cold-boards.md). Cache misses, the frequency of
   checkpoints, and the cost of a restart.
 - [Choosing the garbage collector, the heap size and the JIT options](collector.md). From G1 to Shenandoah and back, and

@@ -2,7 +2,7 @@
 
 **Decision:** The protocol stays on one thread. When that thread is over 65% busy, a worker thread applies the edits
 that no client of this server is waiting for, which takes 15% of the work off it. **Commit:** `87cc51e`, then `01e04f3`.
-**Status:** still holds, but its benefit is not settled (see the last paragraph).
+**Status:** the worker was removed when [followers began to apply edits in batches](deferred-delivery.md).
 
 **The problem.** One thread on each server runs the whole protocol. At 100,000 edits/s on nine servers it took 85 µs an
 edit and was saturated; to carry the peak load it may take only 60 µs. Its profile had no hot spot: the group layer took

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Divides this machine's cores: each local server gets some, and the generator gets the rest. */
 public final class CoreAllocation {
-  /** With fewer, a server uses no worker or sender thread, and is slower than an unpinned one. */
+  /** With fewer, a server uses no sender thread, and is slower than an unpinned one. */
   private static final int MIN_AUTOMATIC = 3;
 
   /** A server has no more busy threads than this. */

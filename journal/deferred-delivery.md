@@ -1,0 +1,48 @@
+# Followers apply edits in batches, and the worker thread is gone
+
+**Decision:** A follower defers the edits that nobody on its server is waiting for, up to 4 KiB or 2 s of them, and applies them
+together. The worker thread of [second-thread](second-thread.md) is removed.
+**Status:** still holds.
+
+## The problem
+
+At 75,000 edits/s on nine servers, applying an edit on its 4.4 replicas took 35 µs of the protocol threads and 26 µs of the workers.
+The profile showed cache misses. Each replica loaded the board's state once for each edit, although only one replica has a waiting client, and about a fifth have a watcher.
+
+## Where the messages wait
+
+| option | | |
+| --- | --- | --- |
+| In the group's log, undelivered | State transfer, reads, the memory budget and the eviction of stalled groups would all see a replica that lags. Three objects for each entry would survive young collections. | not built |
+| In the board, behind every accessor | A forgotten call would give a wrong answer, as it could with the worker. Hashes could be compared only at the end of a batch. | not built |
+| **In `SafeDelivery`, in a pooled buffer** | The protocol counts them as delivered, and the application is in a state that a slow network could also cause. Only a snapshot depends on the difference. | built |
+
+## The measurement
+
+Nine servers on a quiet 32-core machine, unpinned, at 75,000 edits/s, for 10 s. The runs are in the order in which they ran. All are near saturation, so the p99 varies more between equal runs than between options.
+
+| | protocol thread, µs an edit | worker | all threads | quiet boards' p50 / p99, ms | memory resident, MiB |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | 106 | 29 | 238 | 23 / 295 | 2,268 |
+| batches, no worker | 104 | | 195 | 16 / 293 | 2,455 |
+| batches on the worker | 105 | 21 | 222 | 15 / 909 | 2,448 |
+| batches, no worker, with the profiler | 109 | | 201 | 29 / 844 | 2,553 |
+| before | 101 | 29 | 221 | 12 / 150 | 2,349 |
+
+- Half of all deliveries are deferred, in batches of 7.5 on average. A deferred message costs 4.7 µs, and any other 9.
+- **The batches replace the worker, and do not relieve the protocol thread.** That thread costs what it did, and the servers together 15% less.
+- With batches, the worker took nothing measurable off the protocol thread, and cost 21 µs.
+
+## What it costs
+
+- A wrong state is found up to 2 s later, since a follower compares hashes when it applies. Likewise, a follower starts to time a hold up to 2 s late.
+  The sequencer never defers, so its reminders are as prompt as before.
+- A sequencer's state is confirmed less often by its followers' acknowledgements, so more of its checkpoints need a hash comparison: 11 a second on each server, against 3 to 5.
+- A listing of replicas applies every batch, 512 replicas in a turn.
+
+## Wrong guesses
+
+- We expected that long batches would make hand-overs rare, and the worker cheap. But the edits of watched boards cannot wait, and were still handed over one at a time.
+- We planted three bugs. The random simulator caught `deferred-overtaken` on its first seed and `snapshot-lacks-deferred` on its second.
+  The third kept the deferred messages when a peer's snapshot was installed, and 2,500 seeds did not catch it. A replica that fetches a snapshot
+  probably takes a full step first, which applies them. We kept the line that discards them, and dropped the patch.
