@@ -170,7 +170,7 @@ final class ServerCommand implements Runnable {
       // Clients are told "catching up" from here on, however long recovery takes.
       try (var gateway = new Gateway(address, gateways, securityConfig, protocol, page)) {
         folder.claim(new ServerId(name), secrets);
-        Node node = recover(secrets.current(), groupServer, protocol);
+        Node node = recover(secrets.current(), groupServer);
         new SecretRotation(new ServerId(name), folder, securityConfig.tokens(), node, protocol)
             .follow(secretFile);
         FreeDiskSpace.report(data, node.metrics());
@@ -232,8 +232,7 @@ final class ServerCommand implements Runnable {
     }
   }
 
-  private Node recover(Secret secret, GroupServer groupServer, ProtocolThread protocol)
-      throws IOException {
+  private Node recover(Secret secret, GroupServer groupServer) throws IOException {
     var config =
         new NodeConfig(
             new ServerId(name),
