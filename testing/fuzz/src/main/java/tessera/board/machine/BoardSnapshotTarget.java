@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.berthplan.BerthPlanApp;
@@ -22,7 +24,15 @@ public final class BoardSnapshotTarget implements Target, BoardContent.Observer 
       List.of(new BerthPlanApp(), new GuardedApp(new BerthPlanApp(), "1"));
   private final AppRegistry apps = new AppRegistry(kinds);
   private final Codec<BoardStateMachine> codec =
-      Codec.of(in -> read(in, Formats.DISK_WRITTEN), BoardStateMachine::write);
+      new Codec<>(
+          bytes -> read(new Decoder(bytes), Formats.DISK_WRITTEN), BoardSnapshotTarget::write);
+
+  private static byte[] write(BoardStateMachine machine) {
+    var head = new Encoder();
+    var tail = new Encoder();
+    ByteSource state = machine.write(head, tail);
+    return ByteSource.of(head).followedBy(state).followedBy(ByteSource.of(tail)).readAll();
+  }
 
   private BoardStateMachine read(Decoder in, long format) {
     return BoardStateMachine.read(BoardContent.read(in, apps, this), in, format, prepared -> {});
