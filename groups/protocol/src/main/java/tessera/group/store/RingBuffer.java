@@ -10,12 +10,18 @@ import org.jspecify.annotations.Nullable;
  * removed at either end.
  *
  * <p>Its users extend it instead of holding it. They are read for every message, and a quiet
- * group's objects are never in the CPU cache, so each further object would cost a cache miss.
+ * group's objects are never in the CPU cache, so each further object would cost a cache miss. For
+ * the same reason the last item is in a field, so that a buffer with a single item does not touch
+ * its array.
  */
 public abstract class RingBuffer<T> {
   private static final int LEAST_CAPACITY = 4;
+  private static final int MAX_IDLE_CAPACITY = 64;
+  private static final Object[] NO_ITEMS = {};
 
-  private @Nullable Object[] items = new Object[LEAST_CAPACITY];
+  private @Nullable T lastItem;
+  private @Nullable Object[] earlierItems = NO_ITEMS;
+  private int capacity;
   private long first;
   private int size;
 
@@ -45,35 +51,44 @@ public abstract class RingBuffer<T> {
   @SuppressWarnings("unchecked")
   T get(long number) {
     invariant(has(number), "only what a ring holds is asked of it");
-    return (T) requireNonNull(items[slot(number)]);
+    return requireNonNull(number == last() ? lastItem : (T) earlierItems[slot(number)]);
   }
 
   /** Replaces an item and returns the previous one. */
-  T set(long number, T item) {
+  T set(long number, @Nullable T item) {
     T replaced = get(number);
-    items[slot(number)] = item;
+    if (number == last()) {
+      lastItem = item;
+    } else {
+      earlierItems[slot(number)] = item;
+    }
     return replaced;
   }
 
   protected final void addLast(T item) {
-    if (size == items.length) {
-      resize(2 * size);
+    if (size > capacity) {
+      grow();
     }
-    items[slot(first + size++)] = item;
+    if (size > 0) {
+      earlierItems[slot(last())] = lastItem;
+    }
+    size++;
+    lastItem = item;
   }
 
   protected final T removeFirst() {
-    T item = get(first);
-    items[slot(first++)] = null;
-    if (--size == 0 && items.length > 16 * LEAST_CAPACITY) {
-      resize(LEAST_CAPACITY);
+    T item = set(first, null);
+    first++;
+    if (--size == 0 && capacity > MAX_IDLE_CAPACITY) {
+      earlierItems = NO_ITEMS;
+      capacity = 0;
     }
     return item;
   }
 
   T removeLast() {
     T item = get(last());
-    items[slot(last())] = null;
+    lastItem = size > 1 ? set(last() - 1, null) : null;
     size--;
     return item;
   }
@@ -85,14 +100,15 @@ public abstract class RingBuffer<T> {
   }
 
   private int slot(long number) {
-    return (int) number & (items.length - 1);
+    return (int) number & (capacity - 1);
   }
 
-  private void resize(int capacity) {
-    @Nullable Object[] resized = new Object[capacity];
-    for (long number = first; number <= last(); number++) {
-      resized[(int) number & (capacity - 1)] = items[slot(number)];
+  private void grow() {
+    @Nullable Object[] grown = new Object[Math.max(LEAST_CAPACITY, 2 * capacity)];
+    for (long number = first; number < last(); number++) {
+      grown[(int) number & (grown.length - 1)] = earlierItems[slot(number)];
     }
-    items = resized;
+    earlierItems = grown;
+    capacity = grown.length;
   }
 }
