@@ -10,18 +10,12 @@ import org.jspecify.annotations.Nullable;
  * removed at either end.
  *
  * <p>Its users extend it instead of holding it. They are read for every message, and a quiet
- * group's objects are never in the CPU cache, so each further object would cost a cache miss. For
- * the same reason the last item is in a field, so that a buffer with a single item does not touch
- * its array.
+ * group's objects are never in the CPU cache, so each further object would cost a cache miss.
  */
 public abstract class RingBuffer<T> {
   private static final int LEAST_CAPACITY = 4;
-  private static final int MAX_IDLE_CAPACITY = 64;
-  private static final Object[] NO_ITEMS = {};
 
-  private @Nullable T lastItem;
-  private @Nullable Object[] earlierItems = NO_ITEMS;
-  private int capacity;
+  private @Nullable Object[] items = new Object[LEAST_CAPACITY];
   private long first;
   private int size;
 
@@ -51,44 +45,35 @@ public abstract class RingBuffer<T> {
   @SuppressWarnings("unchecked")
   T get(long number) {
     invariant(has(number), "only what a ring holds is asked of it");
-    return requireNonNull(number == last() ? lastItem : (T) earlierItems[slot(number)]);
+    return (T) requireNonNull(items[slot(number)]);
   }
 
   /** Replaces an item and returns the previous one. */
-  T set(long number, @Nullable T item) {
+  T set(long number, T item) {
     T replaced = get(number);
-    if (number == last()) {
-      lastItem = item;
-    } else {
-      earlierItems[slot(number)] = item;
-    }
+    items[slot(number)] = item;
     return replaced;
   }
 
   protected final void addLast(T item) {
-    if (size > capacity) {
-      grow();
+    if (size == items.length) {
+      resize(2 * size);
     }
-    if (size > 0) {
-      earlierItems[slot(last())] = lastItem;
-    }
-    size++;
-    lastItem = item;
+    items[slot(first + size++)] = item;
   }
 
   protected final T removeFirst() {
-    T item = set(first, null);
-    first++;
-    if (--size == 0 && capacity > MAX_IDLE_CAPACITY) {
-      earlierItems = NO_ITEMS;
-      capacity = 0;
+    T item = get(first);
+    items[slot(first++)] = null;
+    if (--size == 0 && items.length > 16 * LEAST_CAPACITY) {
+      resize(LEAST_CAPACITY);
     }
     return item;
   }
 
   T removeLast() {
     T item = get(last());
-    lastItem = size > 1 ? set(last() - 1, null) : null;
+    items[slot(last())] = null;
     size--;
     return item;
   }
@@ -100,15 +85,14 @@ public abstract class RingBuffer<T> {
   }
 
   private int slot(long number) {
-    return (int) number & (capacity - 1);
+    return (int) number & (items.length - 1);
   }
 
-  private void grow() {
-    @Nullable Object[] grown = new Object[Math.max(LEAST_CAPACITY, 2 * capacity)];
-    for (long number = first; number < last(); number++) {
-      grown[(int) number & (grown.length - 1)] = earlierItems[slot(number)];
+  private void resize(int capacity) {
+    @Nullable Object[] resized = new Object[capacity];
+    for (long number = first; number <= last(); number++) {
+      resized[(int) number & (capacity - 1)] = items[slot(number)];
     }
-    earlierItems = grown;
-    capacity = grown.length;
+    items = resized;
   }
 }
