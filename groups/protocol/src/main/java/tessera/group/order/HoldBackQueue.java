@@ -108,24 +108,36 @@ final class HoldBackQueue {
     account(-bytes);
   }
 
-  private @Nullable LogEntry entryAt(long position, OrderingMessage.Slot slot) {
+  /**
+   * Returns the entry of a slot that is whole or refers to one of this member's own messages, and
+   * otherwise null.
+   */
+  static @Nullable LogEntry entryWithoutQueue(
+      long position,
+      OrderingMessage.Slot slot,
+      ViewMembers viewMembers,
+      PendingMulticasts pendingMulticasts) {
     if (slot instanceof OrderingMessage.Whole whole) {
       return whole.entry();
     }
     var reference = (OrderingMessage.Reference) slot;
-    Multicast message = find(reference.sender(), reference.seq());
+    int own = viewMembers.own();
+    Multicast message = reference.sender() == own ? pendingMulticasts.find(reference.seq()) : null;
     return message == null
         ? null
-        : new LogEntry.Message(position, viewMembers.viewNumber(), reference.sender(), message);
+        : new LogEntry.Message(position, viewMembers.viewNumber(), own, message);
   }
 
-  private @Nullable Multicast find(int sender, long seq) {
-    if (sender == viewMembers.own()) {
-      return pendingMulticasts.find(seq);
+  private @Nullable LogEntry entryAt(long position, OrderingMessage.Slot slot) {
+    if (slot instanceof OrderingMessage.Reference reference
+        && reference.sender() != viewMembers.own()) {
+      dropThrough(reference.sender(), reference.seq() - 1);
+      Multicast first = unordered.get(reference.sender()).peek();
+      return first != null && first.seq() == reference.seq()
+          ? new LogEntry.Message(position, viewMembers.viewNumber(), reference.sender(), first)
+          : null;
     }
-    dropThrough(sender, seq - 1);
-    Multicast first = unordered.get(sender).peek();
-    return first != null && first.seq() == seq ? first : null;
+    return entryWithoutQueue(position, slot, viewMembers, pendingMulticasts);
   }
 
   private void dropThrough(int sender, long seq) {

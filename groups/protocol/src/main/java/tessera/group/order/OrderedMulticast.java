@@ -133,7 +133,10 @@ public final class OrderedMulticast {
     boolean mayLog = mayLog();
     long position = order.firstPosition();
     for (OrderingMessage.Slot slot : order.slots()) {
-      LogEntry entry = position == groupLog.last() + 1 && mayLog ? entryAt(position, slot) : null;
+      LogEntry entry =
+          position == groupLog.last() + 1 && mayLog
+              ? HoldBackQueue.entryWithoutQueue(position, slot, viewMembers, pendingMulticasts)
+              : null;
       if (entry != null) {
         groupLog.append(entry);
       } else {
@@ -147,19 +150,6 @@ public final class OrderedMulticast {
       stability.want(groupLog.last() + OBSERVED_ENTRIES);
     }
     stability.step();
-  }
-
-  /** Returns null if the slot refers to a message that only the hold-back queue can have. */
-  private @Nullable LogEntry entryAt(long position, OrderingMessage.Slot slot) {
-    if (slot instanceof OrderingMessage.Whole whole) {
-      return whole.entry();
-    }
-    var reference = (OrderingMessage.Reference) slot;
-    int own = viewMembers.own();
-    Multicast message = reference.sender() == own ? pendingMulticasts.find(reference.seq()) : null;
-    return message == null
-        ? null
-        : new LogEntry.Message(position, viewMembers.viewNumber(), own, message);
   }
 
   /** Whether an order has left more to do than to wait for the sync. */
