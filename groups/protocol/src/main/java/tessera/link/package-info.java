@@ -7,12 +7,14 @@
  * to a few numbers in an {@code IdleSession}.
  *
  * <p>{@code HandshakeProtocol} begins sessions. To send, {@code DeficitRoundRobin} picks a channel,
- * {@code SendBuffer} splits its message into frames, and {@code LinkSession} encrypts them into a
- * datagram while the {@code CongestionWindow} has room. {@code LossDetector} finds the lost ones.
- * On receipt, {@code ReplayWindow} rejects replays and builds the acks, and {@code ReceiveBuffer}
- * puts each stream in order.
+ * {@code SendBuffer} splits its message into frames, {@code SendWindow} keeps them until they are
+ * acknowledged, and {@code LinkSession} encrypts them into a datagram while the {@code
+ * CongestionWindow} has room. {@code LossDetector} finds the lost ones. On receipt, {@code
+ * ReplayWindow} rejects replays and builds the acks, and {@code ReceiveBuffer} puts each stream in
+ * order.
  *
- * <p>Everything here runs on the server's event loop.
+ * <p>The buffers for messages and datagrams are reused, so their bytes are valid only during the
+ * call that passes them. Everything here runs on the server's event loop.
  */
 @NullMarked
 package tessera.link;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
+import org.agrona.collections.LongArrayQueue;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.log.BatchBuilder.Batch;
@@ -32,8 +33,6 @@ final class GroupCommitWriter {
   private static final long DELAY_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
-  private record Waiter(long serial, Runnable action) {}
-
   private final Disk disk;
   private final SegmentAllocator segments;
   private final Clock clock;
@@ -53,7 +52,11 @@ final class GroupCommitWriter {
    */
   private final ArrayDeque<Batch> closed = new ArrayDeque<>();
 
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> waiters = new ArrayDeque<>();
+
+  /** The serial number of the batch that each waiter waits for, in the same order. */
+  private final LongArrayQueue awaitedSerials = new LongArrayQueue();
+
   private long closedBytes;
   private int openChanges;
   private boolean writing;
@@ -128,7 +131,8 @@ final class GroupCommitWriter {
 
   void afterSync(Runnable action) {
     urgentSerial = Math.max(urgentSerial, changedSerial);
-    waiters.add(new Waiter(changedSerial, action));
+    waiters.add(action);
+    awaitedSerials.addLong(changedSerial);
   }
 
   boolean wantsFlush() {
@@ -203,12 +207,13 @@ final class GroupCommitWriter {
    */
   private void runDueWaiters() {
     for (int left = waiters.size(); left > 0 && hasDueWaiter(); left--) {
-      waiters.remove().action().run();
+      awaitedSerials.pollLong();
+      waiters.remove().run();
     }
   }
 
   private boolean hasDueWaiter() {
-    return !waiters.isEmpty() && waiters.element().serial() <= syncedSerial;
+    return !waiters.isEmpty() && awaitedSerials.peekLong() <= syncedSerial;
   }
 
   /**
