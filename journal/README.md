@@ -38,6 +38,8 @@ system as it is now, and explains its terms.
   process cannot replay, and what an idle session costs.
 - [Ten thousand ordered streams on one link, with no state for idle ones](link-streams.md). Each frame points to the
   previous frame of its stream.
+- [Reused buffers in the links and the log](reused-buffers.md). They removed a fifth of the garbage and little time,
+  because the cost is per datagram.
 - [Congestion control that tolerates light packet loss](link-loss.md). A minimum congestion window, and two wrong
   guesses about backing off.
 - [A failure detector that reacts within 400 ms and tolerates packet loss](liveness.md). Echoed heartbeats, fast probes,
