@@ -81,6 +81,10 @@ run, and counts how many of the 72 named scenarios that the group layer had then
 | `forget-without-trace` (the same) | 269 | 3 of 833 | two effects or outcomes of one edit | |
 | `reclaim-early-pieces` ([the checkpoints'](large-checkpoints.md), added later) | 16 | 1 of 18 | progress | |
 | `ignore-missing-pieces` (the same) | 60 | 1 of 63 | a server stops | |
+| `ack-end-of-log` ([the stable view's](fewer-visits.md), added later) | 3 | 1 of 6 | promise 1 | |
+| `take-reference-for-own` (the same) | 5 | 1 of 6 | promise 2 | |
+| `snapshot-forgets-pass` (the same) | 67 | 1 of 67 | promise 2 | |
+| `order-late-offer` (the same) | 518 | 1 of 521 | at most one delivery | |
 | `keep-stale-suffix` | 10 | 5 of 28 | a server stops | 6 |
 | `snapshot-forgets-outcomes` | 1 | 5 of 37 | two effects or outcomes of one edit | 1 |
 | `trust-restarted-disk` | 7 | 5 of 37 | promise 2 | 8 |
