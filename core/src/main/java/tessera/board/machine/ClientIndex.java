@@ -1,6 +1,5 @@
 package tessera.board.machine;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,8 +16,6 @@ import tessera.api.EditId;
  * requeued.
  */
 final class ClientIndex {
-  private static final int CACHE_SLOTS = 16;
-
   private record Queued(long tick, ClientOutcomes client) {}
 
   /** The name breaks ties, since a queue that was built from a snapshot has another layout. */
@@ -28,20 +25,11 @@ final class ClientIndex {
   private final Map<String, ClientOutcomes> byName = new LinkedHashMap<>();
   private final PriorityQueue<Queued> byAge = new PriorityQueue<>(1, OLDEST_FIRST);
 
-  /** A direct-mapped cache of {@link #byName}, which spares a lookup its key and most misses. */
-  private final @Nullable ClientOutcomes[] cache = new ClientOutcomes[CACHE_SLOTS];
-
   /** No client's latest outcome is older than this. */
   private long oldestTick = Long.MAX_VALUE;
 
   @Nullable ClientOutcomes find(EditId id) {
-    int slot = id.client().hashCode() & (CACHE_SLOTS - 1);
-    ClientOutcomes client = cache[slot];
-    if (client == null || !client.isSenderOf(id)) {
-      client = byName.get(ClientOutcomes.nameIn(id));
-      cache[slot] = client;
-    }
-    return client;
+    return byName.get(ClientOutcomes.nameIn(id));
   }
 
   void add(ClientOutcomes client) {
@@ -75,7 +63,6 @@ final class ClientIndex {
     }
     ClientOutcomes client = byAge.remove().client();
     byName.remove(client.name());
-    Arrays.fill(cache, null);
     return client;
   }
 }

@@ -68,16 +68,6 @@ final class ClientOutcomes {
     return edit.subject().length() + ":" + edit.subject() + edit.client();
   }
 
-  /** Returns whether {@link #nameIn} the edit is this client's name. */
-  boolean isSenderOf(EditId edit) {
-    int subjectStart = name.indexOf(':') + 1;
-    int subjectLength = edit.subject().length();
-    return name.length() == subjectStart + subjectLength + edit.client().length()
-        && name.endsWith(edit.client())
-        && name.startsWith(edit.subject(), subjectStart)
-        && Integer.parseInt(name, 0, subjectStart - 1, 10) == subjectLength;
-  }
-
   String name() {
     return name;
   }
