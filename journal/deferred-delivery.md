@@ -2,6 +2,7 @@
 
 **Decision:** A follower defers the edits that nobody on its server is waiting for, up to 4 KiB or 2 s of them, and applies them
 together. The worker thread of [second-thread](second-thread.md) is removed.
+**Commits:** `f43b2a12` (batches), `219f54d4` (batches on the worker, which lost), `d2dd1596` (its removal).
 **Status:** still holds.
 
 ## The problem
@@ -39,10 +40,23 @@ Nine servers on a quiet 32-core machine, unpinned, at 75,000 edits/s, for 10 s. 
   The sequencer never defers, so its reminders are as prompt as before.
 - A sequencer's state is confirmed less often by its followers' acknowledgements, so more of its checkpoints need a hash comparison: 11 a second on each server, against 3 to 5.
 - A listing of replicas applies every batch, 512 replicas in a turn.
+- In 24 simulated one-core servers, an edit takes 5.1 to 5.2 datagrams as before, and the longest wait after a power loss is 416 ms, against 422.
+  A server sends 984 and 954 datagrams a second, against 983 and 948.
+
+## What is left, and what did not help
+
+Delivery takes 41 µs of the protocol thread. The berth plan takes 15 of them, the lookup of the client 4, and checkpoints 3.4.
+
+| attempt | result | |
+| --- | --- | --- |
+| A direct-mapped cache of 16 clients in front of `ClientIndex` (`671460f3`) | The lookup took 3.8 µs an edit, against 3.3, in one local profile each. The misses moved to the comparison of the name. | removed |
+| One flat table of outcomes for each board | It saves those misses only if a hash stands for the name, and then a collision lets one subject settle another's edits. | not built |
+| A cheaper check of a checkpoint's hash | The check takes 1.3 µs, and `ScrubLimiter` already caps it, so its share falls as the load grows. Only a restore shows that the bytes that are written are right. | not built |
+| A routine checkpoint waits 4 s instead of 50 ms before it asks for a comparison | It saved 0.5% of the datagrams in the simulated fleet, and failed a scenario of `DivergenceTest`, in which a recovering member was one edit behind. | not kept |
 
 ## Wrong guesses
 
-- We expected that long batches would make hand-overs rare, and the worker cheap. But the edits of watched boards cannot wait, and were still handed over one at a time.
+- We expected that long batches would make hand-overs rare, and the worker cheap. The likely reason why they did not is that the edits of watched boards cannot wait, and were still handed over one at a time.
 - We planted three bugs. The random simulator caught `deferred-overtaken` on its first seed and `snapshot-lacks-deferred` on its second.
   The third kept the deferred messages when a peer's snapshot was installed, and 2,500 seeds did not catch it. A replica that fetches a snapshot
   probably takes a full step first, which applies them. We kept the line that discards them, and dropped the patch.

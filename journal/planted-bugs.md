@@ -62,7 +62,7 @@ failure (`FAILURES=1`), and each of these seeds passes without the bug. Any chan
 | `grant-without-round` | 2,030 | edits and default reads are linearizable |
 | `ignore-damage` | 2,263 | promise 2, all replicas apply one order |
 
-**`look-while-away` has become much harder to catch.** It failed 3 of 18 seeds at `6a7a74d`, and 1 of 700 in a later hunt. We suspected
+**`look-while-away` had become much harder to catch,** and later went out with [the worker thread](deferred-delivery.md). It failed 3 of 18 seeds at `6a7a74d`, and 1 of 700 in a later hunt. We suspected
 a weaker checker, but the old failures were crashes. In the one that we traced, the planted bug led into a real one: `reconsider`,
 now in `ReadHandler`, was re-entered and read an empty queue. `731d549` fixed that, so now the bug must change a board's state to be seen.
 
