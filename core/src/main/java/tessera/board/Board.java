@@ -66,7 +66,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     this.listener = listener;
     this.holder = new StateMachineHolder(resources.counters());
     this.history = new EditHistory(group, resources.log(), resources.counters());
-    this.pendingRequests = new PendingRequests(group, resources.clock());
+    this.pendingRequests = new PendingRequests(group);
     this.reads = new ReadHandler(this, history, resources.counters());
     this.participant = new CommitParticipant(this, pendingRequests, resources.apps());
     this.edits = new EditHandler(this, pendingRequests, participant, resources);

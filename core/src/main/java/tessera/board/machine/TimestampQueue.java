@@ -64,11 +64,6 @@ public final class TimestampQueue {
     return byVote.isEmpty();
   }
 
-  /** Returns whether any entry has yet to be applied. */
-  public boolean hasWaiting() {
-    return !waiting.isEmpty();
-  }
-
   public int size() {
     return byVote.size();
   }

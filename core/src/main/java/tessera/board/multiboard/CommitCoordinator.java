@@ -175,7 +175,7 @@ public final class CommitCoordinator {
     var receipt =
         new MultiBoardStep.Remind(
             board.name(), edit.id(), edit.atMillis(), vote.board(), vote.timestamp(), seq, 0);
-    participant.multicastLazily(
+    participant.multicast(
         new BoardMessage.Asked(receipt),
         given -> {
           if (Answer.Verdict.RELEASE.equals(given)) {

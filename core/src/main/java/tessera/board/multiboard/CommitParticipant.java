@@ -49,9 +49,6 @@ public final class CommitParticipant {
       board.whenCurrent(answer, current -> multicast(new BoardMessage.Asked(step), current));
     } else if (step instanceof MultiBoardStep.Commit commit) {
       onCommit(commit, answer);
-    } else if (step instanceof MultiBoardStep.Release release && isApplied(release.vote())) {
-      multicastLazily(new BoardMessage.Asked(step), unused -> {});
-      answer.accept(new Answer.Reached(board.machine().content().seq()));
     } else {
       multicast(new BoardMessage.Asked(step), answer);
     }
@@ -64,21 +61,6 @@ public final class CommitParticipant {
     } else {
       answer.accept(new Answer.Unknown("this replica lost touch with its group"));
     }
-  }
-
-  /** Works like {@link #multicast}, for a message that may wait for the board's next one. */
-  void multicastLazily(BoardMessage message, Consumer<Answer> answer) {
-    if (board.canTakeEdits() && !board.machine().timestampQueue().isSealed()) {
-      pendingRequests.multicastLazily(message, answer);
-    } else {
-      multicast(message, answer);
-    }
-  }
-
-  /** An applied edit holds nothing, so its release is not urgent. */
-  private boolean isApplied(long vote) {
-    PreparedEdit prepared = board.machine().timestampQueue().find(vote);
-    return prepared != null && prepared.seq() != 0;
   }
 
   /**

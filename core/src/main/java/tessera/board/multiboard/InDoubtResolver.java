@@ -45,11 +45,7 @@ public final class InDoubtResolver {
    */
   private static final int RECEIPT_TICKS = 25;
 
-  /** The time between ticks while every entry is applied, and no reminder is due. */
-  private static final long REST_NANOS = 2 * PendingRequests.LAZY_NANOS + 2 * TICK_NANOS;
-
   private final ServerId self;
-  private final Clock clock;
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
   private final StepSender stepSender;
@@ -67,9 +63,6 @@ public final class InDoubtResolver {
 
   private final Set<Long> releasing = new TreeSet<>();
   private boolean isInDoubt;
-  private long tickedNanos = Clock.NEVER;
-  private boolean hadWaiting;
-  private boolean hasRested;
 
   public InDoubtResolver(
       ServerId self,
@@ -79,7 +72,6 @@ public final class InDoubtResolver {
       BoardCounters counters,
       Clock clock) {
     this.self = self;
-    this.clock = clock;
     this.board = board;
     this.participant = participant;
     this.stepSender = stepSender;
@@ -108,23 +100,11 @@ public final class InDoubtResolver {
   /** Is called when a prepared edit may have been added or removed. */
   public void onPreparedEditsChanged() {
     setInDoubt(isInDoubt && hasEditInDoubt());
-    TimestampQueue timestampQueue = board.machine().timestampQueue();
-    if (timestampQueue.isEmpty()) {
+    if (!board.machine().timestampQueue().isEmpty()) {
+      timer.setWithin(TICK_NANOS);
+    } else if (timer.isSet()) {
       timer.cancel();
-      tickedNanos = Clock.NEVER;
       schedules.values().removeIf(schedule -> !schedule.isUnderWay());
-    } else {
-      tickedNanos = Math.min(tickedNanos, clock.nanos());
-      if (timestampQueue.hasWaiting() || !schedules.isEmpty()) {
-        timer.setWithin(TICK_NANOS);
-      } else {
-        hasRested = true;
-        timer.setAfter(tickedNanos + REST_NANOS - clock.nanos());
-      }
-    }
-    boolean haveHoldsEnded = hadWaiting && !timestampQueue.hasWaiting();
-    hadWaiting = timestampQueue.hasWaiting();
-    if (haveHoldsEnded) {
       board.onHoldsChecked(false);
     }
   }
@@ -143,13 +123,7 @@ public final class InDoubtResolver {
 
   private void tick() {
     TimestampQueue timestampQueue = board.machine().timestampQueue();
-    int ticks =
-        hasRested ? (int) Math.min(RECEIPT_TICKS, (clock.nanos() - tickedNanos) / TICK_NANOS) : 1;
-    hasRested = false;
-    tickedNanos = clock.nanos();
-    for (int i = 0; i < Math.max(1, ticks); i++) {
-      System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, RECEIPT_TICKS);
-    }
+    System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, RECEIPT_TICKS);
     clockTicksAgo[0] = timestampQueue.clock();
     if (!isInDoubt && hasEditInDoubt()) {
       setInDoubt(true);

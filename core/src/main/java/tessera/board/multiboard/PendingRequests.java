@@ -1,18 +1,14 @@
 package tessera.board.multiboard;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.group.api.Group;
-import tessera.runtime.Clock;
 
 /**
  * Tracks the messages that this replica has multicast on behalf of a request, until each is
@@ -31,21 +27,13 @@ public final class PendingRequests {
   private record InFlight(
       long ticket, BoardMessage message, Consumer<Answer> answer, boolean again) {}
 
-  /** How long a message that nobody awaits may wait for another one. */
-  static final long LAZY_NANOS = SECONDS.toNanos(1);
-
-  private record Lazy(BoardMessage message, Consumer<Answer> answer) {}
-
   private final Group group;
-  private final Clock.Timer lazyTimer;
-  private @Nullable List<Lazy> lazy;
 
   /** The queue is in ticket order, which is also the order of delivery. */
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(1);
 
-  public PendingRequests(Group group, Clock clock) {
+  public PendingRequests(Group group) {
     this.group = group;
-    this.lazyTimer = clock.timer(this::multicastLazyOnes);
   }
 
   public boolean hasRoom() {
@@ -57,36 +45,7 @@ public final class PendingRequests {
   }
 
   public void multicast(BoardMessage message, Consumer<Answer> answer) {
-    multicastLazyOnes();
     multicast(message, answer, false);
-  }
-
-  /**
-   * Multicasts a message together with this replica's next one, so that the two share their
-   * datagrams, their syncs and the members' steps.
-   */
-  void multicastLazily(BoardMessage message, Consumer<Answer> answer) {
-    if (lazy == null) {
-      lazy = new ArrayList<>(1);
-      lazyTimer.setAfter(LAZY_NANOS);
-    }
-    lazy.add(new Lazy(message, answer));
-  }
-
-  private void multicastLazyOnes() {
-    for (Lazy waiting : takeLazyOnes()) {
-      multicast(waiting.message(), waiting.answer(), false);
-    }
-  }
-
-  private List<Lazy> takeLazyOnes() {
-    List<Lazy> all = lazy;
-    if (all == null) {
-      return List.of();
-    }
-    lazy = null;
-    lazyTimer.cancel();
-    return all;
   }
 
   public void onDelivered(long ticket, Answer answer) {
@@ -125,7 +84,6 @@ public final class PendingRequests {
    * messages.
    */
   public void abandon(String why) {
-    takeLazyOnes().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
     takeAll().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
   }
 
