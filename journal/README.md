@@ -172,6 +172,7 @@ system as it is now, and explains its terms.
   declares a server dead.
 - [Why a deleted board's name is never reused](boards-made-again.md). Three schemes for reuse that failed.
 - [A server remembers on disk which deleted groups it has erased](remembering-deletions.md). How a deleted board came back to life.
+- [From the gateway to the board](request-path.md). One lookup for a local board, why a turn admits only 128 edits, and why the last two messages of a move do not wait for others.
 - [Forwarding requests: when an edit is refused, and when its outcome is unknown](routing.md). What a server may tell a
   client during a partition.
 - [When a restarted server may accept a local watch](local-watches.md). A server may have been replaced while it was

@@ -40,12 +40,17 @@ The last two now work in smaller slices. For the first, we considered these opti
 Every checkpoint above 128 KiB is written so, and in the simulator every one above 2 KiB, so that the random runs cover it. While the disk is full or memory is short, a checkpoint still takes one turn.
 `CheckpointInPiecesTest`, `LogModelTest` and the planted bugs `reclaim-early-pieces` and `ignore-missing-pieces` check the pieces.
 
+The same run afterwards had no turn of over 10 ms in 110 s, where it had had 12 in 130 s, of up to 115 ms. The longest timer took 6 ms, to checkpoint one ordinary board.
+Nine servers at 75,000 edits/s with logs of 768 MiB then reclaimed about 100 segments each in 100 s, and installed no view. The directory's checkpoint took at most 3 ms of a turn.
+But those servers were saturated, perhaps partly by the measuring: the p99 was 2 s, and ordinary turns took up to 84 ms. **So that run does not show that stalls are gone, and none of ten minutes has been made.**
+We also did not find the slow second in every ten of an earlier run. The client's survey of the placement has that period, and it copied the list of all boards in one turn. It no longer does, but we have no evidence that it was the cause.
+
 ## What still grows with the boards
 
-None of these happens without a fault, a new server or an operator.
+These need a fault, a slow or new server, or an operator.
 
 - A state transfer of the directory's group takes one turn on each side.
-- A verdict on a peer visits every replica that is shared with it, and `tessera status` visits every replica.
+- A verdict on a peer visits every replica that is shared with it, and `tessera status` and `/v1/replicas` visit every replica.
 - A keeper sends a whole snapshot to a new keeper, and the new keeper parses it, in one turn each.
 
 Without a fault, the last turn of a mirror's checkpoint erases the former pieces, with two small frames for every 200 boards.
