@@ -1,6 +1,6 @@
 # Sending at once only what someone is waiting for
 
-**Decision:** a message that nobody is waiting for goes with the next datagram, or after 50 ms, and a busy sequencer asks only a bare majority to log a new entry. **Commit:** "group: send new entries to a bare majority at once, and to the other members in batches". **Status:** still holds. Entries that are already safe have since been [acknowledged only now and then](fewer-visits.md).
+**Decision:** a message that nobody is waiting for goes with the next datagram, or after 50 ms, and a busy sequencer asks only a bare majority to log a new entry. **Commit:** "group: send new entries to a bare majority at once, and to the other members in batches". **Status:** still holds.
 
 ## The problem
 

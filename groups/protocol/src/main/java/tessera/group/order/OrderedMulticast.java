@@ -216,11 +216,10 @@ public final class OrderedMulticast {
     if (isObserved) {
       stability.want(groupLog.last() + OBSERVED_ENTRIES);
     }
-    // A lazy member gets the notice before the entries, and so knows not to acknowledge them.
-    stability.announce();
     if (sequencer != null) {
       sequencer.wakeLinks();
     }
+    stability.announce();
     if (isReading || isSending()) {
       for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
         if (viewMembers.isListening(memberIndex)
@@ -259,9 +258,10 @@ public final class OrderedMulticast {
   }
 
   /**
-   * Returns the position up to which entries need not stay in memory. A member keeps the entries
-   * that it ordered until it has sent them to every member that is present and keeping up. Any
-   * other need for an entry is served from the log on disk.
+   * Returns the position up to which entries need not stay in memory. The sequencer keeps an entry
+   * until every member that is present and keeping up has synced it. A former sequencer keeps the
+   * entries that it has yet to announce. Any other need for an entry is served from the log on
+   * disk.
    *
    * <p>Nothing is kept for a slow member, or when memory is short, except a batch that is about to
    * be sent lazily. Its entries are delivered before they are sent, so the member would otherwise
@@ -269,20 +269,23 @@ public final class OrderedMulticast {
    */
   public long stablePosition() {
     long stable = Long.MAX_VALUE;
-    for (int memberIndex = 0;
-        sequencer != null && memberIndex < viewMembers.count();
-        memberIndex++) {
-      if (memberIndex == viewMembers.own()
-          || !viewMembers.isPresent(memberIndex)
-          || !sequencer.hasPendingFor(memberIndex)) {
+    if (sequencer == null) {
+      return stable;
+    }
+    for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
+      if (memberIndex == viewMembers.own() || !viewMembers.isPresent(memberIndex)) {
         continue;
       }
-      boolean isSparing = viewMembers.isStraggler(memberIndex) || memory.isSpent();
-      if (!isSparing
-          || (sequencer.hasShortBatchFor(memberIndex, syncedBy(memberIndex))
-              && !memory.isOverdrawn())) {
-        stable =
-            Math.min(stable, Math.max(sequencer.announcedTo(memberIndex), syncedBy(memberIndex)));
+      if (viewMembers.isStraggler(memberIndex) || memory.isSpent()) {
+        if (sequencer.hasShortBatchFor(memberIndex, syncedBy(memberIndex))
+            && !memory.isOverdrawn()) {
+          stable =
+              Math.min(stable, Math.max(sequencer.announcedTo(memberIndex), syncedBy(memberIndex)));
+        }
+      } else if (holdsToken()) {
+        stable = Math.min(stable, stability.syncedBy(memberIndex));
+      } else if (sequencer.hasPendingFor(memberIndex)) {
+        stable = Math.min(stable, sequencer.announcedTo(memberIndex));
       }
     }
     return stable;

@@ -31,10 +31,9 @@ import tessera.log.Log;
  * <p>A member acknowledges to the sequencer, which tells every member what is safe. It also
  * acknowledges directly to each message's sender, which saves the waiting client one network hop.
  *
- * <p>A report is sent at once only if its reader is waiting for it. A notice of safe entries to a
- * member that has no sender, reader or observer waiting for them is lazy. Entries that the
- * sequencer has already called safe are acknowledged to it only now and then, and nobody waits for
- * their sync.
+ * <p>A report is sent at once only if its reader is waiting for it. The others are lazy: an
+ * acknowledgement of entries that are already safe, and a notice of safe entries to a member that
+ * has no sender, reader or observer waiting for them.
  */
 public final class StabilityTracker implements ProgressBatcher.Reporter {
   /**
@@ -44,12 +43,6 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
    * longer than a failover would take. Only liveness depends on it.
    */
   private static final long NEWCOMER_NANOS = MILLISECONDS.toNanos(200);
-
-  /**
-   * A member acknowledges at least once for this many entries, even if they are all safe. That
-   * shows the sequencer who keeps up, and who could take the token.
-   */
-  private static final int MAX_UNACKNOWLEDGED_ENTRIES = 16;
 
   private final int group;
   private final long startPosition;
@@ -116,10 +109,10 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     this.isSettled = isSettled;
   }
 
-  /** Has the new entries synced if anyone will be told, and tells the log how far it is safe. */
+  /** Has the new entries synced, and tells the log how far it is safe. */
   void step() {
     long last = groupLog.last();
-    if (last > syncAskedThrough && hasReaderFor(last)) {
+    if (last > syncAskedThrough) {
       syncAskedThrough = last;
       log.afterSync(new SyncRequest(last));
     }
@@ -221,28 +214,10 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     return hasAckFor(memberIndex) || hasNoticeFor(memberIndex) || needsRequest(memberIndex);
   }
 
-  /** Whether this member or another has a use for knowing that the position is synced here. */
-  private boolean hasReaderFor(long position) {
-    int senders = awaiting & ~(1 << groupLog.sequencer()) & ~(1 << viewMembers.own());
-    return senders != 0 || isNewsToSequencer(position);
-  }
-
-  /** This is always true on the sequencer, which reports nothing to itself. */
-  private boolean isNewsToSequencer(long synced) {
-    int sequencer = groupLog.sequencer();
-    long toldSynced = get(sequencer, TOLD_SYNCED);
-    return synced > get(sequencer, SAFE)
-        || toldSynced < groupLog.tokenPosition()
-        || synced - toldSynced >= MAX_UNACKNOWLEDGED_ENTRIES;
-  }
-
   private boolean hasAckFor(int memberIndex) {
     long toldSynced = get(memberIndex, TOLD_SYNCED);
-    long synced = ackFor(memberIndex);
-    return toldSynced < synced
-        && (memberIndex == groupLog.sequencer()
-            ? isNewsToSequencer(synced)
-            : toldSynced < get(memberIndex, AWAITED));
+    return (memberIndex == groupLog.sequencer() || toldSynced < get(memberIndex, AWAITED))
+        && toldSynced < ackFor(memberIndex);
   }
 
   private long ackFor(int memberIndex) {

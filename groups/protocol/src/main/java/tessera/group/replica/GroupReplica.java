@@ -366,7 +366,6 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
       message = multicast.poll(peer);
     }
     if (message == null) {
-      release(multicast);
       return false;
     }
     message.write(out);
