@@ -75,6 +75,29 @@ final class DeferredDeliveryTest extends GroupScenario {
     recover();
   }
 
+  @Test
+  void aFollowerDoesNotServeTheReadThatRevealsItsDivergence() {
+    deferSomeEdits();
+    board.on(E).replica().tamper();
+    network.partition(List.of(E));
+
+    Answer answer = answerTo(fleet.planner("wen").via(E).withAttempts(1).readAtLeast(board, SEQ));
+
+    assertThat(answer).isNotInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void aListingThatRevealsADivergenceDoesNotCallTheReplicaAMember() {
+    deferSomeEdits();
+    board.on(E).replica().tamper();
+
+    assertThat(fleet.server(E).service().replicas().next())
+        .extracting(Service.ReplicaInfo::status)
+        .containsExactly("diverged");
+    recover();
+    assertThat(count(E, REPLICAS_DIVERGED)).isOne();
+  }
+
   private void deferSomeEdits() {
     begin(THREE);
     for (int i = 0; i < SEQ; i++) {

@@ -133,7 +133,8 @@ public interface Group {
 
   /**
    * Delivers, before it returns, the messages that were {@linkplain Application#mayDefer deferred}.
-   * A {@link #multicast} or a barrier does not need this call.
+   * They may reveal a divergence, so read the {@link #status} afterwards. A {@link #multicast} or a
+   * barrier does not need this call.
    */
   void deliverDeferred();
 

@@ -77,6 +77,7 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
   private final StallEviction stallEviction;
   private final TrafficMeter trafficMeter;
   private Status status = Status.CATCHING_UP;
+  private boolean isStatusUnannounced;
   private boolean isDissolved;
   private boolean hasBarriers;
   private long meteredPosition;
@@ -346,8 +347,9 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
     WorkingPhase working = membership.working();
     Status assessed = availability.assess(working != null && working.isDelivering());
     boolean hasRosterChanged = reconfiguration.takeChanged();
-    if (assessed != status || hasRosterChanged) {
+    if (assessed != status || isStatusUnannounced || hasRosterChanged) {
       status = assessed;
+      isStatusUnannounced = false;
       application.onStatusChanged();
     }
     if (status == Status.MEMBER || status == Status.CHANGING_VIEW) {
@@ -473,7 +475,11 @@ final class GroupReplica extends StepTrigger implements Group, GroupPeer.Outbox 
 
   @Override
   public void deliverDeferred() {
-    delivery.deliverDeferred();
+    if (delivery.deliverDeferred() && divergenceDetector.isInDoubt()) {
+      // The caller is about to show the state, so only the announcement can wait for the next step.
+      status = Status.DIVERGED;
+      isStatusUnannounced = true;
+    }
   }
 
   @Override

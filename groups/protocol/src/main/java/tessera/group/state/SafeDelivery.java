@@ -101,12 +101,15 @@ public final class SafeDelivery {
     }
   }
 
-  public void deliverDeferred() {
-    if (!deferred.isEmpty()) {
-      deferred.drain(this::apply);
-      review();
-      finish();
+  /** Returns false if no message had been deferred. */
+  public boolean deliverDeferred() {
+    if (deferred.isEmpty()) {
+      return false;
     }
+    deferred.drain(this::apply);
+    review();
+    finish();
+    return true;
   }
 
   /** Returns whether anyone on this server is waiting to see other members' messages. */
