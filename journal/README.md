@@ -71,7 +71,7 @@ system as it is now, and explains its terms.
 - [Sending at once only what someone is waiting for](thrifty-ordering.md). Lazy acks and notices, and a bare majority
   against all members, measured side by side.
 - [Letting each message of a stable view visit only what it needs](fewer-visits.md). The ordering protocol's time fell from
-  33 to 20 µs an edit, without a second path.
+  33 to a little over 20 µs an edit, without a second path.
 
 ### Roster changes
 
