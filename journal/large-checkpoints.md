@@ -38,6 +38,8 @@ The last two now work in smaller slices. For the first, we considered these opti
   follows adopts the pieces and pins the segment of the first. Recovery rejects that base if a piece is missing. `Application.openSnapshot` lets the directory give its text unassembled.
 
 Every checkpoint above 128 KiB is written so, and in the simulator every one above 2 KiB, so that the random runs cover it. While the disk is full or memory is short, a checkpoint still takes one turn.
+At first a piece was written every millisecond, and an interrupted checkpoint began again in pieces. On a slow disk the pieces themselves exhausted the log, so the checkpoint never ended and the log was never reclaimed.
+Each piece now waits for the sync of the one before, and a checkpoint that was given up is repeated in one turn. `LargeCheckpointTest` needs both rules.
 `CheckpointInPiecesTest`, `LogModelTest` and the planted bugs `reclaim-early-pieces` and `ignore-missing-pieces` check the pieces.
 
 The same run afterwards had no turn of over 10 ms in 110 s, where it had had 12 in 130 s, of up to 115 ms. The longest timer took 6 ms, to checkpoint one ordinary board.

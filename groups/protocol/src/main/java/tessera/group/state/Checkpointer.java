@@ -69,6 +69,12 @@ public final class Checkpointer {
   private @Nullable LargeCheckpoint underWay;
   private long draftedNanos;
 
+  /**
+   * Whether a checkpoint in pieces has been begun since the last complete one. If it had to be
+   * given up, the next takes one turn, because what ended it could end every later attempt too.
+   */
+  private boolean hasTriedPieces;
+
   public Checkpointer(
       Application application,
       GroupLog groupLog,
@@ -102,6 +108,7 @@ public final class Checkpointer {
     dueBytes = usualBytes() * RECENT_FACTOR;
     recentUntilNanos = trigger.nowNanos() + resources.settings().checkpointGapNanos();
     isWanted = false;
+    hasTriedPieces = false;
     dueSinceNanos = Clock.NEVER;
     dropDraft();
   }
@@ -237,10 +244,13 @@ public final class Checkpointer {
       }
       snapshot = new OpenSnapshot(snapshot.prefix(), snapshot.digest(), ByteSource.of(state));
     }
-    if (LargeCheckpoint.isLarge(stateBytes, resources.settings()) && mayTakeTurns()) {
+    if (LargeCheckpoint.isLarge(stateBytes, resources.settings())
+        && !hasTriedPieces
+        && mayTakeTurns()) {
+      hasTriedPieces = true;
       draft = null;
       groupLog.retainAfter(snapshot.position());
-      underWay = new LargeCheckpoint(snapshot, groupLog, resources.settings(), trigger);
+      underWay = new LargeCheckpoint(snapshot, groupLog, resources, trigger);
       trigger.wake();
     } else {
       groupLog.checkpoint(snapshot.position(), snapshot.bytes().readAll());

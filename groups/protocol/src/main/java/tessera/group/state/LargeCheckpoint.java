@@ -1,39 +1,41 @@
 package tessera.group.state;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import tessera.base.ByteSource;
 import tessera.group.api.GroupSettings;
+import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
+import tessera.log.Log;
 
 /**
  * A checkpoint that is being logged one piece at a time, so that its size affects neither the
- * length of a turn nor that of the other groups' syncs.
+ * length of a turn nor that of the other groups' syncs. Each piece waits until the one before is
+ * synced, so a slow disk makes the checkpoint take longer and builds no backlog.
  */
 final class LargeCheckpoint {
   /** A piece is as large as this many chunks of a state transfer. */
   private static final int CHUNKS_PER_PIECE = 2;
 
   private static final int MIN_PIECES = 2;
-  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(1);
 
   private final long position;
   private final int stateBytes;
   private final ByteSource bytes;
   private final GroupLog groupLog;
+  private final Log log;
   private final int pieceBytes;
   private final StepTrigger trigger;
   private int written;
-  private long nextNanos;
+  private boolean awaitsSync;
 
   LargeCheckpoint(
-      OpenSnapshot snapshot, GroupLog groupLog, GroupSettings settings, StepTrigger trigger) {
+      OpenSnapshot snapshot, GroupLog groupLog, GroupResources resources, StepTrigger trigger) {
     this.position = snapshot.position();
     this.stateBytes = snapshot.state().remaining();
     this.bytes = snapshot.bytes();
     this.groupLog = groupLog;
-    this.pieceBytes = CHUNKS_PER_PIECE * settings.batchBytes();
+    this.log = resources.log();
+    this.pieceBytes = CHUNKS_PER_PIECE * resources.settings().batchBytes();
     this.trigger = trigger;
   }
 
@@ -51,15 +53,22 @@ final class LargeCheckpoint {
 
   /** Logs the next piece if it is due, and returns whether that has completed the checkpoint. */
   boolean step() {
-    while (trigger.isPast(nextNanos)) {
-      byte[] piece = bytes.read(pieceBytes);
-      if (bytes.remaining() == 0) {
-        groupLog.completeCheckpoint(position, piece);
-        return true;
-      }
-      groupLog.writePiece(written++, piece);
-      nextNanos = trigger.nowNanos() + PAUSE_NANOS;
+    if (awaitsSync) {
+      return false;
     }
+    byte[] piece = bytes.read(pieceBytes);
+    if (bytes.remaining() == 0) {
+      groupLog.completeCheckpoint(position, piece);
+      return true;
+    }
+    groupLog.writePiece(written++, piece);
+    awaitsSync = true;
+    log.afterSync(this::onSynced);
     return false;
+  }
+
+  private void onSynced() {
+    awaitsSync = false;
+    trigger.wake();
   }
 }
