@@ -94,6 +94,7 @@ class DivergenceTest extends GroupScenario {
 
     fleet.resume(F);
     confirmVia(F);
+    board.deliverDeferred();
 
     assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
     assertThat(board.on(F).appliedEdits()).hasSize(EDITS_THAT_LAP_THE_LOG + 1);
