@@ -180,7 +180,12 @@ final class Options {
     }
     Workload loaded = Workload.load(workload, settings);
     if (unpinned || loaded.hasAutomaticCores()) {
-      loaded = loaded.with("coresEach", Integer.toString(usualCoresEach(loaded)));
+      int each = usualCoresEach(loaded);
+      int shared =
+          each == 0
+              ? 0
+              : CoreAllocation.automaticSharedCores(LocalCluster.CORES, mostServers(loaded));
+      loaded = loaded.with("coresEach", "" + each).with("sharedCores", "" + shared);
     }
     validate(loaded);
     if (loaded.faultKind() == FaultKind.STALL && victim == null) {
@@ -213,7 +218,8 @@ final class Options {
         logs,
         launcher == null ? Launcher.OWN : new Launcher(launcher),
         profiled == null ? javaOptions : EXACT_STACKS + javaOptions,
-        loaded.count("coresEach"));
+        loaded.count("coresEach"),
+        loaded.count("sharedCores"));
   }
 
   private void validate(Workload workload) {
@@ -229,7 +235,8 @@ final class Options {
         workload.faultKind() == FaultKind.NONE || faultsAt.isEmpty(),
         "this workload has a fault of its own");
     require(
-        mostServers(workload) * workload.count("coresEach") < LocalCluster.CORES,
+        mostServers(workload) * workload.count("coresEach") + workload.count("sharedCores")
+            < LocalCluster.CORES,
         "the servers would leave no core to the generator");
     require(part >= 1 && part <= parts, "--part must be from 1 to --parts");
     require(

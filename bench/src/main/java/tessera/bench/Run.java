@@ -50,6 +50,9 @@ final class Run {
   /** This is well below a thread's capacity, because a saturated thread sends late. */
   private static final double EDITS_PER_THREAD = 18_750;
 
+  /** Beside pinned servers the generator's cores would otherwise be idle, so it uses more. */
+  private static final double EDITS_PER_PINNED_THREAD = 7_500;
+
   /**
    * A stepped run stops at a step that ends with more than this many seconds' worth of edits
    * unconfirmed.
@@ -175,7 +178,8 @@ final class Run {
         Math.min(
             LocalCluster.CORES / 2,
             cluster == null ? LocalCluster.CORES : cluster.generatorCores() - 1);
-    int usual = Math.min((int) Math.ceil(rate / EDITS_PER_THREAD), most);
+    double each = workload.count("coresEach") > 1 ? EDITS_PER_PINNED_THREAD : EDITS_PER_THREAD;
+    int usual = Math.min((int) Math.ceil(rate / each), most);
     int threads = options.threads != null ? options.threads : usual;
     return layout.split(Math.max(1, Math.min(threads, layout.ports() / 2)));
   }
@@ -391,7 +395,8 @@ final class Run {
     var settings = new TreeMap<>(workload.settings());
     settings.put("seconds", Integer.toString(seconds));
     int each = workload.count("coresEach");
-    String pinning = each > 0 ? " (" + each + " for each server)" : "";
+    String shared = workload.count("sharedCores") + " shared";
+    String pinning = each > 0 ? " (" + each + " for each server, " + shared + ")" : "";
     String machine =
         LocalCluster.CORES + " cores" + pinning + ", Java " + Runtime.version().feature();
     return new Setup(

@@ -60,7 +60,7 @@ final class SmokeTest {
     try (var cluster =
         new LocalCluster(
             new LocalCluster.Settings(
-                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
+                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0, 0))) {
       String token = cluster.found();
       Function<Integer, Integer> part =
           i ->
@@ -97,7 +97,7 @@ final class SmokeTest {
     try (var cluster =
         new LocalCluster(
             new LocalCluster.Settings(
-                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
+                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0, 0))) {
       String token = cluster.found();
       startAt = Instant.now().getEpochSecond() - 100;
 

@@ -6,10 +6,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Divides this machine's cores: each local server gets some, and the generator gets the rest. */
+/**
+ * Divides this machine's cores. Each local server gets some to itself, all servers may share a few
+ * more for their background threads, and the generator gets the rest.
+ */
 public final class CoreAllocation {
-  /** With fewer, a server uses no sender thread, and is slower than an unpinned one. */
-  private static final int MIN_AUTOMATIC = 3;
+  /** The protocol thread and one gateway thread each need a core. */
+  private static final int BUSY_THREADS = 2;
 
   /** A server has no more busy threads than this. */
   private static final int MAX_AUTOMATIC = 6;
@@ -18,12 +21,14 @@ public final class CoreAllocation {
 
   private final List<String> cores;
   private final int coresEach;
+  private final List<String> sharedCores;
   private final List<String> generatorCores;
 
-  CoreAllocation(int servers, int coresEach) throws IOException {
+  CoreAllocation(int servers, int coresEach, int shared) throws IOException {
     this.cores = allowedCores();
     this.coresEach = coresEach;
-    this.generatorCores = cores.subList(servers * coresEach, cores.size());
+    this.sharedCores = cores.subList(servers * coresEach, servers * coresEach + shared);
+    this.generatorCores = cores.subList(servers * coresEach + shared, cores.size());
   }
 
   /** Whether this system can pin threads. */
@@ -34,7 +39,14 @@ public final class CoreAllocation {
   /** Shares three quarters of the cores among the servers. It returns 0 if they are too few. */
   public static int automaticCoresEach(int cores, int servers) {
     int each = cores * 3 / 4 / Math.max(1, servers);
-    return each < MIN_AUTOMATIC ? 0 : Math.min(each, MAX_AUTOMATIC);
+    boolean areEnough = each > BUSY_THREADS || 2 * automaticSharedCores(cores, servers) >= servers;
+    return areEnough ? Math.min(each, MAX_AUTOMATIC) : 0;
+  }
+
+  /** Returns what is left of those three quarters if the servers' own cores are all busy. */
+  public static int automaticSharedCores(int cores, int servers) {
+    int left = cores * 3 / 4 - servers * BUSY_THREADS;
+    return left < servers ? Math.max(0, left) : 0;
   }
 
   /**
@@ -42,9 +54,14 @@ public final class CoreAllocation {
    * is given as a variable, which the servers of an older checkout ignore.
    */
   void assign(ProcessBuilder server, int index) {
-    String own = String.join(",", cores.subList(index * coresEach, (index + 1) * coresEach));
-    server.command().addAll(0, List.of("taskset", "-c", own));
-    server.environment().put("TESSERA_CPUS", own);
+    var usable = new ArrayList<>(cores.subList(index * coresEach, (index + 1) * coresEach));
+    usable.addAll(sharedCores);
+    server.command().addAll(0, List.of("taskset", "-c", String.join(",", usable)));
+    server.environment().put("TESSERA_CPUS", String.join(",", usable));
+    if (!sharedCores.isEmpty()) {
+      // No gateway thread may be pinned to a shared core.
+      server.environment().put("TESSERA_GATEWAY_THREADS", "" + Math.max(1, coresEach - 1));
+    }
   }
 
   int generatorCores() {

@@ -41,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
    * @param data the folder that holds the servers' data until the end of the run
    * @param logs the folder for their logs, which are kept
    * @param coresEach how many cores each server is pinned to, or 0 to let them share all
+   * @param sharedCores how many more cores pinned servers share for their background threads
    */
   public record Settings(
       int size,
@@ -51,7 +52,8 @@ public final class LocalCluster implements AutoCloseable {
       Path logs,
       Launcher launcher,
       String javaOptions,
-      int coresEach) {}
+      int coresEach,
+      int sharedCores) {}
 
   private final Settings settings;
   private final Path home;
@@ -81,7 +83,7 @@ public final class LocalCluster implements AutoCloseable {
     this.settings = settings;
     this.allocation =
         settings.coresEach > 0
-            ? new CoreAllocation(settings.mostServers, settings.coresEach)
+            ? new CoreAllocation(settings.mostServers, settings.coresEach, settings.sharedCores)
             : null;
     this.home =
         Files.createTempDirectory(Files.createDirectories(settings.data), "tessera-bench-")

@@ -7,8 +7,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CoreAllocationTest {
   @ParameterizedTest
-  @CsvSource({"32, 9, 0", "32, 3, 6", "12, 3, 3", "16, 9, 0", "32, 36, 0", "1, 3, 0"})
-  void serversGetCoresOfTheirOwnOnlyIfThereAreEnough(int cores, int servers, int each) {
+  @CsvSource({
+    "32, 9, 2, 6",
+    "32, 3, 6, 0",
+    "12, 3, 3, 0",
+    "16, 9, 0, 0",
+    "32, 36, 0, 0",
+    "1, 3, 0, 0",
+    "32, 12, 0, 0"
+  })
+  void serversGetCoresOfTheirOwnOnlyIfThereAreEnough(int cores, int servers, int each, int shared) {
+    assertThat(CoreAllocation.automaticSharedCores(cores, servers)).isEqualTo(shared);
     assertThat(CoreAllocation.automaticCoresEach(cores, servers)).isEqualTo(each);
   }
 }

@@ -87,9 +87,10 @@ final class DatagramSender {
     return free.poll();
   }
 
-  void flush() {
+  void flush(boolean mayHandOff) {
     int count = waiting.size();
-    if (count > 0 && ((hasSpareCore && count >= HAND_OFF_THRESHOLD) || !trySendAll())) {
+    boolean handsOff = mayHandOff && hasSpareCore && count >= HAND_OFF_THRESHOLD;
+    if (count > 0 && (handsOff || !trySendAll())) {
       LockSupport.unpark(helper);
     }
   }

@@ -12,6 +12,11 @@ public interface EventLoopHooks {
    */
   default void afterInput(int datagrams, boolean isBacklogged) {}
 
+  /** Returns whether another thread may send this turn's datagrams, if they are many. */
+  default boolean maySendInBackground() {
+    return true;
+  }
+
   /** Is called after the output has been sent. The times count from the start of the loop. */
   default void afterOutput(long turnStartNanos, long turnEndNanos) {}
 

@@ -150,16 +150,17 @@ public final class GroupServer implements Executor, AutoCloseable {
   /** Runs the event loop for a program that has started the node's groups by itself. */
   public void run(EventLoopHooks hooks) {
     GroupNode node = requireNonNull(this.node, "recover comes first");
+    UdpSocket.Receiver receiver = node::onDatagram;
     long startNanos = System.nanoTime();
     while (!stopping) {
       long nanos = System.nanoTime() - startNanos;
       node.advance(nanos, System.currentTimeMillis());
-      int datagrams = socket.receive(MAX_DATAGRAMS_PER_TURN, MAX_READING_NANOS, node::onDatagram);
+      int datagrams = socket.receive(MAX_DATAGRAMS_PER_TURN, MAX_READING_NANOS, receiver);
       node.setBacklogged(socket.isBacklogged());
       runTasks();
       hooks.afterInput(datagrams, socket.isBacklogged());
       long dueNanos = node.endTurn();
-      socket.flush();
+      socket.flush(hooks.maySendInBackground());
       hooks.afterOutput(nanos, System.nanoTime() - startNanos);
 
       if (!hooks.awaitNextTurn()) {

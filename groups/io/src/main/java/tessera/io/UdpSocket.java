@@ -88,8 +88,8 @@ final class UdpSocket implements Network, Closeable {
     sender.add(AddressResolver.literalOf(unauthenticatedSender), datagram, datagram.length);
   }
 
-  void flush() {
-    sender.flush();
+  void flush(boolean mayHandOff) {
+    sender.flush(mayHandOff);
   }
 
   /**

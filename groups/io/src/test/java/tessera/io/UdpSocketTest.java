@@ -31,7 +31,7 @@ class UdpSocketTest {
         for (int i = 0; i < turnSize; i++) {
           socket.send(address, new byte[] {(byte) sent++});
         }
-        socket.flush();
+        socket.flush(true);
       }
 
       assertThat(receive(sent)).isEqualTo(IntStream.range(0, sent).boxed().toList());
@@ -44,7 +44,7 @@ class UdpSocketTest {
     socket.sendCopy(address, buffer, 1);
     buffer[0] = 2;
     socket.sendCopy(address, buffer, 1);
-    socket.flush();
+    socket.flush(true);
 
     assertThat(receive(2)).containsExactly(1, 2);
   }
@@ -53,7 +53,7 @@ class UdpSocketTest {
   void aDatagramThatCannotBeSentHoldsUpNoOther() {
     socket.send(new Address("255.255.255.255", 9), new byte[] {1});
     socket.send(address, new byte[] {2});
-    socket.flush();
+    socket.flush(true);
 
     assertThat(receive(1)).containsExactly(2);
   }
@@ -62,7 +62,7 @@ class UdpSocketTest {
   void readingStopsWhenItsTimeIsUp() {
     socket.send(address, new byte[] {1});
     socket.send(address, new byte[] {2});
-    socket.flush();
+    socket.flush(true);
     socket.await(HOURS.toNanos(1));
 
     assertThat(socket.receive(256, 0, (from, datagram, length) -> {})).isOne();

@@ -166,7 +166,7 @@ final class ServerCommand implements Runnable {
     }
     try (var folder = DataFolder.lock(data)) {
       GroupServer groupServer = bind(address);
-      var protocol = new ProtocolThread(groupServer);
+      var protocol = new ProtocolThread(groupServer, affinity != null && affinity.reservesCore());
       // Clients are told "catching up" from here on, however long recovery takes.
       try (var gateway = new Gateway(address, gateways, securityConfig, protocol, page)) {
         folder.claim(new ServerId(name), secrets);

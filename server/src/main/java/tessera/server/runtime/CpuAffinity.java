@@ -53,6 +53,11 @@ public final class CpuAffinity {
     return new CpuAffinity(cpus);
   }
 
+  /** Returns whether the protocol thread will have a core to itself. */
+  public boolean reservesCore() {
+    return cpus.size() > 1;
+  }
+
   /** Starts to pin threads. Call it after everything that asks how many cores there are. */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
   public void pinThreads(int gatewayThreads) {

@@ -24,8 +24,8 @@ import tessera.server.audit.AuditLog;
  * adds the clients' requests to each turn.
  *
  * <p>An idle server sleeps until something arrives or a timer is due. A busy one starts its turns
- * at the interval that the {@link BatchingPolicy} sets. Beyond that load, turns get longer and
- * batches grow.
+ * at the interval that the {@link BatchingPolicy} sets, or one after another if this thread has a
+ * core to itself. Under still more load, turns get longer and batches grow.
  */
 public final class ProtocolThread implements ServiceThread {
   private static final int MAX_WAITING_CALLS = 1 << 15;
@@ -43,7 +43,8 @@ public final class ProtocolThread implements ServiceThread {
   private final OverloadGate gate = new OverloadGate();
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
   private final List<Runnable> afterTurn = new ArrayList<>();
-  private final BatchingPolicy batching = new BatchingPolicy(ProcessorTime.ofThisServer());
+  private final boolean hasOwnCore;
+  private final BatchingPolicy batching;
   private final ThreadPacer pacer = new ThreadPacer();
   private final GroupServer server;
   private @Nullable AuditLog auditLog;
@@ -51,10 +52,17 @@ public final class ProtocolThread implements ServiceThread {
   private volatile long gatewayIntervalNanos;
   private boolean wereCallsCutShort;
 
-  /** Makes the calling thread the protocol thread. */
-  public ProtocolThread(GroupServer server) {
+  /**
+   * Makes the calling thread the protocol thread.
+   *
+   * @param hasOwnCore whether no other thread will use its core, so that polling costs nobody
+   *     anything, and the use of the other cores is no reason to wait
+   */
+  public ProtocolThread(GroupServer server, boolean hasOwnCore) {
     Thread.currentThread().setName("protocol");
     this.server = server;
+    this.hasOwnCore = hasOwnCore;
+    this.batching = new BatchingPolicy(hasOwnCore ? () -> 0 : ProcessorTime.ofThisServer());
   }
 
   /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
@@ -62,9 +70,7 @@ public final class ProtocolThread implements ServiceThread {
     this.auditLog = auditLog;
     node.metrics()
         .gauge(
-            "turn_interval_nanos",
-            "The interval between paced turns, or 0.",
-            batching::intervalNanos);
+            "turn_interval_nanos", "The interval between paced turns, or 0.", this::intervalNanos);
     metrics = node.metrics();
     server.run(new ClientWork(node));
   }
@@ -105,17 +111,27 @@ public final class ProtocolThread implements ServiceThread {
 
     @Override
     public boolean awaitNextTurn() {
-      boolean isPaced = batching.intervalNanos() > 0 && !wereCallsCutShort;
-      if (isPaced) {
-        pacer.await(batching.intervalNanos());
+      boolean isBusy = batching.intervalNanos() > 0 && !wereCallsCutShort;
+      if (isBusy) {
+        pacer.await(intervalNanos());
       }
-      return isPaced;
+      return isBusy;
+    }
+
+    /** A thread that is not paced sends at once, since another would have to be woken first. */
+    @Override
+    public boolean maySendInBackground() {
+      return intervalNanos() > 0;
     }
 
     @Override
     public long maxSleepNanos() {
       return calls.isEmpty() ? Long.MAX_VALUE : 0;
     }
+  }
+
+  private long intervalNanos() {
+    return hasOwnCore ? 0 : batching.intervalNanos();
   }
 
   private int runCalls(Service service) {
@@ -133,7 +149,15 @@ public final class ProtocolThread implements ServiceThread {
 
   @Override
   public long pacingNanos() {
-    return gate.isActive() ? OVERLOADED_PACING_NANOS : gatewayIntervalNanos;
+    if (gate.isActive()) {
+      return OVERLOADED_PACING_NANOS;
+    }
+    return hasOwnCore ? 0 : gatewayIntervalNanos;
+  }
+
+  @Override
+  public boolean batchesEvents() {
+    return gate.isActive() || gatewayIntervalNanos > 0;
   }
 
   @Override

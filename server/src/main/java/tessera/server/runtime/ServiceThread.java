@@ -19,6 +19,11 @@ public interface ServiceThread {
    */
   long pacingNanos();
 
+  /** Returns whether events should wait to share their writes. Any thread may call this. */
+  default boolean batchesEvents() {
+    return pacingNanos() > 0;
+  }
+
   /** Returns the refusal of an edit that need not be offered, or null. Any thread may call this. */
   default @Nullable Reply earlyRefusal(Request request) {
     return null;

@@ -6,6 +6,9 @@ import java.util.regex.Pattern;
 /**
  * Decides on which of a server's own cores each thread runs. The protocol thread has the first core
  * to itself. Each gateway thread gets one too, as long as a core remains for all the others.
+ *
+ * <p>Every edit waits for the log's writer. It shares the first gateway thread's core, because that
+ * thread runs in short bursts, whereas the compiler and the collector keep a core for milliseconds.
  */
 record ThreadPlacement(CpuList cpus, int gatewayThreads) {
   private static final Pattern GATEWAY = Pattern.compile("gateway-\\d+-(\\d+)");
@@ -21,9 +24,11 @@ record ThreadPlacement(CpuList cpus, int gatewayThreads) {
     int exclusive = Math.min(1 + gatewayThreads, cpus.size() - 1);
     Matcher gateway = GATEWAY.matcher(thread);
     int own =
-        thread.equals("protocol")
-            ? 0
-            : gateway.matches() ? Integer.parseInt(gateway.group(1)) : exclusive;
+        switch (thread) {
+          case "protocol" -> 0;
+          case "log-writer" -> 1;
+          default -> gateway.matches() ? Integer.parseInt(gateway.group(1)) : exclusive;
+        };
     return own < exclusive ? cpus.slice(own, own + 1) : cpus.slice(exclusive, cpus.size());
   }
 }

@@ -125,7 +125,8 @@ final class StartupTest {
           () ->
               coresOf(server, "protocol").equals(own.subList(0, 1))
                   && coresOf(server, "gateway").equals(own.subList(1, 2))
-                  && coresOf(server, "log-writer").equals(own.subList(2, 3))
+                  && coresOf(server, "log-writer").equals(own.subList(1, 2))
+                  && coresOf(server, "udp-sender").equals(own.subList(2, 3))
                   && coresOf(server, "VM Thread").equals(own));
     }
   }

@@ -149,7 +149,7 @@ final class WebSocketSender {
       return;
     }
     writeBuffer.add(charge, json.get());
-    if (bridge.thread().pacingNanos() > 0) {
+    if (bridge.thread().batchesEvents()) {
       writeBuffer.flushLater();
     } else {
       writeBuffer.flushSoon();
