@@ -199,6 +199,7 @@ system as it is now, and explains its terms.
 - [A server's threads, and limits on what a client may cost](server-threads.md). The first design.
 - [Pacing a busy server's threads to save wake-ups and system calls](beat.md). What wake-ups cost, and what polling
   costs instead.
+- [Polling on a core of one's own](own-cores.md). Which waits a pinned server drops, and why its p99 still misses the target.
 - [One protocol thread, plus a worker that applies edits](second-thread.md). The options for using more cores, and why
   prefetching gained nothing.
 - [Followers apply edits in batches, and the worker thread is gone](deferred-delivery.md). Where the messages wait, and what

@@ -3,6 +3,7 @@
 **Decision:** Servers run G1 with a young generation of at most 160 MiB. The JIT compiler inlines less than usual and
 compiles rare branches in advance, so that a failover does not discard compiled code. **Commit:** `c131c81`, then
 `e871dad`. **Status:** still holds. The first section describes the choice of Shenandoah, which the second reverses.
+[own-cores.md](own-cores.md) later raised the young generation to 640 MiB, and changed the pinning.
 
 **The problem.** An edit passes through at least two servers and should take under 10 ms at p99. With G1's default
 settings, garbage collection paused a loaded server for 42 ms (the median) nearly four times a second.

@@ -1,7 +1,6 @@
 package tessera.log;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -20,7 +19,7 @@ import tessera.runtime.Disk;
  * into the next, so batches grow with the load. With that rule alone, a loaded server would keep
  * its disk constantly busy with small writes, and the disk's interrupts would stall the thread that
  * shares their core. After a batch with many changes, the next one is therefore delayed until up to
- * 2 ms have passed.
+ * {@link LogSettings#maxBatchDelayNanos} have passed.
  *
  * <p>Because writes are sequential, a batch on disk proves that the previous one was synced.
  * Nothing proves that for the last batch, where damage would look like a torn write. A log that
@@ -31,12 +30,12 @@ final class GroupCommitWriter {
   private static final int SINGLE_CLIENT_CHANGES = 3;
 
   private static final long DELAY_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
   private final Disk disk;
   private final SegmentAllocator segments;
   private final Clock clock;
   private final long lingerNanos;
+  private final long maxDelayNanos;
   private final Runnable onSynced;
   private final BatchBuilder builder;
   private final Clock.Timer linger;
@@ -80,6 +79,7 @@ final class GroupCommitWriter {
     this.segments = segments;
     this.clock = clock;
     this.lingerNanos = settings.lingerNanos();
+    this.maxDelayNanos = settings.maxBatchDelayNanos();
     this.onSynced = onSynced;
     this.builder =
         new BatchBuilder(
@@ -143,7 +143,7 @@ final class GroupCommitWriter {
     runDueWaiters();
     if (mayClose()) {
       if (openChanges > SINGLE_CLIENT_CHANGES) {
-        batchDelay.setAfter(Math.min(openChanges * DELAY_PER_CHANGE_NANOS, MAX_DELAY_NANOS));
+        batchDelay.setAfter(Math.min(openChanges * DELAY_PER_CHANGE_NANOS, maxDelayNanos));
       }
       openChanges = 0;
       builder.close();

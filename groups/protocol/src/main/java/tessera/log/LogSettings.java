@@ -15,6 +15,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *     changes to share its write
  * @param reclaimPauseNanos the time between two small steps of reclamation
  * @param retryNanos the delay before a retry after the disk was full or an owner made no checkpoint
+ * @param maxBatchDelayNanos how long a busy log may rest after it has begun a write
  */
 public record LogSettings(
     int segmentBytes,
@@ -24,7 +25,8 @@ public record LogSettings(
     long backlogBytes,
     long lingerNanos,
     long reclaimPauseNanos,
-    long retryNanos) {
+    long retryNanos,
+    long maxBatchDelayNanos) {
 
   private static final int MIN_BATCH_BYTES = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -54,6 +56,28 @@ public record LogSettings(
     }
   }
 
+  /** Creates settings with the usual delay between batches. */
+  public LogSettings(
+      int segmentBytes,
+      int batchBytes,
+      int spareSegments,
+      long budgetBytes,
+      long backlogBytes,
+      long lingerNanos,
+      long reclaimPauseNanos,
+      long retryNanos) {
+    this(
+        segmentBytes,
+        batchBytes,
+        spareSegments,
+        budgetBytes,
+        backlogBytes,
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos,
+        MILLISECONDS.toNanos(2));
+  }
+
   /**
    * Returns settings with tiny segments and a tiny budget, so that a short simulation splits
    * records, fills segments and reclaims them.
@@ -79,6 +103,20 @@ public record LogSettings(
         backlogBytes,
         lingerNanos,
         reclaimPauseNanos,
-        retryNanos);
+        retryNanos,
+        maxBatchDelayNanos);
+  }
+
+  public LogSettings withMaxBatchDelayNanos(long nanos) {
+    return new LogSettings(
+        segmentBytes,
+        batchBytes,
+        spareSegments,
+        budgetBytes,
+        backlogBytes,
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos,
+        nanos);
   }
 }

@@ -170,7 +170,7 @@ final class ServerCommand implements Runnable {
       // Clients are told "catching up" from here on, however long recovery takes.
       try (var gateway = new Gateway(address, gateways, securityConfig, protocol, page)) {
         folder.claim(new ServerId(name), secrets);
-        Node node = recover(secrets.current(), groupServer);
+        Node node = recover(secrets.current(), groupServer, protocol.logSettings());
         new SecretRotation(new ServerId(name), folder, securityConfig.tokens(), node, protocol)
             .follow(secretFile);
         FreeDiskSpace.report(data, node.metrics());
@@ -232,7 +232,7 @@ final class ServerCommand implements Runnable {
     }
   }
 
-  private Node recover(Secret secret, GroupServer groupServer) throws IOException {
+  private Node recover(Secret secret, GroupServer groupServer, LogSettings log) throws IOException {
     var config =
         new NodeConfig(
             new ServerId(name),
@@ -241,7 +241,7 @@ final class ServerCommand implements Runnable {
             seeds,
             secret.bytes(),
             AppLoader.with(appJars),
-            LogSettings.DEFAULT,
+            log,
             GroupSettings.forProcessors(Runtime.getRuntime().availableProcessors()),
             new FleetSettings(
                 SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)));

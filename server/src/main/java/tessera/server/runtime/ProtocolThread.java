@@ -16,6 +16,7 @@ import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.io.EventLoopHooks;
 import tessera.io.GroupServer;
+import tessera.log.LogSettings;
 import tessera.node.Node;
 import tessera.server.audit.AuditLog;
 
@@ -40,6 +41,9 @@ public final class ProtocolThread implements ServiceThread {
   /** The gateway's interval during overload. It batches the refusals' system calls. */
   private static final long OVERLOADED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** The log's usual rest would be a third of an edit's latency on a thread that is not paced. */
+  private static final long UNPACED_BATCH_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private final OverloadGate gate = new OverloadGate();
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
   private final List<Runnable> afterTurn = new ArrayList<>();
@@ -63,6 +67,13 @@ public final class ProtocolThread implements ServiceThread {
     this.server = server;
     this.hasOwnCore = hasOwnCore;
     this.batching = new BatchingPolicy(hasOwnCore ? () -> 0 : ProcessorTime.ofThisServer());
+  }
+
+  /** Returns the settings of the log that suit this thread's pacing. */
+  public LogSettings logSettings() {
+    return hasOwnCore
+        ? LogSettings.DEFAULT.withMaxBatchDelayNanos(UNPACED_BATCH_DELAY_NANOS)
+        : LogSettings.DEFAULT;
   }
 
   /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
