@@ -3,7 +3,7 @@
 **Decision:** A follower defers the edits that nobody on its server is waiting for, up to 4 KiB or 2 s of them, and applies them
 together. The worker thread of [second-thread](second-thread.md) is removed.
 **Commits:** `f43b2a12` (batches), `219f54d4` (batches on the worker, which lost), `d2dd1596` (its removal).
-**Status:** still holds.
+**Status:** the batches hold. **The removal of the worker is in doubt: a later measurement shows that it lowered the highest rate.**
 
 ## The problem
 
@@ -31,8 +31,20 @@ Nine servers on a quiet 32-core machine, unpinned, at 75,000 edits/s, for 10 s. 
 | before | 101 | 29 | 221 | 12 / 150 | 2,349 |
 
 - Half of all deliveries are deferred, in batches of 7.5 on average. A deferred message costs 4.7 µs, and any other 9.
-- **The batches replace the worker, and do not relieve the protocol thread.** That thread costs what it did, and the servers together 15% less.
+- **The batches do not relieve the protocol thread.** At this rate it costs about what it did, and the servers together 15% less.
 - With batches, the worker took nothing measurable off the protocol thread, and cost 21 µs.
+
+We removed the worker on those numbers, and only then measured at 105,000 edits/s. The host was short of processors in the first three runs.
+
+| | applied, edits/s | protocol thread, µs an edit | all threads | quiet boards' p50 / p99, ms | views |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| the worker, no batches (`5f2973ff`) | 99,183 | 75 | 183 | 161 / 7,832 | 0 |
+| batches, no worker (`49e59de9`) | 86,579 | 95 | 188 | 284 / 10,510 | 0 |
+| the worker, no batches | 104,925 | 76 | 172 | 41 / 270 | 0 |
+| batches, no worker | 105,558 | 82 | 153 | 64 / 3,627 | 7 |
+
+**The worker won both pairs.** Without it the protocol thread costs 6 to 20 µs more, and saturates sooner. The seven view changes had no injected fault, and are unexplained.
+We guess that a saturated thread never sleeps, so that 75,000/s hid the difference. Batches together with the worker were not measured at this rate, and are the next thing to try.
 
 ## What it costs
 
