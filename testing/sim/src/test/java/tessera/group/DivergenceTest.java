@@ -174,6 +174,7 @@ class DivergenceTest extends GroupScenario {
     fleet.crash(F);
     confirmManyVia(D, EDITS_THAT_LAP_THE_LOG);
     fleet.runFor(LAZY_MOMENT);
+    board.deliverDeferred();
   }
 
   private void assertOnlyOutvoted(ServerId wrong) {
