@@ -28,6 +28,11 @@ final class LoadOptions {
       description = "Share of edits on several boards, 0 to 1 (${DEFAULT-VALUE}).")
   double moves = DEFAULT_MOVES;
 
+  @Option(
+      names = "--brief-watches",
+      description = "Leave each replica unwatched most of the time, so that followers defer edits.")
+  boolean briefWatches;
+
   @Option(names = "--seed", description = "Seeds the choice of faults and edits (the time).")
   long seed = System.currentTimeMillis();
 
@@ -46,7 +51,7 @@ final class LoadOptions {
   Path launcher = Path.of(System.getProperty("tessera.launcher", "tessera"));
 
   Workload workload() {
-    return new Workload(seed, seconds, rate, boards, moves);
+    return new Workload(seed, seconds, rate, boards, moves, briefWatches);
   }
 
   RecordFolder newFolder() throws IOException {

@@ -95,6 +95,9 @@ public final class Load implements AutoCloseable {
           whileRunning(300, boardCreator::foundAgain);
           whileRunning(500, new InvalidRequestClient(clients)::probe);
           whileRunning(500, () -> clients.any(otherWatchers).unwatchOne());
+          if (workload.briefWatches()) {
+            whileRunning(1_000, () -> localWatchers.forEach(Watcher::unwatchAll));
+          }
         });
   }
 

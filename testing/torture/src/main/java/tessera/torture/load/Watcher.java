@@ -19,6 +19,7 @@ final class Watcher implements Socket.Listener {
   /** Events carry no watch ID, so late ones must have time to arrive before the next watch. */
   private static final long REST = 500 * Time.MILLISECOND;
 
+  private static final long LONGEST_REST = 10 * Time.SECOND;
   private static final long OFF_ROSTER_REST = 20 * Time.SECOND;
 
   private enum State {
@@ -73,16 +74,27 @@ final class Watcher implements Socket.Listener {
 
   /** Ends one watch, which will be resumed shortly. */
   void unwatchOne() {
-    var open = watches.values().stream().filter(watch -> watch.state == State.OPEN).toList();
-    if (open.isEmpty()) {
-      return;
+    var open = openWatches();
+    if (!open.isEmpty()) {
+      unwatch(clients.any(open), REST);
     }
-    var watch = clients.any(open);
+  }
+
+  /** Ends every open watch, and resumes each at a random moment in the next several seconds. */
+  void unwatchAll() {
+    openWatches().forEach(watch -> unwatch(watch, clients.random.nextLong(REST, LONGEST_REST)));
+  }
+
+  private List<Watch> openWatches() {
+    return watches.values().stream().filter(watch -> watch.state == State.OPEN).toList();
+  }
+
+  private void unwatch(Watch watch, long rest) {
     watch.state = State.ASKING;
     socket.send(
         "unwatch",
         Json.object().put("board", watch.board.id),
-        answer -> end(watch, answer.is("ok")));
+        answer -> end(watch, answer.is("ok"), rest));
   }
 
   /** The watches that should be open, live and up to date, and are not. */
@@ -133,11 +145,11 @@ final class Watcher implements Socket.Listener {
     watch.offRoster = answer.is("invalid");
   }
 
-  private void end(Watch watch, boolean unwatched) {
+  private void end(Watch watch, boolean unwatched, long rest) {
     long now = clients.recorder.now();
     clients.record(watch.board, new Entry.WatchEnd(watch.id, unwatched, now));
     watch.state = State.RESTING;
-    watch.restUntil = now + REST;
+    watch.restUntil = now + rest;
   }
 
   @Override
@@ -169,6 +181,6 @@ final class Watcher implements Socket.Listener {
   public void onClosed() {
     watches.values().stream()
         .filter(watch -> watch.state == State.OPEN)
-        .forEach(watch -> end(watch, false));
+        .forEach(watch -> end(watch, false, REST));
   }
 }
