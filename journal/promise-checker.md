@@ -132,3 +132,10 @@ of its thread, which a surge makes long. With frames sent from another thread no
 
 The run that passed after the recorder's fix had another seed and length than the one that failed. So that one was repeated as it had been (seed 1799103681180,
 600 s, `--rate 2000`), at `4d034b0`, and passed.
+
+## Deferred delivery, and checkpoints in pieces
+
+**The checker hid the feature that it was to check.** It keeps a `local` watch on every replica, and a watched follower defers nothing. Five minutes into a run at `063246ec`,
+`tessera_deferred_messages_total` was 0 on all three servers that we asked. Changing the default would have weakened STALL_NOTICE, which needs watches that last through a partition, so `--brief-watches` is an option.
+With it, two servers had deferred 9,643 and 4,484 messages since their restart. A resumed watch asks for the edits that it missed, so each replica's deliveries are still compared.
+The recorder's poll of `/v1/replicas` empties every batch twice a second, so even that run hardly reaches the age limit of 2 s.
