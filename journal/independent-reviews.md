@@ -95,3 +95,24 @@ It covers the commits after `e06c444e`, up to `c32e1046`.
 | `15deff53`, `e59acbe4`, `53b16e9f`, `339b0709`, `3a618b98` and `e3d0d969` | No defect was found. The two changes to admission cancel out. |
 
 The last three rows rest on reading alone.
+
+## A review of the data path: the log, the links, routing and the event loop
+
+It covers the commits after `f8ff506c`, up to `104a9aa7`, except those to the group layer and to a board's delivery.
+
+| change | what was found |
+| --- | --- |
+| `478c345a`, checkpoints in pieces | **On a slow disk a large checkpoint never ended, and the log grew without limit.** Its pieces exhausted the log, which ended the attempt, and the next attempt did the same. In the simulator the log reached 17 times the size of the board. `LargeCheckpointTest` reproduces it, and `37110881` fixes it. No loss or corruption was found: `LogModelTest` passed 3,000 seeds with pieces, and folders of format 6 are still read. |
+| The same commit | The serialised state of a board whose checkpoint is under way is not counted in the memory budget, and several can be under way at once. Each board holds one copy at most. This was not changed. |
+| `43cd30c9` and `a946eceb`, reused buffers | No defect was found. Six fuzz targets, for the links, the log and routing, took 150,000 inputs each without a finding. |
+| `44f1c104`, `97418483` and `5f2973ff` | No defect was found. A cached route to a replica that has since closed leads to a refusal. |
+| `162531b6` and `4b03c122`, polling | No defect was found. Polling ends when the inputs do, and delayed events have a timer of their own. |
+
+The last two rows rest on reading alone, and so does the hand-over of buffers between real threads.
+
+| test | verdict |
+| --- | --- |
+| `981ed96c` and `22877a77` | Both only add conditions. |
+| The tests that `43cd30c9`, `478c345a`, `e66aeb30` and `162531b6` changed | They follow new signatures, and make the same assertions. Those on the placement of threads and cores expect the new rules exactly. |
+| `BatchingPolicyTest` (`d2dd1596`) | It loses only the two assertions on a method that was removed. |
+| `DivergenceTest` | Since `f43b2a12`, one scenario failed on about half of the seeds, including the default one. It counted a follower's edits while the last was deferred. `3fa06eef` makes it apply that edit first, and gives it no more time. The reviewer wrote that change, so it needs a check by someone else. |
