@@ -210,7 +210,7 @@ public final class Checkpointer {
         resources.settings().checkpointBytes(), LOGGED_BYTES_PER_CHECKPOINT_BYTE * lastBytes);
   }
 
-  private boolean isDue() {
+  boolean isDue() {
     return (isWanted || bytesSinceLast >= dueBytes)
         && underWay == null
         && resources.log().hasRoom()

@@ -146,7 +146,8 @@ public final class SafeDelivery {
 
   private void finish() {
     checkpointer.step();
-    mayDefer = application.mayDefer() && !application.isObserved();
+    // A checkpoint needs a confirmed state, and each delivery is a chance to confirm it.
+    mayDefer = !checkpointer.isDue() && application.mayDefer() && !application.isObserved();
   }
 
   /**
