@@ -124,7 +124,7 @@ It covers the commits after `f8ff506c`, up to `e0f349ce`, that change the group 
 | change | what was found |
 | --- | --- |
 | `f43b2a12`, deferred delivery | **A diverged follower served the request that revealed its divergence.** The request applied the deferred edits and found the mismatch, but the status changed only in the next step. An `atLeast` read returned the wrong state, and a listing said `member`. Two scenarios in `DeferredDeliveryTest` reproduce it, and `c25ac22d` fixes it. |
-| The same | **A follower went on deferring while a checkpoint was due,** and so missed the hashes that would have confirmed its state. `vouchingForCheckpointsCostsAnIdleBoardNothing` counted too many comparisons on 5 of 179 seeds. Such a follower now applies at once, and the unchanged test fails on none of those seeds. |
+| The same | **A follower went on deferring while a checkpoint was due,** and so missed the hashes that would have confirmed its state. `vouchingForCheckpointsCostsAnIdleBoardNothing` counted too many comparisons on 5 of 179 seeds. Since `52391872` such a follower applies at once, and the unchanged test fails on none of those seeds. |
 | The same | No read, watch, history, resend, backup, multi-board step, survey or mirror was found to see an older state than it may. A corrupt sequencer is found up to 2 s later, as [the promises](../docs/promises.md) say. A failover must first apply the batches of the affected boards, and that cost was not measured on real servers under load. |
 | `9a6b0c1e` and `22db02f9`, fewer visits | No early acknowledgement, lost step, stale flag or retained entry was found. This rests on reading, and on the random seeds. |
 | `e3c5673c`, fewer acknowledgements | The review found no defect, and so missed the [slower failover](fewer-visits.md) for which `31f4eac2` removed it. |
@@ -133,4 +133,4 @@ It covers the commits after `f8ff506c`, up to `e0f349ce`, that change the group 
 | --- | --- |
 | `ThriftyOrderingTest`, `UnsentEntryTest` and `DivergenceTest` (`d96613e9`, `3fa06eef` and `8a9eecc2`) | Each now calls `deliverDeferred` before it inspects or corrupts a state. That applies only entries which the replica already holds as safe, and takes no simulated time, so they are as strict. In the failure behind `3fa06eef`, the trace shows that the member had forwarded the edit, and was not its sender. |
 | `BackgroundApplyTest`, `WorkerThreadTest`, two assertions of `BatchingPolicyTest`, and `look-while-away` | They tested only the worker thread, and went out with it. |
-| Planted bugs | Eleven that concern ordering, reads or deferral were hunted again on up to 250 seeds, and ten were caught by seed 46. `order-late-offer` was not; its author first caught it on seed 518. |
+| Planted bugs | Twelve that concern ordering, reads, state transfer or deferral were hunted again, and all were caught. Ten fell by seed 46, `give-unvouched-state` on seed 137, and `order-late-offer` only on seed 1,010. |
