@@ -60,7 +60,7 @@ final class LargeCheckpointTest extends GroupScenario {
           fleet
               .planner("ines")
               .via(D)
-              .submit(large, book(call, "B1", 10 * i, 10 * i + 5), annotate(call, NOTE_BYTES));
+              .submit(large, book(call, "B1", 10L * i, 10L * i + 5), annotate(call, NOTE_BYTES));
       fleet.runUntil(edit::isConfirmed);
     }
   }
