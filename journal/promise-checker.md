@@ -140,11 +140,11 @@ The run that passed after the recorder's fix had another seed and length than th
 With it, two servers had deferred 9,643 and 4,484 messages since their restart. A resumed watch asks for the edits that it missed, so each replica's deliveries are still compared.
 The recorder's poll of `/v1/replicas` empties every batch twice a second, so even that run hardly reaches the age limit of 2 s.
 
-A throwaway script therefore tried both features on five real servers, at `063246ec`, `b90c0117` and `8a9eecc2`. It found no wrong answer and no lost edit, and no replica diverged.
+A throwaway script therefore tried both features on five real servers, at `063246ec`, `b90c0117`, `8a9eecc2` and `d46b622f`. It found no wrong answer and no lost edit, and no replica diverged.
 
 | trial | times | what was required |
 | --- | ---: | --- |
-| The sequencer of an unwatched board confirms 2 to 61 edits. After 0 to 2.1 s a follower gets a default or `atLeast` read, a cut, a `local` watch, a request for history or its replicas, a resend, or an edit that tests the last value. | 3,604, with 189,741 deferred messages | The answer shows every edit, and has the hash that others showed at that `seq`. In 15 polls `/v1/replicas` was still behind, which it may be, and we asked again. |
-| Servers are killed when one begins a random piece of the checkpoint of a board of 3 to 4 MB. We added a print statement to see the pieces. | 26 kills of all servers and 7 of one. They interrupted 42 checkpoints. | Each replica has exactly the confirmed state, an open edit applies once when it is resent, and 12 small boards lose nothing. |
+| The sequencer of an unwatched board confirms 2 to 61 edits. After 0 to 2.1 s a follower gets a default or `atLeast` read, a cut, a `local` watch, a request for history or its replicas, a resend, or an edit that tests the last value. | 4,097, with 214,485 deferred messages | The answer shows every edit, and has the hash that others showed at that `seq`. In 15 polls `/v1/replicas` was still behind, which it may be, and we asked again. |
+| Servers are killed when one begins a random piece of the checkpoint of a board of 3 to 4 MB. We added a print statement to see the pieces. | 31 kills of all servers and 8 of one. They interrupted 50 checkpoints. | Each replica has exactly the confirmed state, an open edit applies once when it is resent, and 12 small boards lose nothing. |
 
 kill -9 leaves the page cache, so only the simulator has tried a loss of power between two pieces.
