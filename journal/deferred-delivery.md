@@ -3,7 +3,7 @@
 **Decision:** A follower defers the edits that nobody on its server is waiting for, up to 4 KiB or 2 s of them, and applies them
 together. The worker thread of [second-thread](second-thread.md) is removed.
 **Commits:** `f43b2a12` (batches), `219f54d4` (batches on the worker, which lost), `d2dd1596` (its removal).
-**Status:** the batches hold. **The removal of the worker is in doubt: a later measurement shows that it lowered the highest rate.**
+**Status:** the batches hold. **The removal of the worker is in doubt: it lowered the highest rate in two pairs of runs, though the data path as a whole now carries no less than before.**
 
 ## The problem
 
@@ -45,6 +45,11 @@ We removed the worker on those numbers, and only then measured at 105,000 edits/
 
 **The worker won both pairs.** Without it the protocol thread costs 6 to 20 µs more, and saturates sooner. The seven view changes had no injected fault, and are unexplained.
 We guess that a saturated thread never sleeps, so that 75,000/s hid the difference. Batches together with the worker were not measured at this rate, and are the next thing to try.
+
+Later, `8a9eecc2` alternated three times with `09e965d7`, which has the worker and none of the work on the data path. Offered 105,000 edits/s for 5 s, unpinned, it applied 101,237, 100,406 and 96,283 a second,
+against 92,889, 93,870 and 92,738. Pinned, it applied 94,171, 91,263 and 98,327, against 91,014, 91,698 and 93,444 for the unpinned old commit. No view changed.
+So the highest rate is no lower than before all of that work. These runs do not isolate the worker, whose removal may still have cost part of the other changes' gain.
+[performance.md](../docs/performance.md#before-and-after-the-work-on-the-data-path) has every run.
 
 ## What it costs
 
