@@ -260,3 +260,7 @@ system as it is now, and explains its terms.
 - [Waiting for a spare segment](waiting-for-a-spare.md). Why a burst that outruns the log is not reported as a full disk.
 - [Checkpoints of a large directory](large-checkpoints.md). Why views changed when the log first reached its budget, and why a mirror is written in pieces.
 - [Independent reviews of changed tests and protocols](independent-reviews.md). Their verdicts, and the six defects that they and two torture runs found.
+
+## Bugs
+
+A review of `c04ea8f6` reproduced the bugs below. Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
