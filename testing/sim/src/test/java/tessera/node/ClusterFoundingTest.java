@@ -16,6 +16,7 @@ import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
+import tessera.control.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
@@ -91,6 +92,34 @@ class ClusterFoundingTest {
     fleet.restart(A, B, C);
 
     assertThat(init(fleet, A)).isNotEqualTo(new Answer.Created(true));
+  }
+
+  @Test
+  void theDirectoryStaysOnASeedThatIsSlowToRegister() {
+    var fleet = SimulatedFleet.withSeed(7, FleetLayout.of(5));
+    fleet.requestInit();
+    fleet.runUntil(() -> fleet.directory().hasView(A, B, C));
+
+    fleet.pause(B);
+    fleet.runFor(Duration.ofSeconds(5));
+    fleet.resume(B);
+    fleet.foundCluster();
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(fleet.directory().roster()).containsExactly(A, B, C);
+  }
+
+  @Test
+  void aSeedThatDiesBeforeItRegistersIsReplacedInTheEnd() {
+    long replaceAfterNanos = Duration.ofSeconds(10).toNanos();
+    var settings = new FleetSettings(replaceAfterNanos, replaceAfterNanos);
+    var fleet = SimulatedFleet.withSeed(8, FleetLayout.of(4).with(settings));
+    fleet.requestInit();
+    fleet.runUntil(() -> fleet.directory().hasView(A, B, C));
+
+    fleet.crash(B);
+
+    fleet.runUntil(() -> fleet.directory().roster().equals(List.of(A, C, D)));
   }
 
   private static Answer init(SimulatedFleet fleet, ServerId server) {
