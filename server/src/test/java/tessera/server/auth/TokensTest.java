@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.server.testing.Await;
 
 final class TokensTest {
   private static final Rights INES =
@@ -56,9 +57,14 @@ final class TokensTest {
       spelling = token + "=".repeat(30_000 + i);
       tokens.verify(spelling, 0);
     }
-    System.gc();
 
-    assertThat(first.refersTo(null)).isTrue();
+    // The JVM ignores a request to collect while another thread is in a JNI critical section.
+    Await.until(
+        "the first is collected",
+        () -> {
+          System.gc();
+          return first.refersTo(null);
+        });
   }
 
   @ParameterizedTest
