@@ -46,6 +46,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     root.addAppender(background);
     root.setLevel(Level.toLevel(System.getProperty("tessera.log"), Level.INFO));
     context.getLogger("io.netty").setLevel(Level.WARN);
+    // With only a loopback interface, Netty warns that its channels' ids are random. None is used.
+    context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
