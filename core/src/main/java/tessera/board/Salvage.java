@@ -16,7 +16,6 @@ import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
-import tessera.board.machine.EditPart;
 import tessera.group.SetAsideReader;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
@@ -27,21 +26,6 @@ public final class Salvage {
    * The board's state at the end of the copy. Multi-board edits that were only held are left out.
    */
   public record Result(String app, Event.Snapshot snapshot, DedupWatermarks judged) {}
-
-  private static final BoardContent.Observer UNOBSERVED =
-      new BoardContent.Observer() {
-        @Override
-        public void onApplied(BoardContent content, EditPart part) {}
-
-        @Override
-        public void onAppFailed(boolean stateChanged) {}
-
-        @Override
-        public void onPartLost() {}
-
-        @Override
-        public void onPartStuck() {}
-      };
 
   private final AppRegistry apps;
   private @Nullable BoardStateMachine machine;
@@ -69,7 +53,8 @@ public final class Salvage {
     in.number(); // The view.
     if (in.flag()) {
       machine =
-          BoardStateMachine.read(BoardContent.read(in, apps, UNOBSERVED), in, format, unused -> {});
+          BoardStateMachine.read(
+              BoardContent.read(in, apps, BoardContent.Observer.NONE), in, format, unused -> {});
     } else {
       EditHistory.skip(in);
       upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
@@ -93,7 +78,8 @@ public final class Salvage {
       if (upload == null) {
         App app = apps.named(create.app());
         var content =
-            new BoardContent(create.name(), app, app.create(create.initJson()), 0, UNOBSERVED);
+            new BoardContent(
+                create.name(), app, app.create(create.initJson()), 0, BoardContent.Observer.NONE);
         machine = new BoardStateMachine(content, new DedupTable(), unused -> {});
       }
     }
@@ -106,7 +92,7 @@ public final class Salvage {
     if (step instanceof BackupRequest.Load load) {
       requireNonNull(upload).load(load);
     } else {
-      machine = requireNonNull(upload).open(apps, UNOBSERVED, unused -> {});
+      machine = requireNonNull(upload).open(apps, BoardContent.Observer.NONE, unused -> {});
     }
   }
 

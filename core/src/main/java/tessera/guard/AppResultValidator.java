@@ -1,9 +1,15 @@
 package tessera.guard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -14,7 +20,14 @@ final class AppResultValidator {
   /** Rejections are limited in size because every replica remembers each one for minutes. */
   static final int MAX_REJECTION_CHARS = 4_096;
 
-  private static final JsonFactory JSON = new JsonFactory();
+  private static final int MAX_NAME_BYTES = 50_000;
+
+  /**
+   * This parser runs within {@code apply}, so it must keep no table of names. Whether such a table
+   * overflows depends on a random seed and on what else the server has parsed.
+   */
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
 
   private AppResultValidator() {}
 
@@ -24,12 +37,22 @@ final class AppResultValidator {
    */
   static byte[] jsonOf(State state) {
     byte[] json = state.toJson();
-    try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), json)) {
+    // Without its table the parser would replace bad UTF-8, and measure names in characters.
+    var text = new InputStreamReader(new ByteArrayInputStream(json), UTF_8.newDecoder());
+    try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), text)) {
       require(in.nextToken() != null, "toJson gives a JSON value");
-      in.skipChildren();
+      while (!in.streamReadContext().inRoot()) {
+        require(
+            in.nextToken() != JsonToken.PROPERTY_NAME || isShort(in.currentName()),
+            "the names in a state are short");
+      }
       require(in.nextToken() == null, "toJson gives one JSON value");
     }
     return json;
+  }
+
+  private static boolean isShort(String name) {
+    return 3 * name.length() <= MAX_NAME_BYTES || name.getBytes(UTF_8).length <= MAX_NAME_BYTES;
   }
 
   static void check(Rejection rejection) {

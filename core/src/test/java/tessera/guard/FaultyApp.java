@@ -3,6 +3,7 @@ package tessera.guard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
@@ -18,6 +19,9 @@ final class FaultyApp implements App {
   int restores;
   int writes;
   boolean isAmnesiac;
+
+  /** If set, every state is written as this. */
+  byte @Nullable [] written;
 
   @Override
   public String name() {
@@ -107,6 +111,9 @@ final class FaultyApp implements App {
     @Override
     public byte[] toJson() {
       writes++;
+      if (written != null) {
+        return written;
+      }
       return word.equals("garble") ? "{".getBytes(UTF_8) : json(failIf("toJson", word));
     }
   }

@@ -1,16 +1,33 @@
 package tessera.guard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.guard.FaultyApp.json;
 import static tessera.guard.FaultyApp.wordIn;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
+import tessera.app.Rejection;
 import tessera.app.State;
+import tessera.base.ByteSource;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Formats;
+import tessera.board.machine.AppRegistry;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.DedupTable;
 
 class GuardTest {
   private final FaultyApp saboteur = new FaultyApp();
@@ -161,5 +178,63 @@ class GuardTest {
     assertThatThrownBy(call).isInstanceOf(AppFailure.class);
     assertThat(state.hash()).isEqualTo(hash);
     assertThat(state.snapshot()).isEqualTo(snapshot);
+  }
+
+  /** Whether a parser's table overflows depends on what it has read before, and on chance. */
+  @Test
+  void aStateIsNotRefusedBecauseItsNamesCollideInAParser() {
+    String members =
+        IntStream.range(0, 1 << 16)
+            .filter(bits -> Integer.bitCount(bits) == 8)
+            .limit(5_000)
+            .mapToObj(bits -> "\"prefixprefix" + permutation(bits) + "\":0")
+            .collect(joining(",", "{", "}"));
+
+    saboteur.written = members.getBytes(UTF_8);
+
+    assertThat(state.toJson()).hasSize(members.length());
+  }
+
+  @Test
+  void aStateMustBeUtf8() {
+    saboteur.written = new byte[] {'"', (byte) 0xff, '"'};
+
+    assertFailsWithoutAMark(state::toJson);
+  }
+
+  /** Jackson's hash of a long name is the same for every order of its four-byte groups. */
+  private static String permutation(int bits) {
+    return IntStream.range(0, 16)
+        .mapToObj(bit -> (bits >> bit & 1) == 0 ? "aaaa" : "bbbb")
+        .collect(joining());
+  }
+
+  @Test
+  void aRestoredReplicaKeepsAHoldThatWasGrantedBeforeTheLogGrewTooLong() {
+    var apps = new AppRegistry(List.of(app));
+    var machine =
+        new BoardStateMachine(
+            new BoardContent("north", app, state, 0, BoardContent.Observer.NONE),
+            new DedupTable(),
+            unused -> {});
+    var id = new EditId("ines", "tab", 1);
+    var ask = new MultiBoardStep.Ask("north", id, 0, List.of("east", "north"), 1, json("held"));
+    machine.deliver(new BoardMessage.Asked(ask), 1);
+    String padded = "garble" + "\"".repeat(20_000);
+    assertThatThrownBy(() -> LongStream.range(1, 100).forEach(seq -> hold(padded).apply(seq)))
+        .isInstanceOf(AppFailure.class);
+
+    var head = new Encoder();
+    var tail = new Encoder();
+    ByteSource saved = machine.write(head, tail);
+    var in =
+        new Decoder(
+            ByteSource.of(head).followedBy(saved).followedBy(ByteSource.of(tail)).readAll());
+    var content = BoardContent.read(in, apps, BoardContent.Observer.NONE);
+    BoardStateMachine.read(content, in, Formats.DISK_WRITTEN, unused -> {});
+
+    assertThat(content.state().apply(json("alone"), 1))
+        .map(Rejection::reason)
+        .hasValue(Rejection.HELD);
   }
 }

@@ -11,7 +11,6 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The state of one warehouse. A hold reserves the quantity that it will take, so several holds can
@@ -78,7 +77,7 @@ final class Stock implements State {
   public byte[] toJson() {
     var counts = new TreeMap<String, Long>();
     shelves.forEach((item, shelf) -> counts.put(item, shelf.count));
-    return JsonMapper.shared().writeValueAsBytes(counts);
+    return StockApp.JSON.writeValueAsBytes(counts);
   }
 
   /**

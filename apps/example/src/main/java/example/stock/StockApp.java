@@ -5,6 +5,8 @@ import java.util.TreeMap;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -13,6 +15,16 @@ import tools.jackson.databind.json.JsonMapper;
  * "bolts", "add": -3}]}.
  */
 public final class StockApp implements App {
+  /**
+   * A default mapper keeps a table of the names that it has read, and throws if too many collide.
+   * That can happen on one replica and not on another, so this one has no such table.
+   */
+  static final JsonMapper JSON =
+      new JsonMapper(
+          JsonFactory.builder()
+              .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+              .build());
+
   @Override
   public String name() {
     return "stock";
@@ -20,7 +32,7 @@ public final class StockApp implements App {
 
   @Override
   public State create(byte[] initJson) {
-    JsonNode init = JsonMapper.shared().readTree(initJson);
+    JsonNode init = JSON.readTree(initJson);
     require(init.isObject(), "give each item its count, as in {\"bolts\": 10}");
     var counts = new TreeMap<String, Long>();
     for (var item : init.properties()) {
@@ -47,7 +59,7 @@ public final class StockApp implements App {
    */
   static SortedMap<String, Long> changesIn(byte[] opsJson) {
     var changes = new TreeMap<String, Long>();
-    for (JsonNode op : JsonMapper.shared().readTree(opsJson)) {
+    for (JsonNode op : JSON.readTree(opsJson)) {
       require(
           op.path("item").isString() && op.path("add").isInt(),
           "an operation is like {\"item\": \"bolts\", \"add\": -3}");

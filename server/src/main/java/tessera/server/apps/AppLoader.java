@@ -1,5 +1,6 @@
 package tessera.server.apps;
 
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,9 @@ import tessera.guard.GuardedApp;
 import tessera.jsondoc.JsonApp;
 import tessera.server.gateway.json.NameSyntax;
 import tessera.server.runtime.StartupException;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Loads all the apps of one server. */
 public final class AppLoader {
@@ -20,6 +24,9 @@ public final class AppLoader {
     List<App> apps = new ArrayList<>(List.of(new BerthPlanApp(), new JsonApp()));
     List<String> taken = new ArrayList<>(apps.stream().map(App::name).toList());
     taken.add(new DirectoryApp().name());
+    if (!jars.isEmpty()) {
+      makeSharedMapperDeterministic();
+    }
     for (Path file : jars) {
       var jar = new AppJar(file);
       for (App app : jar.load()) {
@@ -32,5 +39,22 @@ public final class AppLoader {
       }
     }
     return apps;
+  }
+
+  /**
+   * Stops {@link JsonMapper#shared} from throwing when names collide in its table, which depends on
+   * what else this server has parsed. Apps use that mapper, and a board keeps its app's version for
+   * good, so it cannot be left to them. Jackson offers no way to configure it.
+   */
+  private static void makeSharedMapperDeterministic() {
+    try {
+      Field features = TokenStreamFactory.class.getDeclaredField("_factoryFeatures");
+      features.setAccessible(true);
+      JsonFactory shared = JsonMapper.shared().tokenStreamFactory();
+      int overflow = TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW.getMask();
+      features.setInt(shared, features.getInt(shared) & ~overflow);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is not the Jackson that the server was built with", e);
+    }
   }
 }

@@ -1,18 +1,22 @@
 package tessera.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import example.stock.StockApp;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.apps.AppJar;
 import tessera.server.apps.AppLoader;
 import tessera.server.runtime.StartupException;
+import tools.jackson.databind.json.JsonMapper;
 
 class AppJarsTest {
   private static final String SERVICES = "META-INF/services/tessera.app.App";
@@ -39,6 +43,20 @@ class AppJarsTest {
     assertRefused(jar, "as a public App");
     Jars.put(jar, SERVICES, "tessera.jsondoc.JsonApp # built in".getBytes(UTF_8));
     assertRefused(jar, "calls an app 'json'");
+  }
+
+  /** Jackson's hash of a long name is the same for every order of its four-byte groups. */
+  @Test
+  void theSharedMapperThatAppsUseReadsNamesThatCollide() {
+    assertRefused(Path.of("no-such.jar"), "no-such.jar");
+    String members =
+        IntStream.range(0, 1 << 16)
+            .filter(bits -> Integer.bitCount(bits) == 8)
+            .mapToObj(bits -> Integer.toBinaryString(bits | 1 << 16).replaceAll("[01]", "$0$0$0$0"))
+            .map(name -> "\"prefixprefix" + name + "\":1")
+            .collect(joining(",", "{", "}"));
+
+    assertDoesNotThrow(() -> JsonMapper.shared().readTree(members.getBytes(UTF_8)));
   }
 
   private static void assertRefused(Path jar, String advice) {
