@@ -38,6 +38,9 @@ public record BoardEntry(
    */
   public static final int BUSY_RATE = 500;
 
+  /** The smallest roster that outlives the loss of a disk. */
+  private static final int SAFE_SIZE = 3;
+
   private static final String DISPLACED = "recovered-";
 
   /** The longest name that a client may use. */
@@ -103,6 +106,16 @@ public record BoardEntry(
     return target.isEmpty()
         ? roster.servers()
         : Stream.concat(roster.servers().stream(), newcomers().stream()).toList();
+  }
+
+  /** Whether an accepted loss has left the board with too few copies to lose another disk. */
+  boolean isExposed() {
+    return roster.size() < Math.min(SAFE_SIZE, replicas) && !isClosing;
+  }
+
+  /** Whether the board {@link #isExposed}, and this server holds none of its copies. */
+  public boolean isExposedWithout(ServerId server) {
+    return isExposed() && !roster.contains(server);
   }
 
   /** Returns the servers that will hold the board once any move in progress has finished. */

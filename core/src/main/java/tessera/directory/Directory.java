@@ -78,6 +78,8 @@ public final class Directory implements State, StreamedState, EraAware {
 
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
 
+  private final TreeMap<String, BoardEntry> exposedBoards = new TreeMap<>();
+
   private final LoadIndex loads = new LoadIndex();
   private final Placement placement = new Placement(loads);
   private final RebalancePlanner planner = new RebalancePlanner(loads, placement);
@@ -176,6 +178,13 @@ public final class Directory implements State, StreamedState, EraAware {
 
   public Collection<BoardEntry> boardsAfter(String name) {
     return Collections.unmodifiableCollection(boards.tailMap(name, false).values());
+  }
+
+  /** Returns the first board by name that {@link BoardEntry#isExposedWithout} this server. */
+  Optional<BoardEntry> firstExposedWithout(ServerId server) {
+    return exposedBoards.values().stream()
+        .filter(board -> board.isExposedWithout(server))
+        .findFirst();
   }
 
   /** No board will be given a group with a lower number. */
@@ -413,12 +422,16 @@ public final class Directory implements State, StreamedState, EraAware {
     if (old != null) {
       boardsByName.remove(old.name());
       boardsByGroup.remove(old.group());
+      exposedBoards.remove(old.name());
       placement.remove(old);
       count(old, -1);
     }
     if (board != null) {
       boardsByName.put(board.name(), board);
       boardsByGroup.put(board.group(), board);
+      if (board.isExposed()) {
+        exposedBoards.put(board.name(), board);
+      }
       placement.add(board);
       count(board, 1);
     }

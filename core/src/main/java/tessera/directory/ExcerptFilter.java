@@ -14,7 +14,8 @@ import tessera.group.api.GroupId;
 /**
  * Selects the directory entries that one server needs, and tracks which of them it has yet to be
  * sent. These are its own boards and the directory's, the servers of those boards, the keepers, and
- * the servers that it may have to monitor.
+ * the servers that it may have to monitor. While any board has too few copies after an accepted
+ * loss, one such board is among them too, because a server with a new disk is not ready until then.
  *
  * <p>Once an entry has been sent, every change to it is sent for as long as the stream lasts. The
  * server therefore keeps hearing about a board that it has left, and none of its entries stays
@@ -73,6 +74,11 @@ public final class ExcerptFilter {
       servers.clear();
       whole.boards().stream().filter(this::concerns).map(BoardEntry::group).forEach(this::include);
     }
+    whole
+        .firstExposedWithout(server)
+        .map(BoardEntry::group)
+        .filter(group -> !groups.contains(group))
+        .ifPresent(this::include);
     var boards = new ArrayList<BoardEntry>();
     var orphans = new ArrayList<DirectoryExcerpt.Orphan>();
     for (GroupId group : changedGroups) {

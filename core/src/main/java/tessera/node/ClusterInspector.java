@@ -39,7 +39,7 @@ final class ClusterInspector {
   private final ServerId self;
   private final ServerRegistration registration;
   private final DirectoryMirror mirror;
-  private final LaggingReplicas lagging;
+  private final Readiness readiness;
   private final BoardTable boards;
   private final BoardResolver resolver;
   private final Router router;
@@ -50,7 +50,7 @@ final class ClusterInspector {
       ServerId self,
       ServerRegistration registration,
       DirectoryMirror mirror,
-      LaggingReplicas lagging,
+      Readiness readiness,
       BoardTable boards,
       BoardResolver resolver,
       Router router,
@@ -60,7 +60,7 @@ final class ClusterInspector {
 
     this.registration = registration;
     this.mirror = mirror;
-    this.lagging = lagging;
+    this.readiness = readiness;
     this.boards = boards;
     this.resolver = resolver;
     this.router = router;
@@ -73,10 +73,7 @@ final class ClusterInspector {
    * clients elsewhere is not ready, or a rolling restart would stop the servers that it names.
    */
   boolean isReady() {
-    return registration.hasJoined()
-        && !registration.isRemoved()
-        && lagging.isEmpty()
-        && !liveness.isSwamped();
+    return readiness.hasCaughtUp() && !registration.isRemoved() && !liveness.isSwamped();
   }
 
   List<Report.Site> sites() {

@@ -13,6 +13,7 @@ public final class ServerIdentity {
   private final Ledger ledger;
   private final ServerId owner;
   private long cluster;
+  private boolean isDiskNew;
 
   /** Reads what the log holds, or claims a log that names no owner. */
   public ServerIdentity(Log log, ServerId self) {
@@ -20,6 +21,7 @@ public final class ServerIdentity {
     byte[] state = ledger.state();
     if (state == null) {
       owner = self;
+      isDiskNew = true;
       save();
       return;
     }
@@ -27,6 +29,7 @@ public final class ServerIdentity {
     Formats.requireReadable("the server's identity", in.number());
     owner = ServerId.read(in);
     cluster = in.fixed64();
+    isDiskNew = in.remaining() > 0 && in.flag(); // Disk formats 6 and 7 lack it.
     if (ledger.wasDamaged()) {
       save();
     }
@@ -47,9 +50,19 @@ public final class ServerIdentity {
     save();
   }
 
+  /** Whether this log began empty, and has yet to make up for whatever disk it has replaced. */
+  public boolean isDiskNew() {
+    return isDiskNew;
+  }
+
+  public void onDiskFilled() {
+    isDiskNew = false;
+    save();
+  }
+
   private void save() {
     var out = new Encoder().number(Formats.DISK_WRITTEN);
     owner.write(out);
-    ledger.putState(out.fixed64(cluster).toBytes());
+    ledger.putState(out.fixed64(cluster).flag(isDiskNew).toBytes());
   }
 }

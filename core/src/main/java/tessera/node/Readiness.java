@@ -1,0 +1,127 @@
+package tessera.node;
+
+import java.util.HashSet;
+import java.util.Set;
+import tessera.api.Event;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.ServerRegistration;
+import tessera.group.ServerIdentity;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.replica.ReplicaManager;
+
+/**
+ * Decides whether this server has caught up, which tells the operator that the next server or disk
+ * may be touched. Every server needs a current replica of each board whose roster it is on, even if
+ * it is leaving, because it counts in that roster's majority until it has left.
+ *
+ * <p>A server with a new disk must also see the copies made good that the old disk may have held,
+ * and the directory's rosters do not show them all. It waits for the boards that are moving to it,
+ * which may have admitted it already, and for those that an accepted loss has left with too few
+ * copies. Once it has been ready it no longer does, or one board could take a whole fleet out of
+ * its load balancer.
+ *
+ * <p>The sets are updated at each change, so that a probe or a scrape never visits every replica.
+ */
+final class Readiness implements DirectoryMirror.Listener {
+  private final ServerId self;
+  private final ServerIdentity identity;
+  private final ServerRegistration registration;
+  private final DirectoryMirror mirror;
+  private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final Set<GroupId> lagging = new HashSet<>();
+
+  Readiness(
+      ServerId self,
+      ServerIdentity identity,
+      ServerRegistration registration,
+      DirectoryMirror mirror,
+      ReplicaManager groups,
+      BoardTable boards) {
+    this.self = self;
+    this.identity = identity;
+    this.registration = registration;
+    this.mirror = mirror;
+    this.groups = groups;
+    this.boards = boards;
+    mirror.addListener(this);
+    boards.addListener(replica -> onReplicaChanged(replica.group().id()));
+    boards.addCloseListener(this::onReplicaChanged);
+  }
+
+  boolean hasCaughtUp() {
+    return registration.hasJoined() && lagging.isEmpty() && !identity.isDiskNew();
+  }
+
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    review(board.group());
+  }
+
+  @Override
+  public void onBoardGone(BoardEntry board) {
+    review(board.group());
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    noteIfFilled();
+  }
+
+  private void onReplicaChanged(GroupId group) {
+    review(group);
+    noteIfFilled();
+  }
+
+  private void noteIfFilled() {
+    if (identity.isDiskNew()
+        && lagging.isEmpty()
+        && registration.hasJoined()
+        && !mirror.directory().isRecovering()) {
+      identity.onDiskFilled();
+    }
+  }
+
+  private void review(GroupId group) {
+    BoardEntry board = mirror.directory().boardOf(group);
+    if (board != null && board.founding() == null && isAwaited(board)) {
+      lagging.add(group);
+    } else {
+      lagging.remove(group);
+    }
+  }
+
+  private boolean isAwaited(BoardEntry board) {
+    if (identity.isDiskNew() && board.isExposedWithout(self)) {
+      return true;
+    }
+    boolean needsReplica =
+        board.roster().contains(self)
+            ? !hasLeft(board)
+            : identity.isDiskNew() && board.target().contains(self);
+    return needsReplica && !isCaughtUpIn(board.group());
+  }
+
+  /** Whether the group has let this server go, and the directory has yet to hear of it. */
+  private boolean hasLeft(BoardEntry board) {
+    return board.leavers().contains(self)
+        && groups
+            .rosterInTombstone(board.group())
+            .filter(roster -> roster.epoch() > board.roster().epoch())
+            .filter(roster -> roster.era() == board.roster().era())
+            .isPresent();
+  }
+
+  private boolean isCaughtUpIn(GroupId group) {
+    Board replica = boards.get(group);
+    return replica != null
+        && replica.isCreated()
+        && replica.group().status() != Group.Status.CATCHING_UP
+        && replica.group().status() != Group.Status.DIVERGED;
+  }
+}

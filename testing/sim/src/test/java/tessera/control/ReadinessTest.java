@@ -1,0 +1,91 @@
+package tessera.control;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+
+/** A server with a new disk is ready only once it is safe to replace the next disk. */
+final class ReadinessTest extends FleetScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 64})
+  void anEmptyServerNeedsTheBoardThatItIsLeaving(int keepers) {
+    begin(1, 6, keepers);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.network().cut(F, D);
+    fleet.network().cut(F, E);
+    fleet.wipe(D);
+    order(new Command.Drain(D), A);
+    fleet.runFor(ofSeconds(1));
+
+    fleet.restart(D);
+    fleet.runFor(ofSeconds(5));
+    assertThat(isReady(D)).isFalse();
+
+    fleet.heal();
+    awaitRoster(north, 3, D);
+    fleet.runUntil(() -> isReady(D));
+  }
+
+  @Test
+  void emptyServersAreNotReadyWhileASoleSurvivorHasTheOnlyCopy() {
+    begin(2, 3);
+    List<SimulatedBoard> boards = makeBoards(5);
+    fleet.wipe(B, C);
+    fleet.restart(B, C);
+    fleet.runFor(ofSeconds(4));
+
+    fleet.order(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, true), A, 5);
+    fleet.runUntil(() -> isReady(B) && isReady(C));
+
+    assertThat(boards).allMatch(board -> board.isOn(B) && board.isOn(C));
+    assertThat(boards).allMatch(board -> board.roster().size() == 3);
+  }
+
+  /** With three keepers, the board is no longer in the empty server's part of the directory. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 64})
+  void anEmptyServerWaitsUntilABoardThatWentOnWithoutItHasGrownAgain(int keepers) {
+    begin(3, 7, keepers);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.wipe(E, F);
+    fleet.runFor(ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    fleet.runUntil(() -> recordedRoster("north").equals(List.of(D)));
+    fleet.isolate(D);
+
+    // The second start shows that the server remembers that its disk is new.
+    for (int start = 0; start < 2; start++) {
+      fleet.restart(E, G);
+      fleet.runFor(ofSeconds(4));
+      assertThat(isReady(E)).isFalse();
+      assertThat(isReady(G)).as("a server that has kept its disk is ready").isTrue();
+    }
+
+    fleet.heal();
+    fleet.runUntil(() -> isReady(E));
+    assertThat(north.roster().size() == 3 || north.roster().contains(E)).isTrue();
+  }
+
+  private List<ServerId> recordedRoster(String name) {
+    var board = fleet.server(A).directory().board(name);
+    return board == null ? List.of() : board.roster().servers();
+  }
+
+  private boolean isReady(ServerId server) {
+    return fleet.server(server).service().isReady();
+  }
+}
