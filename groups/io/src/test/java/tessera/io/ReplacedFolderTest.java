@@ -1,0 +1,84 @@
+package tessera.io;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A server must write only to the files that its next start will read. */
+final class ReplacedFolderTest {
+  private static final String SEGMENT = "000000000001.log";
+  private static final String FAILURE = "no longer the file that this server opened";
+
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  @TempDir Path parent;
+
+  @Test
+  void aWriteIntoAHiddenFolderIsNotReportedAsSynced() throws Exception {
+    try (FileDisk disk = openWithOneSegment()) {
+      replaceFolder();
+      disk.write(1, 0, new byte[] {1}, () -> events.add("synced"));
+
+      assertThat(nextEvent()).contains(FAILURE);
+    }
+  }
+
+  @Test
+  void aWriteIntoADeletedSegmentIsNotReportedAsSynced() throws Exception {
+    try (FileDisk disk = openWithOneSegment()) {
+      Files.delete(folder().resolve(SEGMENT));
+      disk.write(1, 0, new byte[] {1}, () -> events.add("synced"));
+
+      assertThat(nextEvent()).contains(FAILURE);
+    }
+  }
+
+  @Test
+  void theFolderThatTookThePlaceKeepsItsSegments() throws Exception {
+    try (FileDisk disk = openWithOneSegment()) {
+      replaceFolder();
+      disk.delete(1, () -> events.add("deleted"));
+
+      assertThat(nextEvent()).contains(FAILURE);
+      assertThat(folder().resolve(SEGMENT)).hasContent("theirs");
+    }
+  }
+
+  @Test
+  void anIdleServerNoticesToo() throws Exception {
+    try (FileDisk unused = openWithOneSegment()) {
+      Files.move(folder(), parent.resolve("moved"));
+
+      assertThat(nextEvent()).contains(FAILURE);
+    }
+  }
+
+  private FileDisk openWithOneSegment() throws Exception {
+    FileDisk disk = FileDisk.open(folder(), Runnable::run, events::add);
+    disk.create(1, 4096, made -> events.add("made"));
+    assertThat(nextEvent()).isEqualTo("made");
+    return disk;
+  }
+
+  /** Has the effect of mounting a volume with another log over the folder. */
+  private void replaceFolder() throws IOException {
+    Files.move(folder(), parent.resolve("hidden"));
+    Files.createDirectory(folder());
+    Files.createFile(folder().resolve("log.lock"));
+    Files.writeString(folder().resolve(SEGMENT), "theirs");
+  }
+
+  private Path folder() {
+    return parent.resolve("data");
+  }
+
+  private String nextEvent() throws InterruptedException {
+    return String.valueOf(events.poll(30, SECONDS));
+  }
+}

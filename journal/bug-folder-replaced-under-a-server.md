@@ -1,0 +1,26 @@
+# A server went on confirming edits into a folder that had been replaced under it
+
+## How it showed
+
+Servers started a moment before their volumes were mounted, and took the bare mount points for new disks. The volumes then hid those folders, and the
+servers went on writing to the hidden files. Every check was healthy. After the next restart, confirmed edits were gone.
+
+## Cause
+
+`SegmentFiles` writes through channels that it opened earlier, while creation, deletion and the next start go by path. Nothing checked that both still meant the same files.
+
+## Fix
+
+`OpenFileIdentities` remembers the device and inode of the lock and of each segment. A write counts as synced only if its path still leads to the
+same file after the sync. A segment is created or deleted only in the locked folder, and all files are checked twice a second, so that an idle
+server notices too. On a mismatch the server stops, as after a failed sync. That also covers a folder that is moved, emptied or lazily unmounted.
+
+## Test
+
+`ReplacedFolderTest`.
+
+## Cost
+
+One `stat` after each sync, and one for each segment twice a second. It was not measured.
+
+A file that is overwritten in place keeps its inode, and is not noticed by this check.
