@@ -1,7 +1,7 @@
 import { readFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import fc from "fast-check";
-import jsonPatch from "fast-json-patch";
+import jsonPatch, { type Operation } from "fast-json-patch";
 import { describe, expect, test } from "vitest";
 import type { Model } from "../src/index.ts";
 import { berthPlan, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
@@ -109,12 +109,7 @@ describe("a JSON document", () => {
           for (const ops of story) {
             if (copy.check(ops)) continue;
             copy.apply(ops, 0);
-            expected = jsonPatch.applyPatch(
-              expected,
-              structuredClone(ops),
-              false,
-              false,
-            ).newDocument;
+            expected = structuredClone(ops).reduce(patchedByTheLibrary, expected);
           }
           expect(copy.state()).toEqual(expected);
         },
@@ -150,4 +145,28 @@ describe("a JSON document", () => {
     const inverse = copy.inverse([{ op: "replace", path: "/title", value: "b" }]);
     expect(inverse({ title: "c" })).toMatchObject({ reason: "changed", hit: [{ id: "/title" }] });
   });
+});
+
+/**
+ * RFC 6902 defines a `move` as a `remove` and then an `add`. The library looks at the destination
+ * before it removes the source, and so throws on some lawful moves within an array.
+ */
+function patchedByTheLibrary(document: unknown, op: PatchOp): unknown {
+  const apply = (ops: Operation[]) => jsonPatch.applyPatch(document, ops, false, false).newDocument;
+  if (op.op !== "move" || op.from === op.path) return apply([op]);
+  const value = structuredClone(jsonPatch.getValueByPointer(document, op.from));
+  return apply([
+    { op: "remove", path: op.from },
+    { op: "add", path: op.path, value },
+  ]);
+}
+
+test("a berth plan names the first crane that an edit removes from under a call, as the servers do", () => {
+  const copy = berthPlan.load({ berths: ["B1"], cranes: ["C1", "C2"], calls: {} });
+  const call = { id: "a", berth: "B1", cranes: ["C1", "C2"], start: 1, end: 2 };
+  copy.apply([{ op: "book", call }], 1);
+
+  const conflict = copy.check([{ op: "equip", removeCranes: ["C2", "C1"] }]);
+
+  expect(conflict?.hit).toContainEqual({ kind: "crane", id: "C2" });
 });

@@ -18,6 +18,8 @@ export class Draft {
   readonly failure: Conflict | undefined;
 
   readonly #plan: Plan;
+  /** The names that the edit removes, in the order of their first removal. */
+  readonly #removed = { berth: new Set<string>(), crane: new Set<string>() };
 
   constructor(plan: Plan, ops: readonly PlanOp[], seq: number) {
     this.#plan = plan;
@@ -77,6 +79,7 @@ export class Draft {
     }
     for (const name of remove) {
       if (!names.delete(name)) return conflicts.missing(kind, name);
+      this.#removed[kind].add(name);
     }
     this.equipment[kind] = [...names];
     return undefined;
@@ -88,12 +91,11 @@ export class Draft {
   }
 
   #checkRemovals(kind: conflicts.Kind): Conflict | undefined {
-    const before = kind === "berth" ? this.#plan.berths : this.#plan.cranes;
-    if (before === this.equipment[kind]) return undefined;
-    return firstOf(
-      this.#untouched(() => true),
-      (call) => this.#checkEquipped(call, kind),
-    );
+    const gone = [...this.#removed[kind]].filter((name) => !this.equipment[kind].includes(name));
+    return firstOf(gone, (name) => {
+      const [holder] = this.#untouched((call) => needs(call, kind).includes(name));
+      return holder && conflicts.unequipped(holder.id, kind, name);
+    });
   }
 
   #checkOverlaps(written: readonly Call[]): Conflict | undefined {

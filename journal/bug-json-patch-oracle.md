@@ -1,0 +1,21 @@
+# The oracle of a JSON Patch test threw on a lawful move
+
+## How it showed
+
+"is patched as fast-json-patch does it" failed about once in a thousand runs, with a `TypeError` inside that library.
+
+## Cause
+
+The test was wrong, and not the client. The library looks at a move's destination before it removes the source, where RFC 6902 says the opposite.
+
+## Fix
+
+The test gives the library a `remove` and an `add` for each `move`, which is how the RFC defines it. The stories and the comparison are unchanged.
+
+## Test
+
+The same test, in `web/client/test/models.test.ts`.
+
+## Cost
+
+None.
