@@ -2,7 +2,7 @@ import { connect, indexedDbStore } from "@tessera/client";
 import { TesseraProvider } from "@tessera/client/react";
 import { createRoot } from "react-dom/client";
 import { Account } from "./account/account.ts";
-import { pastedTokens, takeTokenFromAddress } from "./account/pasted.ts";
+import { acceptLinkedToken, pastedTokens, takeTokenFromAddress } from "./account/pasted.ts";
 import { provider } from "./account/provider.ts";
 import { SignIn } from "./account/SignIn.tsx";
 import { App } from "./shell/App.tsx";
@@ -15,7 +15,9 @@ import "./styles/chart.css";
 import "./styles/fleet.css";
 
 async function start() {
-  takeTokenFromAddress();
+  const linked = takeTokenFromAddress();
+  // A link must not change the name on the edits of a planner who is signed in at the provider.
+  if (linked !== undefined && !(await provider?.hasUser())) acceptLinkedToken(linked);
   if ((await provider?.completeSignIn()) === "popup") return null; // Its opener closes it.
   const account =
     (await Account.from(pastedTokens)) ?? (provider && (await Account.from(provider)));

@@ -38,11 +38,19 @@ export function forgetPasted(): void {
 }
 
 /** Takes a token from the address's fragment, which no server sees, and out of the address bar. */
-export function takeTokenFromAddress(): void {
+export function takeTokenFromAddress(): string | undefined {
   const fragment = new URLSearchParams(location.hash.slice(1));
   const offered = fragment.get("token");
-  if (offered === null) return;
-  paste(offered);
+  if (offered === null) return undefined;
   fragment.delete("token");
   history.replaceState(null, "", `#${fragment}`);
+  return offered;
+}
+
+/** Anybody can send a link, so its token does not replace another user's in later tabs. */
+export function acceptLinkedToken(token: string): void {
+  const latest = parseToken(localStorage.getItem(KEY) ?? "");
+  const isAnotherUser = latest !== undefined && latest.subject !== parseToken(token)?.subject;
+  if (isAnotherUser && latest.expiry > Date.now() / 1000) sessionStorage.setItem(KEY, token);
+  else paste(token);
 }

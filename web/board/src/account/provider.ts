@@ -35,6 +35,12 @@ export class Provider implements TokenSupply {
     });
   }
 
+  /** Whether this browser holds a sign-in that is valid, or that may be renewed. */
+  async hasUser(): Promise<boolean> {
+    const user = await this.#users.getUser();
+    return user !== null && (!user.expired || user.refresh_token !== undefined);
+  }
+
   /** Leaves for the provider, which returns to the boards that are open now. */
   signIn(): Promise<void> {
     return this.#users.signinRedirect({ state: location.hash });
@@ -84,6 +90,7 @@ export class Provider implements TokenSupply {
 
   /** Signs out here even if the provider cannot be reached, or lacks either endpoint. */
   async signOut(): Promise<void> {
+    forgetPasted();
     const user = await navigator.locks.request(SHARED, async () => {
       await this.#users.revokeTokens(["refresh_token"]).catch(() => {});
       const last = await this.#users.getUser();

@@ -15,6 +15,7 @@ import {
   opsOf,
   type PlanBoard,
   type Proposal,
+  rebased,
 } from "./moves.ts";
 import { explain } from "./outcomes.ts";
 
@@ -85,13 +86,17 @@ export function CallForm({ board, selection, editor }: Props) {
     toChart();
     if (!edit) return;
     setSaving(true);
-    const { status } = await edit.outcome;
+    const outcome = await edit.outcome;
+    const { status } = outcome;
     setSaving(false);
-    // After a rejection the typing is kept, and now applies to the call as it has become.
-    const base = board.current().state.calls.get(selection.id);
-    setTyped((kept) =>
-      status === "confirmed" ? undefined : kept && { ...kept, base: base ?? kept.base },
-    );
+    // The typing is kept unless it was saved. Once the planner has been told that the call has
+    // changed, it applies to the call as it has become.
+    const isWarned = status === "rejected" && outcome.reason === "changed";
+    const base = isWarned ? board.current().state.calls.get(selection.id) : undefined;
+    setTyped((kept) => {
+      if (status === "confirmed") return undefined;
+      return kept && base ? { base, set: rebased(kept.set, kept.base, base) } : kept;
+    });
     if (status === "confirmed" && draft && form.current) editor.select(board, draft.id);
   }
 

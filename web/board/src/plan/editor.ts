@@ -57,6 +57,8 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
   const [preview, setShownPreview] = useState<Preview>();
   const [rejection, setRejection] = useExpiring<Rejection>(9000);
   const [notice, setNotice] = useExpiring<Notice>(9000);
+  // An edit may fail long after it was made, when nobody is looking, so this notice stays.
+  const [failure, setFailure] = useState<Notice>();
   const [confirmed = [], setConfirmed] = useExpiring<readonly Selection[]>(1600);
   const undo = useUndo(
     client,
@@ -95,6 +97,7 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
       return;
     }
     const trouble = troubleOf(edit, outcome, boards);
+    if (outcome.status !== "rejected") return setFailure(trouble);
     if (!("anchor" in trouble)) return setNotice(trouble);
     setRejection(trouble);
     reveal(trouble.board, trouble.anchor);
@@ -128,14 +131,14 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
     preview,
     setPreview,
     rejection,
-    notice,
+    notice: notice ?? failure,
     confirmed,
     canEdit,
     reveal,
     undo: undo.undo,
     redo: undo.redo,
     dismissRejection: () => setRejection(undefined),
-    dismissNotice: () => setNotice(undefined),
+    dismissNotice: () => (notice ? setNotice(undefined) : setFailure(undefined)),
     goToNow: () => setView(aroundNow(view.pxPerHour)),
     otherThan: (board: PlanBoard) => boards.find((each) => each !== board),
 

@@ -1,7 +1,16 @@
 import type { Call } from "@tessera/client/berth-plan";
 import { expect, test } from "vitest";
 import { HOUR } from "../chart/time.ts";
-import { amended, moved, movedAcross, newCall, opsOf, type PlanBoard, resized } from "./moves.ts";
+import {
+  amended,
+  moved,
+  movedAcross,
+  newCall,
+  opsOf,
+  type PlanBoard,
+  rebased,
+  resized,
+} from "./moves.ts";
 
 function call(id: string, berth: string, from: number, to: number, ...cranes: string[]): Call {
   return {
@@ -60,4 +69,19 @@ test("a new call is offered where it fits", () => {
     .state;
   expect(newCall(plan, 0)).toMatchObject({ berth: "B2", start: 15 * HOUR, end: 27 * HOUR });
   expect(newCall(plan, 4.5 * HOUR, "B1")).toMatchObject({ start: 4 * HOUR, end: 10 * HOUR });
+});
+
+test("typing is carried over to a call that a colleague has changed, crane by crane and field by field", () => {
+  const from = {
+    ...call("a", "B1", 0, 4, "C1", "C2"),
+    fields: { IMO: "1", Agent: "Old", Flag: "NL" },
+  };
+  const fields = { IMO: "1", Agent: "New", Flag: "NL", Hazard: "3" };
+  const onto = { ...from, note: "Ben's", cranes: ["C2", "C3"], fields };
+  const typed = { note: "", cranes: ["C1", "C4"], fields: { IMO: "9", Agent: "Old" } };
+
+  expect(rebased(typed, from, onto)).toEqual({
+    cranes: ["C3", "C4"],
+    fields: { IMO: "9", Agent: "New", Hazard: "3" },
+  });
 });

@@ -47,6 +47,28 @@ export function amended(board: PlanBoard, call: Call, set: Amendment): Proposal 
   return { to: board, call: { ...call, ...set }, was: { board, call } };
 }
 
+/**
+ * Returns what a planner has changed in a call, as changes of a later version of that call. Cranes
+ * and fields are carried over one by one, so that a colleague's changes to the others are kept.
+ */
+export function rebased(set: Amendment, from: Call, onto: Call): Amendment {
+  const changes = changesBetween(from, { ...from, ...set });
+  const { cranes, fields } = changes;
+  const merged = new Map(Object.entries(onto.fields ?? {}));
+  if (fields) {
+    const [before, typed] = [new Map(Object.entries(from.fields ?? {})), Object.entries(fields)];
+    for (const name of before.keys()) if (!Object.hasOwn(fields, name)) merged.delete(name);
+    for (const [name, value] of typed) if (value !== before.get(name)) merged.set(name, value);
+  }
+  const isKept = (crane: string) => cranes?.includes(crane) || !from.cranes.includes(crane);
+  const added = cranes?.filter((crane) => !from.cranes.includes(crane)) ?? [];
+  return {
+    ...changes,
+    ...(cranes && { cranes: [...new Set([...onto.cranes.filter(isKept), ...added])] }),
+    ...(fields && { fields: Object.fromEntries(merged) }),
+  };
+}
+
 export function withCrane(board: PlanBoard, call: Call, crane: string, instead?: string): Proposal {
   const wanted = (each: string) =>
     each === crane || (each !== instead && call.cranes.includes(each));

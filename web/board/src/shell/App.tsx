@@ -3,6 +3,7 @@ import { useConnection, useObservable } from "@tessera/client/react";
 import { Anchor, Keyboard, LogOut, Search, SunMoon } from "lucide-react";
 import { useEffect, useState } from "react";
 import type { Account } from "../account/account.ts";
+import { provider } from "../account/provider.ts";
 import { Renewal } from "../account/Renewal.tsx";
 import { SignIn } from "../account/SignIn.tsx";
 import { useDevCluster } from "../fleet/dev.ts";
@@ -90,7 +91,7 @@ export function App({ account, restored }: Props) {
         <div className="tools">
           <IconButton icon={Keyboard} label="Shortcuts" onClick={() => setHelping(true)} />
           <IconButton icon={SunMoon} label="Light or dark" onClick={toggleTheme} />
-          <IconButton icon={LogOut} label="Sign out" onClick={() => account.supply.signOut()} />
+          <IconButton icon={LogOut} label="Sign out" onClick={() => signOut(account)} />
           <Avatar subject={session.subject} name={session.name} />
           <span className="who">{session.name}</span>
         </div>
@@ -133,4 +134,9 @@ function FirstBoard({ route }: { route: Route }) {
       </EmptyState>
     </main>
   );
+}
+
+/** A tab that uses a pasted token also ends the browser's sign-in at the provider, if there is one. */
+async function signOut(account: Account): Promise<void> {
+  await (provider && (await provider.hasUser()) ? provider : account.supply).signOut();
 }
