@@ -7,6 +7,8 @@ const RENEW_AT_SHARE_LEFT = 0.25;
 /** The delay between calls of the token source. It doubles until a server accepts a new token. */
 const MIN_GAP_MILLIS = 500;
 const MAX_GAP_MILLIS = 16_000;
+/** How long other servers may take to accept a token that cannot be renewed, once one has not. */
+const SECOND_OPINION_MILLIS = 5_000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 /** Holds the current token, and renews it before it expires or when a server rejects it. */
@@ -24,6 +26,7 @@ export class Credentials {
   #gapMillis = MIN_GAP_MILLIS;
   #name: string | undefined;
   #accepted: string | undefined;
+  #turnedDownAt: number | undefined;
   #closed = false;
 
   static async from(environment: Environment, source: TokenSource): Promise<Credentials> {
@@ -53,17 +56,29 @@ export class Credentials {
     return typeof this.#source !== "string" && this.problem !== undefined;
   }
 
+  /** Whether the token cannot be renewed, and no server has accepted it for a while. */
+  isSpent(): boolean {
+    const since = this.#turnedDownAt ?? Number.POSITIVE_INFINITY;
+    return this.isFixed() && this.#environment.now() - since >= SECOND_OPINION_MILLIS;
+  }
+
+  isFixed(): boolean {
+    return typeof this.#source === "string";
+  }
+
   /** Schedules the renewal by the server's clock, since the user's clock may be hours off. */
   onAccepted(token: string, serverMillis: number): void {
     if (token !== this.token) return;
     if (token !== this.#accepted) this.#gapMillis = MIN_GAP_MILLIS;
     this.#accepted = token;
+    this.#turnedDownAt = undefined;
     this.#setProblem(undefined);
     this.#renewWithin((claimsOf(token).exp * 1_000 - serverMillis) * (1 - RENEW_AT_SHARE_LEFT));
   }
 
   onTurnedDown(token: string, message: string): void {
     if (token !== this.token) return;
+    this.#turnedDownAt ??= this.#environment.now();
     this.#setProblem(message);
     this.#renewWithin(0);
   }

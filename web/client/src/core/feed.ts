@@ -8,6 +8,9 @@ import { type Denial, type Event, isRetryable, type Ok, type Snapshot } from "./
 const STALL_AFTER_MILLIS = 2_000;
 const PROBE_GAP_MILLIS = 500;
 const MAX_RELOAD_GAP_MILLIS = 30_000;
+/** A watch whose server falls silent this soon may have begun with a snapshot, on a slow link. */
+const BRIEF_WATCH_MILLIS = 15_000;
+const MAX_BRIEF_WATCHES = 3;
 
 export interface FeedOwner {
   /** The `seq` to resume the watch after, or else the minimum `seq` of the snapshot to load. */
@@ -46,19 +49,28 @@ export class Feed {
     let retries = this.#fleet.retries();
     let lostAt = environment.now();
     let reloads = 0;
+    let briefWatches = 0;
     while (!this.#closed) {
       const position = this.#owner.position();
       let why: Denial | undefined;
-      if ("after" in position) {
+      if ("after" in position && briefWatches < MAX_BRIEF_WATCHES) {
         reloads = 0;
+        const began = environment.now();
         why = await this.#watch(position.after, () => {
           retries.onAnswer(true);
           retries = this.#fleet.retries();
           lostAt = Number.NaN;
         });
-        if (Number.isNaN(lostAt)) lostAt = environment.now();
+        if (Number.isNaN(lostAt)) {
+          lostAt = environment.now();
+          const isBrief = why?.reason === "unreachable" && lostAt - began < BRIEF_WATCH_MILLIS;
+          const isSame = JSON.stringify(this.#owner.position()) === JSON.stringify(position);
+          briefWatches = isBrief && isSame ? briefWatches + 1 : 0;
+        }
       } else {
-        why = await this.#load(position.atLeast, retries);
+        // Unlike a watch, a read gets more time at each attempt.
+        why = await this.#load("after" in position ? position.after : position.atLeast, retries);
+        if (why === undefined) briefWatches = 0;
         // If even a snapshot fails its hash check, an immediate retry would only flood the server.
         if (why === undefined && "atLeast" in this.#owner.position()) {
           await sleep(environment, Math.min(100 * 2 ** reloads++, MAX_RELOAD_GAP_MILLIS));
@@ -107,7 +119,7 @@ export class Feed {
         if (why) this.#fleet.heed(board, link, why);
         this.link = undefined;
         this.#owner.onChange();
-        resolve(why);
+        resolve(why && this.#fleet.finalIfUnauthorized(link, why));
       };
       this.#interrupt = end;
       link.watch(board, after, { onEvent: this.#onEvent, onLost: end }, (answer) => {
@@ -140,14 +152,18 @@ export class Feed {
     this.#owner.onChange();
   }
 
-  /** Routes the board to the majority partition, which alone can answer a default read. */
+  /**
+   * Routes the board to the majority partition, which alone can answer a default read, or refuse it
+   * only because the board is in doubt.
+   */
   async #probe(): Promise<void> {
     const board = this.#board;
     const retries = this.#fleet.retries();
     this.#probing = true;
     while (this.stalled !== undefined && !this.#closed) {
       const answer = await this.#fleet.ask<Ok<object>>(board, { type: "read", board }, retries);
-      if (answer.status === "ok" && this.stalled !== undefined) {
+      const hasMajority = answer.status === "ok" || answer.reason === "in_doubt";
+      if (hasMajority && this.stalled !== undefined) {
         this.restart();
         this.#revive();
       } else {

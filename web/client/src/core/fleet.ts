@@ -105,8 +105,7 @@ export class Fleet implements LinkOwner {
 
   /** Returns the retry state for one request. */
   retries(deadline?: number): Retries {
-    const isConnected = () => this.#known().some((it) => it.link?.health === "ready");
-    const notBefore = () => (isConnected() ? Number.NEGATIVE_INFINITY : this.#nextDialAt);
+    const notBefore = () => (this.#isConnected() ? Number.NEGATIVE_INFINITY : this.#nextDialAt);
     return new Retries(this.environment, this.#budget, notBefore, deadline);
   }
 
@@ -118,12 +117,26 @@ export class Fleet implements LinkOwner {
   ): Promise<Answer<Success>> {
     if (this.closed) return CLOSED;
     const link = this.linkFor(board);
-    const answer = await link.ask<Success>(request);
+    const mayBeLarge = request.type === "read" || request.type === "history";
+    const answer = await link.ask<Success>(request, mayBeLarge ? retries.graceMillis : 0);
+    if (!isRetryable(answer) || answer.reason !== "unreachable") retries.onHeard();
+    else if (answer.status === "unknown") retries.onSilence();
     if (answer.status === "refused" && retries.failures > 0)
       this.#leaveIfOverloaded(board, link, answer as Denial);
     this.heed(board, link, answer);
     retries.onAnswer(!isRetryable(answer));
-    return answer;
+    return isRetryable(answer) ? this.finalIfUnauthorized(link, answer) : answer;
+  }
+
+  /** A token that is turned down causes a refusal while another may come, and no longer. */
+  finalIfUnauthorized(link: Link, why: Denial): Denial {
+    const isTurnedDown = why.status === "refused" && why.reason === "unauthorized";
+    if (!isTurnedDown || !this.#credentials.isFixed()) return why;
+    // The next connection's hello tells whether the token is still of use.
+    link.close();
+    return this.#credentials.isSpent() && !this.#isConnected()
+      ? { ...why, status: "invalid" }
+      : why;
   }
 
   /** Retries until an answer is final or `patienceMs` has passed. Use it for reads only. */
@@ -269,6 +282,10 @@ export class Fleet implements LinkOwner {
 
   #known(): Known[] {
     return [...this.#byUrl.values()];
+  }
+
+  #isConnected(): boolean {
+    return this.#known().some((it) => it.link?.health === "ready");
   }
 
   #isAvoided(known: Known): boolean {

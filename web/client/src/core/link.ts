@@ -9,6 +9,11 @@ const QUIET_TICKS = { watching: 10, awaitingAnswer: 2, awaitingLateAnswer: 5 };
 const OVERDUE_TICKS = 100;
 /** How long a silent or unused link stays open. */
 const LINGER_TICKS = 300;
+/**
+ * How long a connection may take to open. After many failures a browser delays each new one by up
+ * to 5 s. A longer wait would not help, since TCP retries at ever longer intervals.
+ */
+const DIAL_TICKS = 100;
 const UNHEEDED_REF = 0;
 
 export interface LinkOwner {
@@ -27,6 +32,8 @@ export interface Watcher {
 interface Call {
   readonly request: Request;
   readonly sinceTick: number;
+  /** The time for which a large answer may keep the link silent while it arrives. */
+  readonly graceTicks: number;
   readonly settle: (answer: Answer) => void;
 }
 
@@ -36,7 +43,7 @@ interface Call {
  * Silence is measured in timer ticks and not by the clock, so a tab that was itself frozen does
  * not suspect the server. A silent link fails its requests and watches but stays open. If the
  * server answers later, it was only slow, perhaps with a large snapshot, and the link's timeout is
- * doubled.
+ * doubled. A connection that is slow to open counts as silent too, and is used once it has opened.
  */
 export class Link {
   readonly server: Server;
@@ -88,8 +95,9 @@ export class Link {
   }
 
   /** Never rejects: a lost connection is `unknown`, or `refused` if nothing was sent. */
-  ask<Success>(request: Request): Promise<Answer<Success>> {
-    return new Promise((resolve) => this.#call(request, resolve as Call["settle"]));
+  ask<Success>(request: Request, graceMillis = 0): Promise<Answer<Success>> {
+    const graceTicks = Math.ceil(graceMillis / TICK_MILLIS);
+    return new Promise((resolve) => this.#call(request, resolve as Call["settle"], graceTicks));
   }
 
   /** Starts a watch. Events are delivered from the answer on, even those in the answer's frame. */
@@ -132,18 +140,19 @@ export class Link {
     this.#send(this.#lastRef, { type: "hello", token: this.#token });
   }
 
-  #call(request: Request, settle: Call["settle"]): void {
+  #call(request: Request, settle: Call["settle"], graceTicks = 0): void {
     if (this.health === "silent" || this.health === "closed") {
       settle({ status: "refused", reason: "unreachable", message: "no server answers" });
       return;
     }
     this.#usedTick = this.#ticks;
-    this.#calls.set(++this.#lastRef, { request, sinceTick: this.#ticks, settle });
+    this.#calls.set(++this.#lastRef, { request, sinceTick: this.#ticks, graceTicks, settle });
     if (this.#greeted) this.#send(this.#lastRef, request);
   }
 
   #send(ref: number, request: object): void {
-    if (this.health !== "closed") this.#socket.send(JSON.stringify({ ...request, ref }));
+    // `ref` goes first, so that a server that cannot parse the rest still knows what it answers.
+    if (this.health !== "closed") this.#socket.send(JSON.stringify({ ref, ...request }));
   }
 
   #onText(text: string): void {
@@ -219,9 +228,11 @@ export class Link {
   readonly #onTick = (): void => {
     this.#cancelTick = this.#environment.after(TICK_MILLIS, this.#onTick);
     const now = ++this.#ticks;
-    if (this.#watchers.size > 0) this.#usedTick = now;
+    if (this.#watchers.size > 0 || this.#calls.size > 0) this.#usedTick = now;
+    const isUnused = now - this.#usedTick > LINGER_TICKS;
+    const isOverdue = this.#oldestCallTicks() > OVERDUE_TICKS && !this.#awaitsLargeAnswer();
 
-    if (now - this.#usedTick > LINGER_TICKS || this.#oldestCallTicks() > OVERDUE_TICKS) {
+    if (isUnused || isOverdue || (!this.#opened && now > DIAL_TICKS)) {
       this.close();
     } else if (this.#pingedTick === undefined) {
       if (now - this.#heardTick >= this.#ticksBeforePing()) {
@@ -229,11 +240,16 @@ export class Link {
         this.tell({ type: "ping" });
       }
     } else if (now - this.#pingedTick >= this.#toleranceTicks && this.health !== "silent") {
-      // Redial a link that never connected, since TCP would retry at ever longer intervals.
-      if (this.#opened) this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
-      else this.close();
+      if (this.#awaitsLargeAnswer()) return;
+      this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
     }
   };
+
+  /** A WebSocket shows only whole messages, so a large answer on its way looks like silence. */
+  #awaitsLargeAnswer(): boolean {
+    const isInGrace = (call: Call) => this.#ticks - call.sinceTick < call.graceTicks;
+    return this.#greeted && [...this.#calls.values()].some(isInGrace);
+  }
 
   #oldestCallTicks(): number {
     const [oldest] = this.#calls.values();

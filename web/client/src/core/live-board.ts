@@ -28,6 +28,8 @@ export class LiveBoard<State, Op> implements FeedOwner {
   readonly #feed: Feed;
   readonly #unsubscribe: () => void;
   #settle = () => {};
+  /** Those who wait until the copy can show its confirmed edits. */
+  #behind: (() => void)[] = [];
   #failure: (BoardStatus & { kind: "failed" }) | undefined;
   #view = 0;
   #members: readonly string[] = [];
@@ -66,6 +68,12 @@ export class LiveBoard<State, Op> implements FeedOwner {
     return this.signal.current();
   }
 
+  /** Resolves once the copy can show its confirmed edits. Is undefined if it can now. */
+  caughtUp(): Promise<void> | undefined {
+    if (this.#failure || this.replica.showConfirmed()) return undefined;
+    return new Promise((resolve) => this.#behind.push(resolve));
+  }
+
   onLocalChange(edit: LocalEdit): void {
     this.replica.onLocalChange(edit);
     this.signal.invalidate();
@@ -97,6 +105,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
       this.#members = event.members;
     }
     if (this.replica.expected !== undefined) this.#feed.restart();
+    if (this.#behind.length > 0 && this.replica.showConfirmed()) this.#wake();
     this.signal.invalidate();
   }
 
@@ -112,7 +121,12 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.presence.close();
     this.#unsubscribe();
     this.#settle();
+    this.#wake();
     this.signal.invalidate();
+  }
+
+  #wake(): void {
+    for (const wake of this.#behind.splice(0)) wake();
   }
 
   #onEdit(event: Applied<Op>): void {

@@ -17,18 +17,25 @@ export class LocalEdit implements Edit {
   readonly outcome: Promise<Outcome>;
 
   name: Name | undefined;
+  /** The id of the edit that this one undoes, until that edit is known to have been applied. */
+  undoes: number | undefined;
+  /** Whether the edit waits out an outage of any length, as one that a user sees pending must. */
+  isKept = false;
+  /** Whether the outcome is known, although it may not have been reported yet. */
+  isDecided = false;
   /** The edit's `seq` on each board where it is known to have been applied. */
   readonly seqs = new Map<string, number>();
-  /** Later edits that refer to this edit's provisional version. */
+  /** Later edits that refer to this edit's provisional version, or undo it. */
   readonly dependents = new Set<LocalEdit>();
   readonly inverses = new Map<string, Inverse<never, unknown>>();
 
   #resolve: (outcome: Outcome) => void = () => {};
 
-  constructor({ id, parts, name }: StoredEdit) {
+  constructor({ id, parts, name, undoes }: StoredEdit) {
     this.id = id;
     this.parts = parts;
     this.name = name;
+    this.undoes = undoes;
     this.outcome = new Promise((resolve) => {
       this.#resolve = resolve;
     });
@@ -46,14 +53,16 @@ export class LocalEdit implements Edit {
     return this.parts.find((part) => part.board === board)?.ops ?? [];
   }
 
-  /** Returns the ids of the edits whose provisional versions this edit still refers to. */
+  /** Returns the ids of the edits that must be applied before this edit may be sent. */
   awaited(): number[] {
-    return this.parts.flatMap((part) => part.ops.flatMap((op) => awaitedBy(op) ?? []));
+    const ids = this.parts.flatMap((part) => part.ops.flatMap((op) => awaitedBy(op) ?? []));
+    return this.undoes === undefined ? ids : [...ids, this.undoes];
   }
 
   onApplied(board: string, seq: number): void {
     this.seqs.set(board, seq);
     for (const dependent of this.dependents) {
+      if (dependent.undoes === this.id) dependent.undoes = undefined;
       dependent.parts = dependent.parts.map((part) => ({
         board: part.board,
         ops: withVersions(part.ops, (id) =>
@@ -70,7 +79,7 @@ export class LocalEdit implements Edit {
   }
 
   toStored(): StoredEdit {
-    return { id: this.id, parts: this.parts, name: this.name };
+    return { id: this.id, parts: this.parts, name: this.name, undoes: this.undoes };
   }
 }
 

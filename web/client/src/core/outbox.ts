@@ -1,4 +1,4 @@
-import type { Applied, Edit, Outcome, Part } from "./api.ts";
+import type { Applied, BoardStatus, Edit, Outcome, Part } from "./api.ts";
 import type { Credentials } from "./credentials.ts";
 import { CLOSED, type Fleet } from "./fleet.ts";
 import { LocalEdit, withVersions } from "./local-edit.ts";
@@ -10,6 +10,8 @@ import { type Names, submit } from "./submission.ts";
 const MAX_UNANSWERED = 10_000;
 /** An edit's provisional version can still be resolved for this many later edits. */
 const MAX_REMEMBERED = 1_000;
+/** The API's limit. A far larger edit gets no answer at all, since its connection is closed. */
+const MAX_EDIT_BYTES = 256 * 1_024;
 
 export interface OutboxOwner {
   /** May add the conflicting objects to a rejection. */
@@ -17,6 +19,10 @@ export interface OutboxOwner {
   /** Called when an edit is added, and when one of its `seq`s becomes known. */
   onChange(edit: LocalEdit): void;
   onOutcome(edit: LocalEdit, outcome: Outcome): void;
+  /** The status of the board's live copy, if it is open. */
+  statusOf(board: string): BoardStatus | undefined;
+  /** Resolves once the board's copy can show its confirmed edits. Is undefined if it can now. */
+  caughtUp(board: string): Promise<void> | undefined;
 }
 
 /**
@@ -38,8 +44,13 @@ export class Outbox implements Names {
   readonly #owner: OutboxOwner;
   readonly #open = new Map<number, LocalEdit>();
   readonly #lastOnBoard = new Map<string, LocalEdit>();
-  /** The edits that may yet be resent, by name; this client's own are in the order of `n`. */
+  /** The edits that this client may yet resend, by name. */
   readonly #named = new Map<string, LocalEdit>();
+  /**
+   * This client's own names that the store may still hold, in the order of `n`. The next client would
+   * resend those, so they are not settled even if their outcomes are known here.
+   */
+  readonly #unsettled = new Set<Name>();
   readonly #seqsById = new Map<number, ReadonlyMap<string, number>>();
   readonly #seen = new Map<string, number>();
   #lastId = 0;
@@ -64,15 +75,21 @@ export class Outbox implements Names {
     for (const record of stored.toSorted((a, b) => a.id - b.id)) {
       const edit = new LocalEdit(record);
       this.#lastId = edit.id;
+      edit.isKept = true;
       if (edit.name) this.#named.set(keyOf(edit.name), edit);
       this.#enqueue(edit);
     }
   }
 
-  /** Queues an edit. If `outcome` is given, the edit ends with it and is never sent. */
-  add(parts: readonly Part[], outcome?: Outcome): Edit {
+  /**
+   * Queues an edit. If `outcome` is given, the edit ends with it and is never sent. If `undone` is
+   * given, the edit is sent only if that one is applied.
+   */
+  add(parts: readonly Part[], outcome?: Outcome, undone?: LocalEdit): Edit {
     // Copy through JSON: that is what the server will see, and the caller may change its objects.
     const edit = new LocalEdit({ id: ++this.#lastId, parts: JSON.parse(JSON.stringify(parts)) });
+    if (undone?.seqs.size === 0) edit.undoes = undone.id;
+    edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
     const early = outcome ?? this.#objection();
     if (early === undefined) {
       this.#enqueue(edit);
@@ -124,28 +141,38 @@ export class Outbox implements Names {
   }
 
   async rename(edit: LocalEdit, at: number): Promise<Name> {
-    if (edit.name) this.#named.delete(keyOf(edit.name));
+    const former = edit.name;
+    if (former) this.#named.delete(keyOf(former));
     const after = edit.boards.map((board) => this.seen(board));
     const name = { client: this.client, n: ++this.#lastN, at, after };
     edit.name = name;
     this.#named.set(keyOf(name), edit);
+    this.#unsettled.add(name);
     // Store the name before sending. Otherwise a reload could resend the edit under another name.
     await this.#store.write([edit.toStored()], []);
+    if (former) this.#unsettled.delete(former);
     return name;
   }
 
   settledFor(name: Name): number | undefined {
     if (name.client !== this.client) return undefined;
-    for (const { name: lowest } of this.#named.values()) {
-      if (lowest?.client === name.client) return lowest.n - 1;
-    }
-    return undefined;
+    const [lowest = name] = this.#unsettled;
+    return Math.min(lowest.n, name.n) - 1;
+  }
+
+  isStalled(edit: LocalEdit): boolean {
+    return edit.boards.some((board) => this.#owner.statusOf(board)?.kind === "stalled");
   }
 
   close(): void {
     const { reason, message } = CLOSED;
     for (const edit of [...this.#open.values()]) {
-      this.#end(edit, { status: "unknown", reason, message });
+      const seqs = Object.fromEntries(edit.seqs);
+      const isConfirmed = edit.isDecided && edit.seqs.size > 0;
+      this.#end(
+        edit,
+        isConfirmed ? { status: "confirmed", seqs } : { status: "unknown", reason, message },
+      );
     }
   }
 
@@ -170,23 +197,35 @@ export class Outbox implements Names {
     this.unanswered.invalidate();
     this.#owner.onChange(edit);
     void turn.then(async () => {
-      const outcome = orphaned(edit) ?? (await submit(this.#fleet, this, edit));
+      const outcome = orphaned(edit) ?? oversized(edit) ?? (await submit(this.#fleet, this, edit));
       if (outcome !== undefined) await this.#finish(edit, outcome);
     });
   }
 
   async #finish(edit: LocalEdit, outcome: Outcome): Promise<void> {
-    if (!edit.isPending()) return;
+    if (!edit.isPending() || edit.isDecided) return;
+    edit.isDecided = true;
     if (outcome.status === "confirmed") this.#remember(edit, outcome.seqs);
     const dependents = [...edit.dependents].map((dependent) => dependent.toStored());
     const explained = this.#owner.explain(outcome);
     const forgotten = this.#store.write(dependents, [edit.id]).then(
-      () => explained,
+      () => {
+        if (edit.name) this.#unsettled.delete(edit.name);
+        return explained;
+      },
       (error): Outcome => ({ status: "unknown", reason: "store", message: String(error) }),
     );
     // An edit that remains in the store might still be applied, even if it was rejected: once the
     // board has forgotten that, the next client sends it under a new name.
-    this.#end(edit, outcome.status === "confirmed" ? explained : await forgotten);
+    if (outcome.status !== "confirmed") return this.#end(edit, await forgotten);
+    // Whoever is told of the confirmation must find the edit in the state. It may not fit there
+    // until the watch has brought the edits that made room for it.
+    this.#owner.onChange(edit);
+    for (const board of edit.boards) {
+      const caughtUp = this.#owner.caughtUp(board);
+      if (caughtUp) await caughtUp;
+    }
+    this.#end(edit, explained);
   }
 
   #remember(edit: LocalEdit, seqs: Readonly<Record<string, number>>): void {
@@ -217,6 +256,13 @@ function orphaned(edit: LocalEdit): Outcome | undefined {
   if (edit.awaited().length === 0) return undefined;
   const message = "it builds on an earlier edit that was not applied";
   return { status: "rejected", board: edit.boards[0] ?? "", reason: "changed", message, hit: [] };
+}
+
+function oversized(edit: LocalEdit): Outcome | undefined {
+  const text = edit.parts.map((part) => JSON.stringify(part.ops)).join("");
+  if (new TextEncoder().encode(text).length <= MAX_EDIT_BYTES) return undefined;
+  const message = `an edit takes at most ${MAX_EDIT_BYTES} bytes`;
+  return { status: "failed", reason: "too_large", message };
 }
 
 function keyOf(name: { client: string; n: number }): string {

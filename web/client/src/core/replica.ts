@@ -1,6 +1,6 @@
 import type { Applied, PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
-import type { Copy, Model } from "./model.ts";
+import type { Conflict, Copy, Model } from "./model.ts";
 import type { Snapshot } from "./wire.ts";
 
 /**
@@ -23,6 +23,8 @@ export class Replica<State, Op> {
   readonly #overlay = new Set<LocalEdit>();
   /** Edits that had already been sent when a snapshot arrived, and so may be included in it. */
   readonly #unsure = new WeakSet<LocalEdit>();
+  /** The agreed state as it was at `seq`, with confirmed edits on top. */
+  #ahead: { seq: number; copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
   #rebased: { shown: Copy<State, Op>; pending: PendingPart<Op>[] } | undefined;
 
   constructor(board: string, model: Model<State, Op>) {
@@ -38,6 +40,7 @@ export class Replica<State, Op> {
   /** Throws if the state is not of this model. */
   onSnapshot(snapshot: Snapshot): void {
     this.#agreed = this.#model.load(snapshot.state);
+    if (this.expected !== undefined) this.#ahead = undefined;
     for (const edit of this.#overlay) {
       const sentAfter = edit.name?.after[edit.boards.indexOf(this.#board)];
       if (sentAfter !== undefined && sentAfter < snapshot.seq) this.#unsure.add(edit);
@@ -65,29 +68,62 @@ export class Replica<State, Op> {
     this.#rebased = undefined;
   }
 
+  /**
+   * Puts the confirmed edits that the watch has yet to bring on top of the agreed state, and returns
+   * whether they fit. One may not, since it was ordered after edits that this copy lacks. Then the
+   * latest state in which they did fit stays on show, so that no confirmed edit disappears.
+   */
+  showConfirmed(): boolean {
+    const confirmed: LocalEdit[] = [];
+    for (const edit of this.#overlay) {
+      if (this.seq < 0 || !edit.seqs.has(this.#board)) break;
+      confirmed.push(edit);
+    }
+    if (confirmed.length === 0) {
+      this.#ahead = undefined;
+      return true;
+    }
+    const kept = this.#ahead?.seq === this.seq ? this.#ahead : undefined;
+    const ahead = kept ?? { seq: this.seq, copy: this.#agreed.fork(), edits: new Set() };
+    const misfit = confirmed.find((edit) => {
+      if (ahead.edits.has(edit)) return false;
+      if (this.#put(edit, ahead.copy)) return true;
+      ahead.edits.add(edit);
+      return false;
+    });
+    if (misfit === undefined || !this.#ahead?.edits.has(misfit)) this.#ahead = ahead;
+    return misfit === undefined;
+  }
+
   rebased(): { readonly shown: Copy<State, Op>; readonly pending: readonly PendingPart<Op>[] } {
     if (this.#rebased) return this.#rebased;
-    const shown = this.#overlay.size === 0 ? this.#agreed : this.#agreed.fork();
+    this.showConfirmed();
+    const ahead = this.#ahead;
+    const shown = this.#overlay.size === 0 ? this.#agreed : (ahead?.copy ?? this.#agreed).fork();
     const pending = [...this.#overlay].map((edit) => {
-      const ops = edit.opsOn(this.#board) as readonly Op[];
-      const seq = edit.seqs.get(this.#board);
-      const mayBeIn = seq === undefined && this.#unsure.has(edit);
-      if (this.seq < 0 || (mayBeIn && !this.#model.idempotent)) {
-        return { edit, ops, conflict: undefined };
-      }
-      try {
-        const conflict = shown.check(ops);
-        if (conflict) return { edit, ops, conflict };
-        if (!mayBeIn) edit.inverses.set(this.#board, shown.inverse(ops));
-        shown.apply(ops, seq ?? -edit.id);
-        return { edit, ops, conflict: undefined };
-      } catch (error) {
-        // The server will reject the edit with a reason. Until then it must not break the view.
-        return { edit, ops, conflict: { reason: "malformed", message: String(error), hit: [] } };
-      }
+      const conflict = ahead?.edits.has(edit) ? undefined : this.#put(edit, shown);
+      return { edit, ops: edit.opsOn(this.#board) as readonly Op[], conflict };
     });
     this.#rebased = { shown, pending };
     return this.#rebased;
+  }
+
+  /** Applies one of this client's edits to a copy, unless it conflicts. */
+  #put(edit: LocalEdit, copy: Copy<State, Op>): Conflict | undefined {
+    const ops = edit.opsOn(this.#board) as readonly Op[];
+    const seq = edit.seqs.get(this.#board);
+    const mayBeIn = seq === undefined && this.#unsure.has(edit);
+    if (this.seq < 0 || (mayBeIn && !this.#model.idempotent)) return undefined;
+    try {
+      const conflict = copy.check(ops);
+      if (conflict) return conflict;
+      if (!mayBeIn) edit.inverses.set(this.#board, copy.inverse(ops));
+      copy.apply(ops, seq ?? -edit.id);
+      return undefined;
+    } catch (error) {
+      // The server will reject the edit with a reason. Until then it must not break the view.
+      return { reason: "malformed", message: String(error), hit: [] };
+    }
   }
 
   #arriveAt({ seq, hash }: { seq: number; hash: string }, agrees: boolean): void {

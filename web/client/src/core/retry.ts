@@ -8,6 +8,8 @@ const FIRST_DELAY_MILLIS = 10;
 const EARLY_DELAY_MILLIS = 100;
 const MAX_DELAY_MILLIS = 3_000;
 
+const MAX_GRACE_MILLIS = 600_000;
+
 const MAX_TOKENS = 50;
 const TOKENS_PER_SUCCESS = 0.2;
 /** The time in which one token is added, whatever happens. */
@@ -105,6 +107,8 @@ export class Retries {
   readonly #notBefore: () => number;
   readonly #deadline: number;
   #hasToken = false;
+  /** Since when every attempt has been lost to a silent server. */
+  #silentSince: number | undefined;
 
   /**
    * @param notBefore gives the time before which the client should not connect again
@@ -125,6 +129,25 @@ export class Retries {
 
   get failures(): number {
     return this.#backoff.failures;
+  }
+
+  /**
+   * How long the next attempt's answer may take to arrive. The earlier ones may have been only
+   * large, and on a slow link, so each attempt gets more time than all of those had.
+   */
+  get graceMillis(): number {
+    const now = this.#environment.now();
+    return Math.min(MAX_GRACE_MILLIS, 2 * (now - (this.#silentSince ?? now)));
+  }
+
+  /** Notes that an attempt was sent, and that its server then fell silent. */
+  onSilence(): void {
+    this.#silentSince ??= this.#environment.now();
+  }
+
+  /** Notes that a server has answered an attempt, if only with a refusal. */
+  onHeard(): void {
+    this.#silentSince = undefined;
   }
 
   /** Waits until the next attempt may be made. */

@@ -21,7 +21,10 @@ export interface Options {
   readonly discover?: boolean;
   /** How long a ping may go unanswered before the server's work goes to another. Default 700. */
   readonly silenceMs?: number;
-  /** How long to retry a read, or an edit that is known to have had no effect. Default 30 s. */
+  /**
+   * How long to retry a read, or an edit that is known to have had no effect. Default 30 s. An edit
+   * of an open board, or one from the store, also waits for an outage to end.
+   */
   readonly patienceMs?: number;
 }
 
@@ -55,6 +58,8 @@ export class Session implements Client {
         for (const board of edit.boards) this.#live(board)?.onLocalChange(edit);
       },
       onOutcome: (edit, outcome) => tellEach(fleet.environment, this.#listeners, edit, outcome),
+      statusOf: (board) => this.#live(board)?.status(),
+      caughtUp: (board) => this.#live(board)?.caughtUp(),
     });
     this.connection = fleet.connection;
     this.unanswered = this.#outbox.unanswered;
@@ -93,6 +98,10 @@ export class Session implements Client {
   }
 
   edit(...parts: readonly Part[]): Edit {
+    return this.#edit(parts);
+  }
+
+  #edit(parts: readonly Part[], undone?: LocalEdit): Edit {
     if (new Set(parts.map((part) => part.board)).size < parts.length) {
       throw new Error("an edit names each board once; put its operations in one part");
     }
@@ -101,7 +110,8 @@ export class Session implements Client {
       return kind === "stalled" || kind === "failed";
     });
     const message = `${shut?.board} is read-only, since no server within reach can edit it`;
-    return this.#outbox.add(parts, shut && { status: "failed", reason: "read_only", message });
+    const refusal: Outcome | undefined = shut && { status: "failed", reason: "read_only", message };
+    return this.#outbox.add(parts, refusal, undone);
   }
 
   undo(edit: Edit): Edit {
@@ -119,7 +129,7 @@ export class Session implements Client {
       if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
       if (ops.length > 0) parts.push({ board, ops });
     }
-    if (parts.length > 0) return this.edit(...parts);
+    if (parts.length > 0) return this.#edit(parts, edit as LocalEdit);
     const message = "the edit changed nothing";
     return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
   }

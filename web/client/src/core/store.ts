@@ -19,6 +19,8 @@ export interface StoredEdit {
   readonly parts: readonly Part[];
   /** Present if it may have been sent. */
   readonly name?: Name | undefined;
+  /** The id of the edit that this one undoes, until that edit is known to have been applied. */
+  readonly undoes?: number | undefined;
 }
 
 /** The idempotency key of an edit, which lets the servers recognise a resend. */

@@ -2,7 +2,7 @@ import type { Applied, Outcome } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Name } from "./store.ts";
-import { type Denial, isRetryable, type Snapshot, type Verdict } from "./wire.ts";
+import { type Denial, isRetryable, type Ok, type Snapshot, type Verdict } from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
@@ -16,6 +16,8 @@ export interface Names {
   rename(edit: LocalEdit, at: number): Promise<Name>;
   /** Returns the `settled` value to send with a request under this name. */
   settledFor(name: Name): number | undefined;
+  /** Whether the live copy of one of the edit's boards is stalled. */
+  isStalled(edit: LocalEdit): boolean;
 }
 
 /**
@@ -23,7 +25,8 @@ export interface Names {
  *
  * `patienceMs` limits only an edit that is known to have had no effect. Once an attempt has gone
  * unanswered, the edit is resent under the same name for as long as it takes. Giving up would
- * leave the outcome unknown, and would let the next edit overtake this one.
+ * leave the outcome unknown, and would let the next edit overtake this one. For an edit that is
+ * kept, the patience also starts again after an outage.
  */
 export async function submit(
   fleet: Fleet,
@@ -32,9 +35,11 @@ export async function submit(
 ): Promise<Outcome | undefined> {
   const { environment } = fleet;
   let deadline = environment.now() + fleet.settings.patienceMs;
-  const hasPatience = () => {
-    // The time that a user takes to sign in again must not cost them their edits.
-    if (fleet.awaitsToken()) deadline = environment.now() + fleet.settings.patienceMs;
+  const hasPatience = ({ reason }: { reason: string }) => {
+    const isOutage = reason === "unreachable" || reason === "no_majority" || names.isStalled(edit);
+    // The time that a user takes to sign in again must not cost them their edits either.
+    if (fleet.awaitsToken() || (edit.isKept && isOutage))
+      deadline = environment.now() + fleet.settings.patienceMs;
     return environment.now() < deadline;
   };
   const retries = fleet.retries(deadline);
@@ -44,15 +49,14 @@ export async function submit(
   // A stored edit that already has a name may have been sent by the previous client.
   let name = edit.name;
   let inDoubt = name !== undefined;
-  const inherited = name;
 
   while (edit.isPending()) {
     if (name === undefined) {
       const at = fleet.time();
       if (at === undefined) {
-        const answer = await fleet.ask(decider, { type: "ping" }, retries);
-        if (!isRetryable(answer)) continue;
-        if (!hasPatience()) return ended("failed", answer);
+        const answer = await fleet.ask<Ok<object>>(decider, { type: "ping" }, retries);
+        if (answer.status === "ok") continue;
+        if (!isRetryable(answer) || !hasPatience(answer)) return ended("failed", answer);
         await retries.pause();
         continue;
       }
@@ -75,21 +79,21 @@ export async function submit(
         return { status: "rejected", board, reason, message, hit: [] };
       }
       // This outcome is final for this name, so it is safe to retry under a new one.
-      if (!hasPatience()) return ended("failed", answer);
+      if (!hasPatience(answer)) return ended("failed", answer);
       name = undefined;
       inDoubt = false;
       await retries.pause(answer.retryAfterMs);
     } else if (isRetryable(answer)) {
       // A refusal says nothing about earlier attempts, so it never clears `inDoubt`.
       inDoubt ||= answer.status === "unknown";
-      if (!inDoubt && !hasPatience()) return ended("failed", answer);
+      if (!inDoubt && !hasPatience(answer)) return ended("failed", answer);
       await retries.pause(answer.retryAfterMs);
     } else if (!inDoubt) {
       // The timestamp is wrong if this machine has slept, or the servers' clocks have been set,
       // since the client last received the servers' time.
       const isExpired = answer.reason === "expired";
       const mayBeAhead = answer.reason === "malformed";
-      if (!(isExpired || mayBeAhead) || !hasPatience()) return ended("failed", answer);
+      if (!(isExpired || mayBeAhead) || !hasPatience(answer)) return ended("failed", answer);
       await fleet.ask(decider, { type: "ping" }, retries);
       const isAhead = at - (fleet.time() ?? at) > MAX_AHEAD_MILLIS / 2;
       if (!isExpired && !isAhead) return ended("failed", answer);
@@ -97,8 +101,10 @@ export async function submit(
       await retries.pause();
     } else if (answer.reason === "expired") {
       const outcome = await searchHistory(fleet, names.subject, edit, name, answer);
-      if (outcome?.status === "failed" && name === inherited) {
-        // The edit expired while no client was running. Its old name can never be applied.
+      if (outcome?.status === "failed" && edit.isKept) {
+        // The edit expired in an outage, or while no client was running. Its old name can never be
+        // applied.
+        deadline = environment.now() + fleet.settings.patienceMs;
         name = undefined;
         inDoubt = false;
       } else if (outcome !== undefined) {
@@ -107,7 +113,7 @@ export async function submit(
       await retries.pause();
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
-      if (!hasPatience()) return ended("unknown", answer);
+      if (!hasPatience(answer)) return ended("unknown", answer);
       fleet.moveOn(decider, fleet.linkFor(decider));
       await retries.pause();
     }

@@ -85,7 +85,7 @@ export function indexedDbStore(
 
       tab.setItem(key, JSON.stringify([shelf]));
       for (const edit of edits) shelved.add(edit.id);
-      return edits.map(({ id, parts, name }) => ({ id, parts, name }));
+      return edits.map(({ id, parts, name, undoes }) => ({ id, parts, name, undoes }));
     },
 
     async write(put, remove) {
@@ -121,7 +121,8 @@ function renumbered(rows: readonly Row[]): Row[] {
         board,
         ops: withVersions(ops, (id) => -(id + shift)),
       }));
-      merged.push({ ...row, id: row.id + shift, parts });
+      const undoes = row.undoes === undefined ? undefined : row.undoes + shift;
+      merged.push({ ...row, id: row.id + shift, parts, undoes });
     }
   }
   return merged;

@@ -65,6 +65,10 @@ export class ModelCluster {
   sequencer: ServerName | undefined;
   /** How far behind the answers a watch may be. */
   watchLagMillis = 1;
+  /** How long a connection takes to open. */
+  dialMillis = 1;
+  /** How long a message that holds a board's state keeps its connection busy. */
+  snapshotMillis = 0;
 
   readonly #world: World;
   clockErrorMillis = 0;
@@ -147,7 +151,7 @@ export class ModelCluster {
     };
     this.#connections.add(connection);
     if (this.health[server] === "dead") this.#break(connection);
-    else this.#world.after(1, () => connection.open && listener.onOpen());
+    else this.#world.after(this.dialMillis, () => connection.open && listener.onOpen());
     const inbox: string[] = [];
     return {
       send: (text) => {
@@ -287,11 +291,12 @@ export class ModelCluster {
 
   #send(connection: Connection, message: Record<string, unknown>): void {
     if (connection.frame.push(this.tamper(message)) > 1) return;
-    this.#whenRunning(connection, () => {
+    const deliver = () => {
       const frame = connection.frame.splice(0);
       if (connection.open)
         connection.listener.onText(JSON.stringify(frame.length > 1 ? frame : frame[0]));
-    });
+    };
+    this.#whenRunning(connection, deliver, 1 + ("state" in message ? this.snapshotMillis : 0));
   }
 
   #break(connection: Connection): void {

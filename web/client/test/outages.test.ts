@@ -1,0 +1,104 @@
+import { beforeEach, describe, expect, test } from "vitest";
+import { json } from "../src/models/json/index.ts";
+import { type ModelCluster, SERVERS } from "./support/model-cluster.ts";
+import { World } from "./support/world.ts";
+
+const APPEND = { op: "add", path: "/-", value: 1 } as const;
+
+let world: World;
+let cluster: ModelCluster;
+
+beforeEach(() => {
+  world = new World();
+  cluster = world.cluster;
+  cluster.create("notes", json, []);
+});
+
+function setAll(health: Parameters<ModelCluster["set"]>[1]): void {
+  for (const server of SERVERS) cluster.set(server, health);
+}
+
+async function openNotes(discover = true) {
+  const notes = (await world.connect("ines", { discover })).open("notes", json);
+  await world.run(20);
+  return notes;
+}
+
+describe("a pending edit of an open board", () => {
+  test.each(["dead", "cut off"] as const)("waits while all servers are %s", async (health) => {
+    const notes = await openNotes();
+    setAll(health);
+    const edit = notes.edit(APPEND);
+    await world.run(600_000);
+    setAll("up");
+    await world.run(30_000);
+
+    expect(edit.state).toEqual({ status: "confirmed", seqs: { notes: 1 } });
+  });
+
+  test.each(["lost", "unanswered"] as const)(
+    "is applied once if it was %s, and expired in an outage",
+    async (fate) => {
+      const notes = await openNotes();
+      cluster.fate = () => {
+        setAll("dead");
+        return fate;
+      };
+      const edit = notes.edit(APPEND);
+      await world.run(400_000);
+      cluster.fate = () => "served";
+      setAll("up");
+      await world.run(30_000);
+
+      expect(edit.state).toEqual({ status: "confirmed", seqs: { notes: 1 } });
+      expect(cluster.board("notes").seq).toBe(1);
+    },
+  );
+});
+
+describe.each([true, false])("on a slow link, with discovery %s,", (discover) => {
+  test.each([800, 5_000])("a connection that takes %d ms to open is used", async (millis) => {
+    cluster.dialMillis = millis;
+    const notes = await openNotes(discover);
+    await world.run(15_000);
+
+    expect(notes.current().status).toEqual({ kind: "live" });
+  });
+
+  test.each([14_000, 120_000])("a snapshot that takes %d ms to arrive is loaded", async (ms) => {
+    cluster.snapshotMillis = ms;
+    const notes = await openNotes(discover);
+
+    await world.until(() => notes.current().status.kind === "live", 10 * ms);
+  });
+});
+
+test("a board that is in doubt is live again after an outage", async () => {
+  const notes = await openNotes();
+  setAll("dead");
+  await world.run(4_000);
+  const inDoubt = { type: "answer", status: "refused", reason: "in_doubt", message: "" };
+  cluster.tamper = (it) => ("state" in it ? { ...inDoubt, ref: it.ref } : it);
+  setAll("up");
+  await world.run(10_000);
+
+  expect(notes.current().status).toEqual({ kind: "live" });
+});
+
+test("promises settle once a token that cannot be renewed has expired", async () => {
+  const ines = await world.connect("ines", { token: world.token("ines", 10_000) });
+  cluster.fate = () => {
+    setAll("dead");
+    return "lost";
+  };
+  const sent = ines.edit({ board: "notes", ops: [APPEND] });
+  await world.run(12_000);
+  setAll("up");
+  const unsent = ines.edit({ board: "other", ops: [APPEND] });
+  const notes = ines.open("notes", json);
+  await world.run(40_000);
+
+  expect(sent.state).toMatchObject({ status: "unknown", reason: "unauthorized" });
+  expect(unsent.state).toMatchObject({ status: "failed", reason: "unauthorized" });
+  expect(notes.current().status).toMatchObject({ kind: "failed", reason: "unauthorized" });
+});

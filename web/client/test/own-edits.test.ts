@@ -1,0 +1,123 @@
+import { beforeEach, describe, expect, test } from "vitest";
+import type { Client, Edit } from "../src/index.ts";
+import { amend, berthPlan, book, cancel } from "../src/models/berth-plan/index.ts";
+import { json } from "../src/models/json/index.ts";
+import type { ModelCluster } from "./support/model-cluster.ts";
+import { ModelDisk, World } from "./support/world.ts";
+
+const STAY = { berth: "B1", start: 0, end: 10 };
+const AURORA = { id: "aurora", vessel: "", cranes: [], note: "", version: 0, ...STAY };
+
+let world: World;
+let cluster: ModelCluster;
+let ines: Client;
+
+beforeEach(async () => {
+  world = new World();
+  cluster = world.cluster;
+  cluster.create("north", berthPlan, { berths: ["B1"], cranes: [], calls: { aurora: AURORA } });
+  cluster.create("notes", json, {});
+  ines = await world.connect("ines");
+});
+
+/** Applies a colleague's edit, of which no watch is told for now. */
+function omarEdits(board: string, ...ops: unknown[]): void {
+  const n = cluster.board(board).seq + 1;
+  cluster.board(board).apply({ board, subject: "omar", client: "o", n, ops, with: [] });
+}
+
+async function outcomeOf(edit: Edit) {
+  await world.until(() => edit.state.status !== "pending");
+  return edit.state;
+}
+
+describe("undoing a pending edit", () => {
+  test("changes nothing if that edit is rejected", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    omarEdits("north", cancel(AURORA));
+
+    const undoing = ines.undo(north.edit(cancel(AURORA)));
+
+    expect(await outcomeOf(undoing)).toMatchObject({ status: "rejected", reason: "changed" });
+    expect(cluster.board("north").seq).toBe(1);
+  });
+
+  test.each([
+    ["rejected", 1],
+    ["confirmed", 2],
+  ])("is %s after a reload, as that edit is", async (status, seq) => {
+    const disk = new ModelDisk(world);
+    const before = await world.connect("ines", { store: disk.open() });
+    const north = before.open("north", berthPlan);
+    await world.run(20);
+    if (status === "rejected") omarEdits("north", cancel(AURORA));
+    cluster.fate = () => "refused";
+    before.undo(north.edit(cancel(AURORA)));
+    await world.run(20);
+    before.close();
+
+    cluster.fate = () => "served";
+    const after = await world.connect("ines", { store: disk.open() });
+    const restored = after.unanswered.current();
+    await world.run(1_000);
+
+    expect(restored.map((edit) => edit.state.status)).toEqual([status, status]);
+    expect(cluster.board("north").seq).toBe(seq);
+  });
+});
+
+describe("a confirmed edit is in the state though the watch is behind", () => {
+  beforeEach(() => {
+    cluster.watchLagMillis = 1_000;
+  });
+
+  test("if it takes a berth that a colleague has just freed", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    omarEdits("north", cancel(AURORA));
+
+    expect(await outcomeOf(north.edit(book({ id: "mine", ...STAY })))).toHaveProperty("seqs");
+    expect([...north.current().state.calls.keys()]).toEqual(["mine"]);
+  });
+
+  test("if it writes to an object that a colleague has just made", async () => {
+    const notes = ines.open("notes", json);
+    await world.run(20);
+    omarEdits("notes", { op: "add", path: "/a", value: {} });
+
+    await outcomeOf(notes.edit({ op: "add", path: "/a/b", value: 1 }));
+    expect(notes.current().state).toEqual({ a: { b: 1 } });
+  });
+
+  test("and stays while the watch passes a state in which it does not fit", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    omarEdits("north", amend(AURORA, { end: 30 }));
+    omarEdits("north", { op: "cancel", id: "aurora" });
+    // The watch gets only the first of those edits.
+    cluster.tamper = (it) => (it.type === "edit" && it.seq !== 1 ? { type: "nothing" } : it);
+
+    await outcomeOf(north.edit(book({ id: "mine", berth: "B1", start: 20, end: 30 })));
+    await world.run(1_000);
+
+    expect(north.current().seq).toBe(1);
+    expect([...north.current().state.calls.keys()]).toContain("mine");
+  });
+});
+
+test("an edit that is too large fails unsent, and the next one is applied", async () => {
+  const add = (value: unknown) => ({ board: "notes", ops: [{ op: "add", path: "/a", value }] });
+  const edits = [ines.edit(add("x".repeat(9_000_000))), ines.edit(add(1))];
+  await world.run(100);
+
+  expect(edits.map((edit) => edit.state)).toMatchObject([{ reason: "too_large" }, { seqs: {} }]);
+  expect(cluster.requests("edit")).toHaveLength(1);
+});
+
+test("a request begins with its `ref`, which a server repeats even if it cannot parse the rest", async () => {
+  ines.edit({ board: "notes", ops: [] });
+  await world.run(100);
+
+  expect(new Set(cluster.received.map((it) => Object.keys(it)[0]))).toEqual(new Set(["ref"]));
+});
