@@ -271,6 +271,7 @@ class DirectoryLossTest extends FleetScenario {
   @Test
   void groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss() {
     fleet = SimulatedFleet.unchecked(11, FleetLayout.of(9));
+    fleet.world().losses().expectRivalOrders();
     fleet.foundCluster();
     fleet.runFor(MOMENT);
     fleet.crash(B);

@@ -75,9 +75,19 @@ public final class AcceptedLosses implements Observer {
   /** The commands that may have taken effect, by call. */
   private final Map<Integer, Command.AcceptLoss> commands = new HashMap<>();
 
+  private boolean expectsRivalOrders;
+
   /** Creates the checker, which must receive each event before the other checkers do. */
   public AcceptedLosses(Consumer<Consumer<Observer>> everyone) {
     this.everyone = everyone;
+  }
+
+  /**
+   * Turns this checker off, for a scenario in which two sides of a group go on separately. Neither
+   * order is then the lost one, and the scenario must check for itself which of them prevails.
+   */
+  public void expectRivalOrders() {
+    expectsRivalOrders = true;
   }
 
   /**
@@ -227,6 +237,7 @@ public final class AcceptedLosses implements Observer {
         order.positions.getOrDefault(copy.server(), requireNonNullElse(resumed, position - 1));
     Map.Entry<Long, Delivery> next = order.deliveries.higherEntry(kept);
     if (next != null
+        && !expectsRivalOrders
         && order.survivors.contains(copy.server())
         && (next.getKey() != position || !next.getValue().content.equals(content))) {
       requireHeldByNobody(copy, order, kept, next.getValue());
