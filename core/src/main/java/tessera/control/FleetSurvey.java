@@ -2,13 +2,16 @@ package tessera.control;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -38,6 +41,9 @@ public final class FleetSurvey {
 
   /** Beyond this many in one answer, replicas are left out. */
   private static final int MAX_REPLICAS = 50_000;
+
+  /** The pause before silent servers are asked again. */
+  private static final long RETRY_MILLIS = 100;
 
   /** The findings of a survey through relays, and the relays that did not report back. */
   record Relayed(Report.Findings findings, List<ServerId> failedRelays) {}
@@ -70,6 +76,22 @@ public final class FleetSurvey {
   }
 
   /**
+   * Like {@link #gather}, but asks the awaited servers again and again until they have answered or
+   * the time is up. One round gives up on a suspected server at once, and a server is also
+   * suspected while it is merely late, and for a moment after a partition has healed.
+   */
+  void gatherPatiently(
+      List<ServerId> servers,
+      List<Subject> subjects,
+      long timeoutMillis,
+      Predicate<ServerId> isAwaited,
+      Consumer<Report.Findings> done) {
+    long deadlineNanos = deadlines.nanos() + MILLISECONDS.toNanos(timeoutMillis);
+    var patient = new PatientSurvey(subjects, deadlineNanos, isAwaited, done);
+    patient.ask(servers);
+  }
+
+  /**
    * Has each relay survey the silent servers, which may be cut off from this server only, and adds
    * what they find to the earlier findings. A server may thus be reported more than once.
    */
@@ -98,6 +120,11 @@ public final class FleetSurvey {
     return Stream.concat(servers.stream(), addresses.unlistedPeers().stream()).distinct().toList();
   }
 
+  static List<ServerId> silentAmong(List<ServerId> asked, Report.Findings findings) {
+    Set<ServerId> answered = findings.vitals().stream().map(Report.Vitals::server).collect(toSet());
+    return asked.stream().filter(server -> !answered.contains(server)).toList();
+  }
+
   /** Whether replicas may have been left out, so that a missing one proves nothing. */
   static boolean isTruncated(Report.Findings findings) {
     return findings.replicas().size() >= MAX_REPLICAS;
@@ -121,6 +148,46 @@ public final class FleetSurvey {
         new Request.Barrier(board.name()),
         deadlines.nanos() + MILLISECONDS.toNanos(timeoutMillis),
         reply -> hasMajority.accept(reply.answer() instanceof Answer.Reached));
+  }
+
+  private final class PatientSurvey {
+    private final List<Subject> subjects;
+    private final long deadlineNanos;
+    private final Predicate<ServerId> isAwaited;
+    private final Consumer<Report.Findings> done;
+    private final List<Report.Vitals> vitals = new ArrayList<>();
+    private final List<Report.Replica> replicas = new ArrayList<>();
+
+    PatientSurvey(
+        List<Subject> subjects,
+        long deadlineNanos,
+        Predicate<ServerId> isAwaited,
+        Consumer<Report.Findings> done) {
+      this.subjects = subjects;
+      this.deadlineNanos = deadlineNanos;
+      this.isAwaited = isAwaited;
+      this.done = done;
+    }
+
+    void ask(List<ServerId> servers) {
+      gather(servers, subjects, leftMillis(), findings -> onRound(servers, findings));
+    }
+
+    private void onRound(List<ServerId> asked, Report.Findings findings) {
+      vitals.addAll(findings.vitals());
+      findings.replicas().stream().limit(MAX_REPLICAS - replicas.size()).forEach(replicas::add);
+      List<ServerId> silent = silentAmong(asked, findings).stream().filter(isAwaited).toList();
+      if (silent.isEmpty() || leftMillis() < 2 * RETRY_MILLIS) {
+        done.accept(new Report.Findings(vitals, replicas));
+      } else {
+        silent.forEach(addresses.links()::hurry);
+        deadlines.after(MILLISECONDS.toNanos(RETRY_MILLIS), () -> ask(silent));
+      }
+    }
+
+    private long leftMillis() {
+      return Math.max(0, NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()));
+    }
   }
 
   private final class PendingSurvey {

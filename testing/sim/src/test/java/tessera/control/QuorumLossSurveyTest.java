@@ -110,7 +110,7 @@ class QuorumLossSurveyTest extends FleetScenario {
 
     Submission order = giveUpThroughA();
     cutFromA(B, C);
-    fleet.runFor(Duration.ofMillis(600));
+    fleet.runUntil(order::isAnswered);
     fleet.heal();
 
     assertRefused(order, board, "only [B, C] can reach");
@@ -161,6 +161,61 @@ class QuorumLossSurveyTest extends FleetScenario {
     order(loss("north", B, C), A);
 
     confirm(board, A);
+  }
+
+  @Test
+  void serversThatAreLateAreNotSilent() {
+    beginWithBoard(6);
+    status(A);
+    fleet.pause(B, C, D, E, F);
+
+    Submission asked = sendThroughA(new Command.Status());
+    fleet.runFor(Duration.ofMillis(1_500));
+    fleet.heal();
+
+    fleet.runUntil(asked::isAnswered);
+    assertThat(((Report.Fleet) asked.lastAnswer()).silent()).isEmpty();
+    assertThat(((Report.Fleet) asked.lastAnswer()).troubles()).isEmpty();
+  }
+
+  @Test
+  void aWorkingBoardIsNotGivenUpJustAfterAPartitionHasHealed() {
+    begin(7, 5);
+    var board = fleet.createBoard("north", A, B, C, D, E);
+    fleet.settle();
+    cutFromA(B, C, D, E);
+    fleet.restart(A, B, C, D, E);
+    confirm(board, D);
+    fleet.runFor(Duration.ofSeconds(30));
+    assertThat(status(A).silent()).containsExactly(B, C, D, E);
+
+    fleet.heal();
+
+    assertRefused(sendThroughA(loss("north", B, C, D, E)), board, "has a majority");
+  }
+
+  @Test
+  void aLossIsNotAcceptedInTooShortATimeToHearAnyone() {
+    SimulatedBoard board = beginWithBoard(6);
+    fleet.pause(D, E, F);
+    Submission order =
+        fleet
+            .planner("admin")
+            .withTimeout(Duration.ofMillis(200))
+            .withAttempts(1)
+            .send(loss("north", D, E, F), A);
+    fleet.runFor(Duration.ofMillis(300));
+    fleet.heal();
+
+    assertRefused(order, board, "at least a second");
+  }
+
+  private Submission sendThroughA(Command command) {
+    return fleet
+        .planner("admin")
+        .withTimeout(Duration.ofSeconds(5))
+        .withAttempts(1)
+        .send(command, A);
   }
 
   private SimulatedBoard beginWithBoard(int servers) {
