@@ -1,5 +1,6 @@
 package tessera.node;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -24,8 +25,7 @@ class DivergedDirectoryTest {
 
   @Test
   void mirrorsOutliveAnEditFromADivergedReplica() {
-    fleet.foundCluster();
-    fleet.directory().on(C).replica().tamperWithDirectory();
+    corruptTheDirectoryOnC();
 
     fleet.createBoard("north", D, E, F);
 
@@ -36,8 +36,7 @@ class DivergedDirectoryTest {
 
   @Test
   void aMirrorThatBeganFromADivergedSnapshotIsMended() {
-    fleet.foundCluster();
-    fleet.directory().on(C).replica().tamperWithDirectory();
+    corruptTheDirectoryOnC();
 
     // Only C can give D its first snapshot.
     fleet.network().cut(D, B);
@@ -53,5 +52,14 @@ class DivergedDirectoryTest {
     fleet.heal();
     fleet.settle();
     assertThat(fleet.server(D).metric("mirror_resyncs_total")).isPositive();
+  }
+
+  /**
+   * An edit that is still in flight would expose the corruption before any mirror has copied it.
+   */
+  private void corruptTheDirectoryOnC() {
+    fleet.foundCluster();
+    fleet.runFor(ofSeconds(1));
+    fleet.directory().on(C).replica().tamperWithDirectory();
   }
 }

@@ -229,6 +229,10 @@ final class InstalledRosters implements Observer {
         "%s erased itself, though on %s",
         copy,
         installed);
+    if (wasDeclaredLost(copy)) {
+      // A replica that learns of the loss and retires in one turn is never seen to believe it.
+      declaredLostIn.putIfAbsent(holder, copy.incarnation());
+    }
     Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
     if (next != null
         && !hasKeptItsWord(holder, next.view())
