@@ -1,8 +1,14 @@
 package tessera.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.util.NetUtil;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,6 +70,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Commands print JSON, which must not depend on a locale that cron or a container leaves unset.
+    System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     var commands =
         new CommandLine(new Main())
             .addSubcommand(new DevCommand())
@@ -96,7 +104,12 @@ public final class Main {
                   return CommandLine.ExitCode.SOFTWARE;
                 });
     try {
-      System.exit(commands.execute(completed(args, commands)));
+      int status = commands.execute(completed(args, commands));
+      if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
+        Logging.printError("the output could not be written");
+        status = CommandLine.ExitCode.SOFTWARE;
+      }
+      System.exit(status);
     } catch (StartupException mistake) {
       Logging.printError(String.valueOf(mistake.getMessage()));
       System.exit(CommandLine.ExitCode.USAGE);
@@ -106,6 +119,11 @@ public final class Main {
   private static String[] completed(String[] args, CommandLine commands) {
     if (args.length == 0) {
       return new String[] {"--help"};
+    }
+    // The JVM decodes arguments by the locale, and replaces the bytes that mean nothing in it.
+    if (Arrays.stream(args).anyMatch(word -> word.contains("\uFFFD"))) {
+      throw new StartupException(
+          "an argument has characters that this locale lacks; set LC_ALL=C.UTF-8, and try again");
     }
     var words = new ArrayList<>(List.of(args));
     CommandLine command = commands.getSubcommands().get(args[0]);

@@ -1,0 +1,78 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+
+/** What a command prints is whole and right, or else the command fails. */
+@EnabledOnOs(OS.LINUX)
+final class CommandOutputTest {
+  @TempDir(cleanup = ON_SUCCESS)
+  private Path dir;
+
+  @Test
+  void aCommandFailsIfItsOutputCannotBeWritten() throws Exception {
+    Files.writeString(dir.resolve("secret"), "x".repeat(32));
+
+    try (var token = shell("$0 token --secret-file secret --subject ines >/dev/full")) {
+      assertThat(token.exitCode()).isOne();
+      assertThat(token.err()).contains("the output could not be written");
+    }
+  }
+
+  @Test
+  void anArgumentThatTheLocaleCannotDecodeIsRefused() throws Exception {
+    Files.writeString(dir.resolve("secret"), "x".repeat(32));
+
+    try (var token = shell("LC_ALL=C $0 token --secret-file secret --subject $'\\xc3\\x85sa'")) {
+      assertThat(token.exitCode()).isEqualTo(2);
+      assertThat(token.err()).contains("this locale lacks");
+    }
+  }
+
+  @Test
+  void jsonIsPrintedAsUtf8InAnyLocale() throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.found();
+      ProcessCluster.Server s1 = cluster.server("s1");
+      s1.http.insist("PUT", "/v1/boards/north", "{'app': 'json', 'init': ['Kaj Å']}");
+      s1.http.insist("DELETE", "/v1/boards/north", "");
+      Await.until(
+          "the replica is set aside",
+          () -> !s1.http.insist("GET", "/v1/replicas", "").text().contains("north"));
+      // This board is logged after the erasure, which is therefore on the disk too.
+      s1.http.insist("PUT", "/v1/boards/south", "{'app': 'json', 'init': []}");
+      Await.until(
+          "the later board is logged",
+          () ->
+              s1.http
+                  .get("/v1/replicas")
+                  .json()
+                  .path("replicas")
+                  .valueStream()
+                  .anyMatch(
+                      it ->
+                          it.path("board").asString().equals("south")
+                              && it.path("status").asString().equals("member")));
+      s1.kill();
+
+      try (var salvage = shell("LC_ALL=C $0 salvage --copy 1 --data " + s1.data)) {
+        assertThat(salvage.exitCode()).isZero();
+        assertThat(salvage.out()).contains("Kaj Å");
+      }
+    }
+  }
+
+  /** Runs a line in which {@code $0} is the launcher. */
+  private LaunchedProcess shell(String line) throws Exception {
+    return LaunchedProcess.of(
+        Path.of("bash"), "", dir, "-c", line, LaunchedProcess.LAUNCHER.toString());
+  }
+}
