@@ -158,7 +158,15 @@ final class WatchSubscriptions {
     private Route route;
     private Service.@Nullable Watch feed;
     private boolean feedOpened;
+    private boolean feedOpenedLive;
     private boolean acceptsStalledFeed;
+
+    /**
+     * Whether a working replica has said that its application cannot write the state. Every other
+     * replica works too and will say the same, so only a snapshot or an edit ends this stall.
+     */
+    private boolean awaitsApp;
+
     private @Nullable RosterIterator candidates;
     private TimeoutQueue.@Nullable Deadline nextSearch;
     private int searches;
@@ -241,22 +249,25 @@ final class WatchSubscriptions {
         return;
       }
       feedOpened = true;
+      feedOpenedLive = !stalled;
       candidates = null;
       everyWatcher().forEach(watcher -> watcher.answer(new Answer.Watching()));
       // The new feed reports long-lived holds, but not the end of those that the previous feed
       // reported, so clear them.
       onEvent(new Event.Pending(route.board(), List.of()));
-      if (!stalled) {
+      if (stalled) {
         // A stalled replica reports the stall itself, after sending the history that it has.
-        onEvent(new Event.Live(route.board()));
-      } else {
         searchAfter(SEARCH_PAUSE_NANOS);
+      } else if (!awaitsApp) {
+        onEvent(new Event.Live(route.board()));
       }
     }
 
     @Override
     public void onEvent(Event event) {
       if (event instanceof Event.Stalled) {
+        // A live feed is closed when its replica stalls, so this can only be the application.
+        awaitsApp |= feedOpened && feedOpenedLive;
         // Only that member may be partitioned, so the others are tried until one is live.
         searchAfter(SEARCH_PAUSE_NANOS);
       } else if (event instanceof Event.Live) {
@@ -269,6 +280,12 @@ final class WatchSubscriptions {
           }
         }
         mergeWithLeading();
+      }
+      if (awaitsApp && (event instanceof Event.Snapshot || event instanceof Event.Edit)) {
+        awaitsApp = false;
+        if (feedOpenedLive) {
+          onEvent(new Event.Live(route.board()));
+        }
       }
     }
 

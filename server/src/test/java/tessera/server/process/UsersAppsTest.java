@@ -89,6 +89,7 @@ class UsersAppsTest {
       try (var socket = Socket.to(http)) {
         socket.send("{'type': 'watch', 'ref': 2, 'board': 'victim'}");
         assertThat(nextEvent(socket)).isEqualTo("stalled");
+        Thread.sleep(1_500); // The server looks for a better feed twice a second.
         assertThat(edit(http, "'victim': ['mended']")).isEqualTo("confirmed");
         assertThat(List.of(nextEvent(socket), nextEvent(socket)))
             .containsExactly("snapshot", "live");
