@@ -1,18 +1,24 @@
 package tessera.jsondoc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.BadInputException;
 import tessera.app.Hold;
 import tessera.app.Rejection;
@@ -44,6 +50,37 @@ class JsonAppTest {
                 assertThat(app.create(vector.group(1).getBytes(UTF_8)).hash())
                     .as(vector.group(1))
                     .hasToString(vector.group(2)));
+  }
+
+  /** Subtracts neighbouring powers of the base from each other until a difference is zero. */
+  @Test
+  @ExpectedToFail(
+      value = "both halves of an array's hash are polynomials with one base and one prime",
+      withExceptions = AssertionError.class)
+  void arraysThatAreMadeToCollideHaveDifferentHashes() {
+    record Sum(long value, Map<Integer, Integer> signs) {}
+    int size = 4_096;
+    var sums = new ArrayList<Sum>();
+    long power = 1;
+    for (int i = size - 1; i >= 0; i--, power = Hashes.multiplyAdd(power, Hashes.BASE, 0)) {
+      sums.add(new Sum(power, Map.of(i, 1)));
+    }
+    for (sums.sort(comparingLong(Sum::value));
+        sums.get(0).value() != 0;
+        sums.sort(comparingLong(Sum::value))) {
+      var differences = new ArrayList<Sum>();
+      for (int i = 0; i < sums.size(); i += 2) {
+        var signs = new HashMap<>(sums.get(i + 1).signs());
+        sums.get(i).signs().forEach((index, sign) -> signs.put(index, -sign));
+        differences.add(new Sum(sums.get(i + 1).value() - sums.get(i).value(), signs));
+      }
+      sums = differences;
+    }
+    var arrays = new int[2][size];
+    sums.get(0).signs().forEach((index, sign) -> arrays[sign > 0 ? 0 : 1][index] = 1);
+
+    assertThat(app.create(Arrays.toString(arrays[0]).getBytes(UTF_8)).hash())
+        .isNotEqualTo(app.create(Arrays.toString(arrays[1]).getBytes(UTF_8)).hash());
   }
 
   @Test

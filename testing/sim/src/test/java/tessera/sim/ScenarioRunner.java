@@ -35,6 +35,7 @@ public final class ScenarioRunner implements TestExecutionListener {
   private final long seed;
   private int ran;
   private int failed;
+  private int aborted;
 
   private ScenarioRunner(long seed) {
     this.seed = seed;
@@ -57,7 +58,7 @@ public final class ScenarioRunner implements TestExecutionListener {
     LauncherFactory.create().execute(request(only), this);
     // One write, since several processes share the output.
     System.out.print("seed " + seed + ": " + ran + " run, " + failed + " failed\n");
-    return ran > 0 && failed == 0;
+    return ran + aborted > 0 && failed == 0;
   }
 
   private static LauncherDiscoveryRequest request(Pattern only) {
@@ -74,7 +75,10 @@ public final class ScenarioRunner implements TestExecutionListener {
 
   @Override
   public synchronized void executionFinished(TestIdentifier test, TestExecutionResult result) {
-    if (test.isTest()) {
+    // A test that fails as expected is aborted, and counts neither as passed nor as failed.
+    if (test.isTest() && result.getStatus() == TestExecutionResult.Status.ABORTED) {
+      aborted++;
+    } else if (test.isTest()) {
       ran++;
     }
     if (result.getStatus() == TestExecutionResult.Status.FAILED) {
