@@ -145,6 +145,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public long bytesToRead(long index, int maxBytes) {
+    return 0;
+  }
+
+  @Override
   public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
     throw new UnsupportedOperationException();
   }

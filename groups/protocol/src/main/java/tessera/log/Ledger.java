@@ -96,6 +96,9 @@ public interface Ledger {
    */
   void read(long index, int maxBytes, Consumer<List<byte[]>> done);
 
+  /** Returns how many bytes a {@link #read} would take from the disk, and hold until it ends. */
+  long bytesToRead(long index, int maxBytes);
+
   /**
    * Passes the checkpoint, if any, and then each record after it to the callbacks. This blocks on
    * the disk.

@@ -80,6 +80,22 @@ final class LogReader {
     }
   }
 
+  /** Returns the size of the frames, and of the gaps between them that are read as well. */
+  long bytesToRead(List<long[]> wanted) {
+    long bytes = 0;
+    long end = 0;
+    for (long[] places : wanted) {
+      for (long place : places) {
+        long position = FrameLocation.position(place, segments.oldest());
+        long gap = position - end;
+        bytes +=
+            FrameLocation.length(place) + (bytes > 0 && gap > 0 && gap <= MAX_GAP_BYTES ? gap : 0);
+        end = position + FrameLocation.length(place);
+      }
+    }
+    return bytes;
+  }
+
   List<byte[]> readNow(List<long[]> wanted) {
     var read = new Read(wanted);
     for (Span span : read.onDisk) {

@@ -189,6 +189,11 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
+  public long bytesToRead(long index, int maxBytes) {
+    return reader.bytesToRead(placesFrom(index, maxBytes));
+  }
+
+  @Override
   public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
     long[] places = contents.checkpoint();
     if (places != null) {

@@ -74,6 +74,8 @@ public sealed interface GroupMessage
           new StateTransferMessage.Chunk(in.number(), in.bytes(), in.flag());
       case StateTransferMessage.Unavailable.TAG ->
           new StateTransferMessage.Unavailable(in.number(), Viewstamp.read(in));
+      case StateTransferMessage.Reminder.TAG -> new StateTransferMessage.Reminder(in.number());
+      case StateTransferMessage.Cancel.TAG -> new StateTransferMessage.Cancel(in.number());
       default -> throw new MalformedException("unknown group message " + tag);
     };
   }

@@ -50,6 +50,29 @@ public sealed interface StateTransferMessage extends GroupMessage {
     }
   }
 
+  /**
+   * The requester is still waiting. A donor that is working on the fetch says nothing, and any
+   * other answers {@link Unavailable}.
+   */
+  record Reminder(long id) implements StateTransferMessage {
+    static final int TAG = 14;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(id);
+    }
+  }
+
+  /** The requester no longer wants the response. */
+  record Cancel(long id) implements StateTransferMessage {
+    static final int TAG = 15;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(id);
+    }
+  }
+
   /** The next entries, and the position up to which the donor had delivered. */
   record Tail(long id, List<LogEntry> entries, long delivered, boolean more)
       implements StateTransferMessage {
@@ -89,6 +112,11 @@ public sealed interface StateTransferMessage extends GroupMessage {
    */
   record Unavailable(long id, Viewstamp delivered) implements StateTransferMessage {
     static final int TAG = 13;
+
+    /** Returns an answer that says nothing about what the donor has delivered. */
+    public static Unavailable of(long id) {
+      return new Unavailable(id, PrefixSummary.EMPTY.end());
+    }
 
     @Override
     public void write(Encoder out) {

@@ -2,8 +2,6 @@ package tessera.group.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -13,10 +11,8 @@ import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
-import tessera.group.message.PrefixSummary;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
-import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
@@ -32,11 +28,25 @@ public final class GroupPeer implements Links.Source {
     boolean poll(GroupPeer peer, Encoder out);
   }
 
+  /** The response to one of the peer's fetches. */
+  public interface Donation {
+    long id();
+
+    /** Returns the next message, or null if it is not ready. */
+    @Nullable StateTransferMessage poll();
+
+    /** Returns whether the last poll gave the last message. */
+    boolean isSent();
+
+    void raisePriority();
+
+    void close();
+  }
+
   private final NeighbourTable.Neighbour neighbour;
-  private final MemoryBudget memory;
   private final StepTrigger trigger;
   private final Outbox outbox;
-  private @Nullable ArrayDeque<StateTransferMessage> donation;
+  private @Nullable Donation donation;
   private Links.@Nullable Channel channel;
   private MembershipBatcher.@Nullable GroupSlot groupSlot;
   private int rank = -1;
@@ -56,18 +66,13 @@ public final class GroupPeer implements Links.Source {
   private boolean isStatusPending;
   private boolean isQueryPending;
   private @Nullable ViewChangeMessage change;
-  private StateTransferMessage.@Nullable Fetch request;
-  private StateTransferMessage.@Nullable Fetch unanswered;
+  private @Nullable StateTransferMessage request;
+  private @Nullable StateTransferMessage refusal;
 
   public GroupPeer(
-      Roster roster,
-      NeighbourTable.Neighbour neighbour,
-      MemoryBudget memory,
-      StepTrigger trigger,
-      Outbox outbox) {
+      Roster roster, NeighbourTable.Neighbour neighbour, StepTrigger trigger, Outbox outbox) {
     this.outbox = outbox;
     this.neighbour = neighbour;
-    this.memory = memory;
     this.trigger = trigger;
     this.memberStatus = MemberStatus.unheard(roster);
     neighbour.add(this);
@@ -177,6 +182,7 @@ public final class GroupPeer implements Links.Source {
     isHeard = false;
     change = null;
     request = null;
+    refusal = null;
     dropDonation();
     sentConfiguration = null;
     isStatusPending = true;
@@ -187,11 +193,11 @@ public final class GroupPeer implements Links.Source {
   }
 
   void onJudged() {
-    if (isSuspected() && (unanswered != null || donation != null)) {
+    if (isSuspected() && donation != null) {
       // A snapshot is too large to keep for a peer that may be dead. A live peer asks again.
-      long id = unanswered != null ? unanswered.id() : requireNonNull(donation).getFirst().id();
+      long id = donation.id();
       dropDonation();
-      enqueue(List.of(unavailable(id)));
+      refuse(id);
     }
     trigger.wakeWithMany();
   }
@@ -232,34 +238,55 @@ public final class GroupPeer implements Links.Source {
     wake();
   }
 
-  /** Records a fetch that is about to be answered. It supersedes any earlier one. */
-  public void onFetch(StateTransferMessage.Fetch fetch) {
-    dropDonation();
-    unanswered = fetch;
-  }
-
-  /** Answers a fetch, unless it was superseded while the disk was being read. */
-  @SuppressWarnings("ReferenceEquality")
-  public // An equal fetch may be from another incarnation.
-  void donate(StateTransferMessage.Fetch fetch, List<? extends StateTransferMessage> answer) {
-    if (unanswered == fetch) {
-      unanswered = null;
-      // A flush is waiting for these entries, and must not also wait for other peers' snapshots.
-      boolean isHighPriority =
-          fetch.view() != StateTransferMessage.Fetch.DELIVERED && answer.size() == 1;
-      enqueue(isHighPriority || hasMemoryForResponse() ? answer : List.of(unavailable(fetch.id())));
+  /** Reminds the peer of a fetch, unless that has yet to be sent. */
+  public void remind(long id) {
+    if (request == null) {
+      request = new StateTransferMessage.Reminder(id);
+      wake();
     }
   }
 
-  /** Returns whether there is memory for a response to a fetch. */
-  public boolean hasMemoryForResponse() {
-    return memory.mayDonate();
+  public void cancel(long id) {
+    request = new StateTransferMessage.Cancel(id);
+    wake();
+  }
+
+  /** Notes that entries or a piece of a snapshot have come from the peer. */
+  public void onDonated(long nowNanos) {
+    neighbour.onDonated(nowNanos);
+  }
+
+  /** Returns when the peer's server last donated anything, for any group. */
+  public long donatedNanos() {
+    return neighbour.donatedNanos();
+  }
+
+  /** Sets the response to the peer's latest fetch, which supersedes any earlier one. */
+  public void donate(Donation response) {
+    dropDonation();
+    donation = response;
+  }
+
+  /** If the response was sent already, the refusal arrives after it and is ignored. */
+  public void onReminder(long id) {
+    if (donation == null || donation.id() != id) {
+      refuse(id);
+    }
+  }
+
+  public void onCancel(long id) {
+    if (donation != null && donation.id() <= id) {
+      dropDonation();
+    }
   }
 
   /**
    * Raises the priority of the pending messages, because a request is now waiting for the replica.
    */
   public void raisePriority() {
+    if (donation != null) {
+      donation.raisePriority();
+    }
     if (hasPendingMessages()) {
       post();
     }
@@ -289,14 +316,17 @@ public final class GroupPeer implements Links.Source {
   }
 
   public @Nullable StateTransferMessage pollTransfer() {
+    if (donation != null && donation.isSent()) {
+      // The link polls again only when it has framed all of the previous message.
+      dropDonation();
+    }
     StateTransferMessage next = request;
     request = null;
-    if (next == null && donation != null) {
-      next = donation.remove();
-      memory.addDonated(-next.weight());
-      donation = donation.isEmpty() ? null : donation;
+    if (next == null) {
+      next = refusal;
+      refusal = null;
     }
-    return next;
+    return next == null && donation != null ? donation.poll() : next;
   }
 
   /** Requests a slot in the next membership batch. */
@@ -356,24 +386,18 @@ public final class GroupPeer implements Links.Source {
         && requireNonNull(own.workingIn()).view().members().get(0).server().equals(self);
   }
 
-  private static StateTransferMessage unavailable(long id) {
-    return new StateTransferMessage.Unavailable(id, PrefixSummary.EMPTY.end());
-  }
-
   private boolean hasPendingMessages() {
     return isStatusPending || isQueryPending || change != null;
   }
 
-  private void enqueue(List<? extends StateTransferMessage> answer) {
-    donation = new ArrayDeque<>(answer);
-    answer.forEach(piece -> memory.addDonated(piece.weight()));
+  private void refuse(long id) {
+    refusal = StateTransferMessage.Unavailable.of(id);
     wake();
   }
 
   private void dropDonation() {
-    unanswered = null;
     if (donation != null) {
-      donation.forEach(piece -> memory.addDonated(-piece.weight()));
+      donation.close();
       donation = null;
     }
   }

@@ -97,6 +97,7 @@ public final class NeighbourTable {
     private final Set<GroupPeer> peers = new LinkedHashSet<>();
     private final long affinity;
     private long avoidedUntilNanos;
+    private long donatedNanos;
     private @Nullable Member incarnation;
     private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
     private boolean isEvictable;
@@ -161,6 +162,14 @@ public final class NeighbourTable {
 
     public void avoidUntil(long nanos) {
       avoidedUntilNanos = nanos;
+    }
+
+    long donatedNanos() {
+      return donatedNanos;
+    }
+
+    void onDonated(long nowNanos) {
+      donatedNanos = nowNanos;
     }
 
     public ProgressBatcher feed() {

@@ -50,6 +50,10 @@ record MessageDispatcher(
       membership.onChangeMessage(from, change);
     } else if (message instanceof StateTransferMessage.Fetch fetch) {
       donor.onFetch(from, fetch);
+    } else if (message instanceof StateTransferMessage.Reminder reminder) {
+      from.onReminder(reminder.id());
+    } else if (message instanceof StateTransferMessage.Cancel cancel) {
+      from.onCancel(cancel.id());
     } else if (message instanceof StateTransferMessage answer) {
       components.transferReceiver().onAnswer(from, answer);
       components.trigger().nudge(); // It holds a catch-up permit, or its group may need it.

@@ -9,6 +9,7 @@ import tessera.log.Log;
 /**
  * The resources that all replicas on one server share.
  *
+ * @param donations limits the memory of the responses to other servers' fetches
  * @param catchUps limits the state transfers of joiners
  * @param optionalChanges limits the view changes that admit a joiner or change a roster
  * @param evictions limits the view changes that only evict a silent member
@@ -22,6 +23,7 @@ public record GroupResources(
     RandomGenerator random,
     GroupCounters counters,
     MemoryBudget memory,
+    DonationQueue donations,
     CatchUpLimiter catchUps,
     BurstLimiter optionalChanges,
     BurstLimiter evictions,

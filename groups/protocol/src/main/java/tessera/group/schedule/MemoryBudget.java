@@ -4,11 +4,13 @@ import tessera.link.Links;
 
 /**
  * Accounts for the memory that a server's groups use for messages that they have to send or log.
+ * State transfers do not count as used, so that a lagging peer makes no group refuse a message. The
+ * {@link DonationQueue} bounds them at the donor.
  */
 public final class MemoryBudget {
   private final long limit;
   private long used;
-  private long donated;
+  private long fetched;
 
   public MemoryBudget(long limit) {
     this.limit = limit;
@@ -18,18 +20,14 @@ public final class MemoryBudget {
     used += bytes;
   }
 
-  /** Accounts for state-transfer responses, which can be neither spilled to disk nor discarded. */
-  public void addDonated(long bytes) {
-    donated += bytes;
-    used += bytes;
+  /** Accounts for what was fetched, from its arrival until the log has synced it. */
+  public void addFetched(long bytes) {
+    fetched += bytes;
   }
 
-  /**
-   * Returns whether there is memory for another state-transfer response. If not, requesters must
-   * use other donors until some of the queued responses have been sent.
-   */
-  public boolean mayDonate() {
-    return donated <= limit / 2;
+  /** Returns whether the disk is keeping up with what this server fetches. */
+  public boolean mayLogFetched() {
+    return fetched <= limit;
   }
 
   public long used() {

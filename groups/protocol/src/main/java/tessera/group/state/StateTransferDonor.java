@@ -1,62 +1,51 @@
 package tessera.group.state;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ByteSource;
 import tessera.group.api.GroupSettings;
+import tessera.group.message.LogEntry;
 import tessera.group.message.StateTransferMessage;
+import tessera.group.message.StateTransferMessage.Fetch;
 import tessera.group.message.StateTransferMessage.Fetch.Need;
 import tessera.group.peer.GroupPeer;
+import tessera.group.schedule.DonationQueue;
+import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
 
 /**
  * The sending side of state transfer. It answers a fetch with log entries where it can, and
- * otherwise with a snapshot in chunks.
+ * otherwise with a snapshot in chunks. Each fetch first waits for memory in the server's {@link
+ * DonationQueue}, and is judged only then, as if the network had delayed it.
  */
 public final class StateTransferDonor {
+  /** Scattered entries are read together with what lies between them, so fewer are sent at once. */
+  private static final long MAX_READ_BYTES = 4 << 20;
+
   private final GroupLog groupLog;
   private final Checkpointer checkpointer;
   private final GroupSettings settings;
+  private final DonationQueue queue;
+  private final StepTrigger trigger;
 
-  public StateTransferDonor(GroupLog groupLog, Checkpointer checkpointer, GroupSettings settings) {
+  public StateTransferDonor(
+      GroupLog groupLog, Checkpointer checkpointer, GroupResources resources, StepTrigger trigger) {
     this.groupLog = groupLog;
     this.checkpointer = checkpointer;
-    this.settings = settings;
+    this.settings = resources.settings();
+    this.queue = resources.donations();
+    this.trigger = trigger;
   }
 
-  public void onFetch(GroupPeer peer, StateTransferMessage.Fetch fetch) {
-    peer.onFetch(fetch);
-    long delivered = groupLog.deliveredPosition();
-    boolean deliveredOnly = fetch.view() == StateTransferMessage.Fetch.DELIVERED;
-    long through = deliveredOnly ? delivered : groupLog.last();
-    // The requester drops entries that conflict with the response, so this log must be in exactly
-    // the view that it names.
-    if (!deliveredOnly && groupLog.lastView() != fetch.view()) {
-      peer.donate(fetch, List.of(unavailable(fetch)));
-    } else if (fetch.need() == Need.SNAPSHOT
-        || !groupLog.keeps(fetch.after() + 1)
-        || (fetch.need() == Need.ANYTHING && prefersSnapshot(fetch.after()))) {
-      donateSnapshot(peer, fetch);
-    } else {
-      groupLog.read(
-          fetch.after() + 1,
-          through,
-          settings.batchBytes() * Math.min(fetch.batches(), StateTransferMessage.Fetch.MAX_BATCHES),
-          entries -> {
-            boolean more = fetch.after() + entries.size() < through;
-            if (entries.isEmpty() && more) {
-              donateSnapshot(peer, fetch);
-            } else {
-              peer.donate(
-                  fetch,
-                  List.of(new StateTransferMessage.Tail(fetch.id(), entries, delivered, more)));
-            }
-          });
+  public void onFetch(GroupPeer peer, Fetch fetch) {
+    var response = new Response(peer, fetch);
+    peer.donate(response);
+    if (trigger.isHighPriority()) {
+      response.raisePriority();
     }
-  }
-
-  private StateTransferMessage unavailable(StateTransferMessage.Fetch fetch) {
-    return new StateTransferMessage.Unavailable(fetch.id(), groupLog.delivered().end());
   }
 
   private boolean prefersSnapshot(long after) {
@@ -64,29 +53,147 @@ public final class StateTransferDonor {
         && checkpointer.reaches(after + 1);
   }
 
-  private void donateSnapshot(GroupPeer peer, StateTransferMessage.Fetch fetch) {
-    if (!peer.hasMemoryForResponse()) {
-      peer.donate(fetch, List.of(unavailable(fetch)));
-      return;
-    }
-    checkpointer.give(
-        fetch.need() == Need.SNAPSHOT ? fetch.after() : fetch.after() + 1,
-        snapshot ->
-            peer.donate(
-                fetch,
-                snapshot
-                    .map(bytes -> chunks(fetch.id(), bytes))
-                    .orElse(List.of(unavailable(fetch)))));
-  }
+  /** The response to one fetch, from its wait in the queue until the link has taken all of it. */
+  private final class Response implements GroupPeer.Donation {
+    private final GroupPeer peer;
+    private final Fetch fetch;
+    private final DonationQueue.Ticket ticket;
+    private @Nullable StateTransferMessage message;
+    private @Nullable ByteSource snapshot;
+    private boolean isReading;
+    private boolean isSent;
+    private boolean isClosed;
 
-  private List<StateTransferMessage> chunks(long id, byte[] bytes) {
-    var chunks = new ArrayList<StateTransferMessage>();
-    for (int from = 0; from < bytes.length; from += settings.batchBytes()) {
-      int to = Math.min(bytes.length, from + settings.batchBytes());
-      chunks.add(
-          new StateTransferMessage.Chunk(
-              id, Arrays.copyOfRange(bytes, from, to), to < bytes.length));
+    Response(GroupPeer peer, Fetch fetch) {
+      this.peer = peer;
+      this.fetch = fetch;
+      this.ticket = queue.add(peer.server(), this::prepare);
     }
-    return chunks;
+
+    @Override
+    public long id() {
+      return fetch.id();
+    }
+
+    @Override
+    public void raisePriority() {
+      ticket.raisePriority();
+    }
+
+    @Override
+    public @Nullable StateTransferMessage poll() {
+      StateTransferMessage next = message;
+      message = null;
+      if (snapshot != null) {
+        byte[] piece = snapshot.read(settings.batchBytes());
+        snapshot = snapshot.remaining() == 0 ? null : snapshot;
+        next = new StateTransferMessage.Chunk(id(), piece, snapshot != null);
+      }
+      isSent = next != null && snapshot == null;
+      return next;
+    }
+
+    @Override
+    public boolean isSent() {
+      return isSent;
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+      message = null;
+      snapshot = null;
+      // A read cannot be cancelled, so its memory counts until it ends.
+      if (!isReading) {
+        ticket.close();
+      }
+    }
+
+    private void prepare() {
+      // The requester drops entries that conflict with the response, so this log must be in exactly
+      // the view that it names.
+      if (fetch.view() != Fetch.DELIVERED && groupLog.lastView() != fetch.view()) {
+        refuse();
+      } else if (fetch.need() == Need.SNAPSHOT
+          || !groupLog.keeps(fetch.after() + 1)
+          || (fetch.need() == Need.ANYTHING && prefersSnapshot(fetch.after()))) {
+        prepareSnapshot();
+      } else {
+        prepareTail();
+      }
+    }
+
+    private void prepareTail() {
+      long from = fetch.after() + 1;
+      long delivered = groupLog.deliveredPosition();
+      long through = fetch.view() == Fetch.DELIVERED ? delivered : groupLog.last();
+      int maxBytes = settings.batchBytes() * Math.min(fetch.batches(), Fetch.MAX_BATCHES);
+      long readBytes = groupLog.bytesToRead(from, through, maxBytes);
+      while (readBytes > MAX_READ_BYTES && maxBytes > settings.batchBytes()) {
+        maxBytes /= 2;
+        readBytes = groupLog.bytesToRead(from, through, maxBytes);
+      }
+      ticket.hold(readBytes);
+      groupLog.read(
+          from, through, maxBytes, afterRead(entries -> onEntries(entries, through, delivered)));
+    }
+
+    private void onEntries(List<LogEntry> entries, long through, long delivered) {
+      boolean more = fetch.after() + entries.size() < through;
+      if (entries.isEmpty() && more) {
+        prepareSnapshot();
+      } else {
+        send(new StateTransferMessage.Tail(id(), entries, delivered, more));
+      }
+    }
+
+    private void prepareSnapshot() {
+      long position = fetch.need() == Need.SNAPSHOT ? fetch.after() : fetch.after() + 1;
+      // The size of the last checkpoint usually saves building a snapshot that must then wait.
+      if (!checkpointer.reaches(position) || tryHold(checkpointer.lastBytes())) {
+        checkpointer.give(position, afterRead(this::onSnapshot));
+      }
+    }
+
+    private void onSnapshot(Optional<ByteSource> given) {
+      if (given.isEmpty()) {
+        refuse();
+      } else if (tryHold(given.get().remaining())) {
+        snapshot = given.get();
+        peer.wake();
+      }
+    }
+
+    private boolean tryHold(long snapshotBytes) {
+      if (peer.isSuspected() && ticket.isLarge(snapshotBytes)) {
+        // It could keep its slot for ever, since no later suspicion would take it back.
+        refuse();
+        return false;
+      }
+      return ticket.tryHoldSnapshot(snapshotBytes);
+    }
+
+    private void refuse() {
+      send(new StateTransferMessage.Unavailable(id(), groupLog.delivered().end()));
+    }
+
+    private void send(StateTransferMessage only) {
+      ticket.hold(only.weight());
+      message = only;
+      peer.wake();
+    }
+
+    /** Returns the callback for a read, which drops the result if the fetch has ended meanwhile. */
+    private <T> Consumer<T> afterRead(Consumer<T> next) {
+      isReading = true;
+      return result -> {
+        isReading = false;
+        if (isClosed) {
+          ticket.close();
+        } else {
+          next.accept(result);
+        }
+      };
+    }
   }
 }

@@ -25,9 +25,19 @@ import tessera.group.store.HardState;
  * The receiving side of state transfer. It brings a replica's log up to date from a donor: for a
  * joiner, for a flush, and for gap repair within a view. It requests each piece only when the
  * previous one is on disk, which gives the receiver backpressure.
+ *
+ * <p>A response has no deadline, because it shares the donor's disk and the link with those of all
+ * other groups, and asking again would only add to their load. The receiver reminds the donor
+ * instead, which exposes a fetch that was dropped. It tries another donor only if this one has sent
+ * nothing for any group, and waits twice as long each time.
  */
 public final class StateTransferReceiver {
-  private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
+
+  /** A donor that was the only one is left much later, in case another has appeared since. */
+  private static final int ONLY_DONOR_DOUBLINGS = 3;
+
+  private static final int MAX_DOUBLINGS = 12;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private final GroupLog groupLog;
@@ -39,6 +49,7 @@ public final class StateTransferReceiver {
   private @Nullable Transfer transfer;
   private long lastId;
   private int failures;
+  private int timeouts;
   private long retryAtNanos;
   private long caughtUpView;
 
@@ -84,8 +95,7 @@ public final class StateTransferReceiver {
 
   /**
    * Works like {@link #fetchView}, for a lagging member that nobody is waiting for. It needs a
-   * catch-up permit. Otherwise a slow server would make its donors read and buffer a response for
-   * every one of its groups.
+   * catch-up permit, so that a slow server is not given work for all of its groups at once.
    */
   public void fetchViewWithPermit(List<GroupPeer> donors, long view) {
     if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
@@ -126,18 +136,34 @@ public final class StateTransferReceiver {
 
   public void onAnswer(GroupPeer donor, StateTransferMessage answer) {
     Transfer current = transfer;
-    if (current == null || answer.id() != lastId || !donor.equals(current.donor)) {
+    if (answer.weight() > 0) {
+      donor.onDonated(trigger.nowNanos());
+    }
+    if (current == null
+        || !current.awaitsAnswer
+        || answer.id() != lastId
+        || !donor.equals(current.donor)) {
       resources.counters().staleMessages.increment();
       return;
     }
-    current.deadlineNanos = trigger.nowNanos() + RESPONSE_TIMEOUT_NANOS;
+    if (answer.weight() > 0 && current.chunks.isEmpty() && !resources.memory().mayLogFetched()) {
+      // Thousands of groups may have asked at once, and the link is faster than the disk.
+      current.awaitsAnswer = false;
+      donor.cancel(lastId);
+      afterSync(current, () -> request(current, current.after, current.needsSnapshot));
+      return;
+    }
+    current.awaitsAnswer = answer instanceof StateTransferMessage.Chunk chunk && chunk.more();
     current.bytes += answer.weight();
     if (answer instanceof StateTransferMessage.Tail tail) {
       onTail(current, tail);
+      countUntilSynced(tail.weight());
     } else if (answer instanceof StateTransferMessage.Chunk chunk) {
       current.chunks.add(chunk.bytes());
       if (!chunk.more()) {
-        onSnapshot(current, GroupSnapshot.fromBytes(current.takeChunks()));
+        GroupSnapshot snapshot = GroupSnapshot.fromBytes(current.takeChunks());
+        onSnapshot(current, snapshot);
+        countUntilSynced(snapshot.state().length);
       }
     } else {
       Viewstamp delivered = ((StateTransferMessage.Unavailable) answer).delivered();
@@ -150,8 +176,22 @@ public final class StateTransferReceiver {
 
   public void step() {
     Transfer current = transfer;
-    if (current != null && (current.hasLostDonor() || trigger.isPast(current.deadlineNanos))) {
+    if (current == null) {
+      return;
+    }
+    if (current.hasLostDonor()) {
       fail();
+    } else if (current.awaitsAnswer && trigger.isPast(current.reminderNanos)) {
+      long silentNanos =
+          trigger.nowNanos() - Math.max(current.askedNanos, current.donor.donatedNanos());
+      if (silentNanos >= current.patienceNanos) {
+        timeouts++;
+        fail();
+      } else {
+        current.donor.remind(lastId);
+        current.reminderNanos = trigger.nowNanos() + PATIENCE_NANOS;
+        trigger.wake(); // The next step sets the timer.
+      }
     }
   }
 
@@ -161,6 +201,8 @@ public final class StateTransferReceiver {
     List<GroupPeer> fast = donors.stream().filter(donor -> !donor.isSlow()).toList();
     List<GroupPeer> choice = fast.isEmpty() ? donors : fast;
     var begun = new Transfer(choice.get(Math.floorMod(failures, choice.size())), view);
+    int doublings = timeouts + (choice.size() == 1 ? ONLY_DONOR_DOUBLINGS : 0);
+    begun.patienceNanos = PATIENCE_NANOS << Math.min(doublings, MAX_DOUBLINGS);
     transfer = begun;
     // Only entries that were delivered, or logged in the same view, are certain to be in the
     // donor's log.
@@ -171,7 +213,10 @@ public final class StateTransferReceiver {
   }
 
   private void request(Transfer current, long after, boolean needsSnapshot) {
-    current.deadlineNanos = trigger.nowNanos() + RESPONSE_TIMEOUT_NANOS;
+    current.awaitsAnswer = true;
+    current.after = after;
+    current.needsSnapshot = needsSnapshot;
+    current.reminderNanos = trigger.nowNanos() + PATIENCE_NANOS;
     current.askedNanos = trigger.nowNanos();
     boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
@@ -196,6 +241,13 @@ public final class StateTransferReceiver {
             });
   }
 
+  private void countUntilSynced(int bytes) {
+    if (bytes > 0) {
+      resources.memory().addFetched(bytes);
+      resources.log().afterSync(() -> resources.memory().addFetched(-bytes));
+    }
+  }
+
   private void onTail(Transfer current, StateTransferMessage.Tail tail) {
     long position = 0;
     for (LogEntry entry : tail.entries()) {
@@ -207,15 +259,21 @@ public final class StateTransferReceiver {
     }
     if (tail.more()) {
       // One batch per round trip may be slower than the group's traffic, and the group may need
-      // this member, so the size grows. But a response that takes as long as the timeout would be
-      // sent in vain, so the size shrinks when responses are slow.
-      boolean wasPrompt = trigger.nowNanos() - current.askedNanos < RESPONSE_TIMEOUT_NANOS / 4;
+      // this member, so the size grows. But a large response keeps the other groups
+      // waiting, so the size shrinks when responses are slow.
+      boolean wasPrompt = trigger.nowNanos() - current.askedNanos < PATIENCE_NANOS / 4;
       current.batches =
           wasPrompt
               ? Math.min(2 * current.batches, StateTransferMessage.Fetch.MAX_BATCHES)
               : Math.max(current.batches / 2, 1);
       requestAfterSync(current, position);
-    } else if (hardState.roster().contains(resources.self().server())) {
+    } else {
+      finish(current);
+    }
+  }
+
+  private void finish(Transfer current) {
+    if (hardState.roster().contains(resources.self().server())) {
       complete(current);
     } else {
       // Admitting a newcomer can raise the majority, so its disk must first prove that it works.
@@ -230,6 +288,7 @@ public final class StateTransferReceiver {
 
   private void complete(Transfer current) {
     end();
+    timeouts = 0;
     caughtUpView = current.donorView;
   }
 
@@ -269,8 +328,14 @@ public final class StateTransferReceiver {
       fail();
       return;
     }
-    current.hasHadSnapshot = true;
-    requestAfterSync(current, end.position());
+    if (current.hasHadSnapshot) {
+      // The donor's log goes round faster than a snapshot arrives, so a third would be no better.
+      // As a member, this replica is sent the new entries while it fetches what comes before them.
+      finish(current);
+    } else {
+      current.hasHadSnapshot = true;
+      requestAfterSync(current, end.position());
+    }
   }
 
   private void fail() {
@@ -280,6 +345,9 @@ public final class StateTransferReceiver {
   }
 
   private void end() {
+    if (transfer != null && transfer.awaitsAnswer) {
+      transfer.donor.cancel(lastId);
+    }
     if (transfer != null && transfer.hasPermit) {
       resources.catchUps().release(transfer.bytes);
     }
@@ -295,8 +363,12 @@ public final class StateTransferReceiver {
     final List<byte[]> chunks = new ArrayList<>();
     long askedNanos;
     long bytes;
-    long deadlineNanos;
+    long after;
+    long patienceNanos;
+    long reminderNanos;
     int batches = 1;
+    boolean needsSnapshot;
+    boolean awaitsAnswer;
     boolean hasHadSnapshot;
     boolean hasPermit;
 

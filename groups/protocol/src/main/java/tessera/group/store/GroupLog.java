@@ -257,7 +257,7 @@ public final class GroupLog extends RingBuffer<LogEntry> {
    * it, and a view change may be waiting for this only copy.
    */
   public void read(long from, long through, int maxBytes, Consumer<List<LogEntry>> done) {
-    if (from < first() || (from <= through && hasSpilledAfter(from - 1))) {
+    if (isReadFromDisk(from, through)) {
       boolean wasSpilled = isSpilled(from);
       ledger.read(
           from,
@@ -277,6 +277,15 @@ public final class GroupLog extends RingBuffer<LogEntry> {
       bytes += entry.weight();
     }
     done.accept(run);
+  }
+
+  /** Returns the memory that a {@link #read} takes until it ends. */
+  public long bytesToRead(long from, long through, int maxBytes) {
+    return isReadFromDisk(from, through) ? ledger.bytesToRead(from, maxBytes) : 0;
+  }
+
+  private boolean isReadFromDisk(long from, long through) {
+    return from < first() || (from <= through && hasSpilledAfter(from - 1));
   }
 
   /** Reads one entry from the log. The callback is always asynchronous. */

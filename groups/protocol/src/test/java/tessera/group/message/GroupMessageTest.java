@@ -59,6 +59,8 @@ final class GroupMessageTest {
           new StateTransferMessage.Fetch(3, 200, 9, StateTransferMessage.Fetch.Need.ENTRIES, 4),
           new StateTransferMessage.Tail(
               3, List.of(START, new LogEntry.Message(301, 9, 1, MULTICAST)), 299, true),
+          new StateTransferMessage.Reminder(3),
+          new StateTransferMessage.Cancel(3),
           new StateTransferMessage.Chunk(3, new byte[] {4}, false),
           new StateTransferMessage.Unavailable(3, new Viewstamp(9, 299)));
 

@@ -68,6 +68,7 @@ public final class SimulatedDisk implements Disk {
   private Extent lastWrite = Extent.NONE;
   private long crashes;
   private boolean stalled;
+  private long extraNanos;
   private boolean full;
   private boolean alwaysGarbles;
   private long capacityBytes = Long.MAX_VALUE;
@@ -238,6 +239,11 @@ public final class SimulatedDisk implements Disk {
     capacityBytes = bytes;
   }
 
+  /** Makes every operation take this much longer. */
+  public void slowDown(long extraNanos) {
+    this.extraNanos = extraNanos;
+  }
+
   public long usedBytes() {
     long bytes = 0;
     for (File file : files.values()) {
@@ -379,7 +385,7 @@ public final class SimulatedDisk implements Disk {
       long crashesBefore = crashes;
       long typical = random.nextInt(ONE_SLOW_IN) == 0 ? SLOW_FACTOR * TYPICAL_NANOS : TYPICAL_NANOS;
       scheduler.after(
-          typical / 2 + random.nextLong(typical),
+          typical / 2 + random.nextLong(typical) + extraNanos,
           () -> {
             if (crashes == crashesBefore) {
               finish();

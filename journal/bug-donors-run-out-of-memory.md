@@ -1,0 +1,32 @@
+# A returning or slow receiver filled its donors' memory
+
+## How it showed
+
+Three of five servers were cut off while 3,000 boards each took an edit of 240 KB. When they returned, both healthy servers ended with `OutOfMemoryError`.
+With less to send, or with one snapshot of over 30 MiB on a slow link, the donors lived but refused every board as `overloaded` until the transfer ended.
+
+## Cause
+
+A donor read the response to every fetch at once, and exempted those of flushes and gap repairs from its limit. The queued responses also counted in the
+budget that decides whether a group may take a message.
+
+## Fix
+
+A fetch waits in the server's `DonationQueue`, and its response is read only when there is memory for it. Each receiver has its own queue and share, and may always
+have one response. Snapshots that are larger than a share take one of two slots, at most one for each receiver. A response that has begun waits only for the disk and
+the link, so no view change can deadlock on the bound. Responses no longer count against other groups, and a receiver that gives up cancels its fetch.
+
+The receiver has a bound as well: while 20 MiB of what it fetched wait for its disk, it declines further responses, and asks for them again after the sync.
+
+## Test
+
+`SlowTransferTest` and `DonationQueueTest`.
+
+## Cost
+
+Two new messages on the wire. A donor sends a receiver one large snapshot at a time.
+
+## What is left
+
+The bound is 10 MiB, plus one response for each receiver, plus two large snapshots, each of which is held whole. Two slow receivers of large snapshots
+make a third wait for its own, or use another donor. A receiver also holds each snapshot whole.
