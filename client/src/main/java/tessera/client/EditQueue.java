@@ -115,10 +115,13 @@ final class EditQueue {
     // closes.
     if (!starting) {
       starting = true;
-      while (!ready.isEmpty()) {
-        ready.removeFirst().run();
+      try {
+        while (!ready.isEmpty()) {
+          ready.removeFirst().run();
+        }
+      } finally {
+        starting = false;
       }
-      starting = false;
     }
   }
 

@@ -175,7 +175,7 @@ final class EditSubmission extends RetryingRequest {
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void onInvalid(ServerLink link, ServerMessage answer) {
     if (inDoubt && answer.reason.equals("expired")) {
-      new HistorySearch(edits.queries, edits.client, n)
+      new HistorySearch(edits.queries, link.subject(), edits.client, n)
           .outcome(boards(), seqsBefore)
           .thenAccept(this::finish);
     } else if (inDoubt && hasPatience()) {

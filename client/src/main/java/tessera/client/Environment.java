@@ -38,6 +38,9 @@ interface Environment {
   interface Listener {
     void onMessage(ServerMessage message);
 
+    /** Part of a message has arrived, and the rest has not. */
+    void onPartialMessage();
+
     void onClosed(String why);
   }
 }

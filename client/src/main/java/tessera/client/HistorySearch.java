@@ -18,13 +18,15 @@ final class HistorySearch {
   private static final int PAGE_EVENTS = 1_000;
 
   private final Queries queries;
+  private final String subject;
   private final String client;
   private final long n;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
-  HistorySearch(Queries queries, String client, long n) {
+  HistorySearch(Queries queries, String subject, String client, long n) {
     this.queries = queries;
+    this.subject = subject;
     this.client = client;
     this.n = n;
   }
@@ -66,7 +68,8 @@ final class HistorySearch {
         queries.history(board, afterSeq, PAGE_EVENTS),
         page -> {
           for (Event.Applied edit : page) {
-            if (edit.n() == n && edit.client().equals(client)) {
+            // Another subject may use the same client and number.
+            if (edit.n() == n && edit.client().equals(client) && edit.subject().equals(subject)) {
               seqs.put(board, edit.seq());
               onFound.run();
               return;

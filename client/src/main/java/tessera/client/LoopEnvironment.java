@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,9 @@ final class LoopEnvironment implements Environment, Session.Owner {
    * each wake the thread.
    */
   private final LongObjectHashMap<List<Runnable>> timers = new LongObjectHashMap<>();
+
+  /** How many tasks {@link #run} has queued that have not begun. */
+  private final AtomicInteger queued = new AtomicInteger();
 
   LoopEnvironment(EventLoop loop, Transport transport) {
     this.loop = loop;
@@ -40,14 +44,21 @@ final class LoopEnvironment implements Environment, Session.Owner {
 
   @Override
   public boolean run(Runnable task) {
-    if (loop.inEventLoop()) {
+    // A call from a callback must not overtake the calls that other threads have made before it.
+    if (loop.inEventLoop() && queued.get() == 0) {
       task.run();
       return true;
     }
+    queued.incrementAndGet();
     try {
-      loop.execute(task);
+      loop.execute(
+          () -> {
+            queued.decrementAndGet();
+            task.run();
+          });
       return true;
     } catch (RejectedExecutionException ended) {
+      queued.decrementAndGet();
       return false;
     }
   }

@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 
 /** Sends reads, history requests and the other requests that are idempotent without an id. */
 final class Queries {
+  private static final String IN_DOUBT = "in_doubt";
+
   private final ConnectionPool pool;
   private final SeenSeqs seen;
 
@@ -26,7 +28,23 @@ final class Queries {
         : read(board);
   }
 
+  /**
+   * Looks for the board's majority, and tells whether it was found. Only the majority can answer a
+   * default read, or refuse one because the board is in doubt.
+   */
+  CompletableFuture<Boolean> findMajority(String board) {
+    return Query.askUnless(IN_DOUBT, pool, board, reading(board, ""))
+        .handle(
+            (answer, failure) ->
+                failure == null
+                    || (failure instanceof TesseraException no && no.reason().equals(IN_DOUBT)));
+  }
+
   private CompletableFuture<Event.Snapshot> read(String board, String condition) {
+    return Query.ask(pool, board, reading(board, condition)).thenApply(this::snapshot);
+  }
+
+  private static Query.Question reading(String board, String condition) {
     String fields =
         ",\"timeoutMs\":"
             + RetryingRequest.ATTEMPT_MILLIS
@@ -34,9 +52,7 @@ final class Queries {
             + board
             + '"'
             + condition;
-    return Query.ask(
-            pool, board, (to, ref) -> to.send("{\"type\":\"read\",\"ref\":" + ref + fields + '}'))
-        .thenApply(this::snapshot);
+    return (to, ref) -> to.send("{\"type\":\"read\",\"ref\":" + ref + fields + '}');
   }
 
   CompletableFuture<Map<String, Event.Snapshot>> readTogether(List<String> boards) {

@@ -1,6 +1,7 @@
 package tessera.client;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An idempotent request, which can be retried freely. */
 final class Query extends RetryingRequest {
@@ -12,14 +13,25 @@ final class Query extends RetryingRequest {
   private final Question question;
   private final CompletableFuture<ServerMessage> result = new CompletableFuture<>();
 
-  private Query(ConnectionPool pool, String board, Question question) {
+  /** The reason of a refusal that is not worth a retry, or null. */
+  private final @Nullable String finalReason;
+
+  private Query(
+      ConnectionPool pool, String board, @Nullable String finalReason, Question question) {
     super(pool, board);
+    this.finalReason = finalReason;
     this.question = question;
   }
 
   static CompletableFuture<ServerMessage> ask(
       ConnectionPool pool, String board, Question question) {
-    var query = new Query(pool, board, question);
+    return askUnless(null, pool, board, question);
+  }
+
+  /** Like {@link #ask}, but fails at once on a refusal for the given reason. */
+  static CompletableFuture<ServerMessage> askUnless(
+      @Nullable String finalReason, ConnectionPool pool, String board, Question question) {
+    var query = new Query(pool, board, finalReason, question);
     query.send();
     return query.result;
   }
@@ -40,7 +52,7 @@ final class Query extends RetryingRequest {
 
   @Override
   boolean shouldRetry(ServerMessage setback) {
-    return hasPatience();
+    return hasPatience() && !setback.reason.equals(finalReason);
   }
 
   @Override

@@ -68,11 +68,14 @@ final class RetryScheduler {
       return;
     }
     sending = true;
-    RetryingRequest next;
-    while ((next = budget.poll(environment.nanos())) != null) {
-      next.resend();
+    try {
+      RetryingRequest next;
+      while ((next = budget.poll(environment.nanos())) != null) {
+        next.resend();
+      }
+    } finally {
+      sending = false;
     }
-    sending = false;
     if (!budget.isEmpty() && !ticking) {
       ticking = true;
       environment.schedule(RetryBudget.REFILL_MILLIS, this::onTick);

@@ -11,6 +11,13 @@ abstract class RetryingRequest implements ServerLink.Call {
   static final long ATTEMPT_MILLIS = 2_000;
 
   private static final int SETBACKS_BEFORE_UNPINNING = 6;
+
+  /** One or two servers may fail a request. Beyond that, the request may be large for its link. */
+  private static final int SILENCES_BEFORE_GRACE = 3;
+
+  /** Once the roster has refused a request for {@link #ATTEMPT_MILLIS}, others get this share. */
+  private static final int SETBACKS_PER_OUTSIDER = 3;
+
   private static final ServerMessage NOT_CONNECTED =
       ServerMessage.local("refused", ServerLink.UNREACHABLE, "no server accepts connections");
 
@@ -22,6 +29,11 @@ abstract class RetryingRequest implements ServerLink.Call {
 
   /** Whether the attempt under way took a token from the retry budget. */
   private boolean isResend;
+
+  /** How many attempts in a row were sent and got no answer, and when the first was given up. */
+  private int silences;
+
+  private long firstSilenceNanos;
 
   RetryingRequest(ConnectionPool pool, String board) {
     this.pool = pool;
@@ -74,10 +86,23 @@ abstract class RetryingRequest implements ServerLink.Call {
     send();
   }
 
+  /** An attempt gets more time than all of those before it that went unanswered. */
+  @Override
+  public final long graceMillis() {
+    return silences < SILENCES_BEFORE_GRACE
+        ? 0
+        : 2 * NANOSECONDS.toMillis(pool.environment.nanos() - firstSilenceNanos);
+  }
+
   @Override
   public final void onAnswer(ServerLink link, ServerMessage answer) {
     boolean wasResend = isResend;
     isResend = false;
+    if (!answer.reason.equals(ServerLink.UNREACHABLE)) {
+      silences = 0;
+    } else if (answer.status.equals("unknown") && silences++ == 0) {
+      firstSilenceNanos = pool.environment.nanos();
+    }
     if (answer.status.equals("refused") || answer.status.equals("unknown")) {
       reroute(link, answer);
       onSetback(answer);
@@ -112,6 +137,11 @@ abstract class RetryingRequest implements ServerLink.Call {
           followHint(setback);
         } else if (setbacks() > SETBACKS_BEFORE_UNPINNING) {
           pool.unpin(link.server());
+        }
+        if (setback.reason.equals("no_majority")
+            && failingMillis() > ATTEMPT_MILLIS
+            && setbacks() % SETBACKS_PER_OUTSIDER == 0) {
+          pool.routes.tryOutsider(board, nowNanos);
         }
       }
     }

@@ -25,7 +25,7 @@ public final class Session implements AutoCloseable {
    */
   public static final int MAX_OPEN = 1 << 16;
 
-  /** The session's thread. Runs a task at once if called there. */
+  /** The session's thread. Runs tasks in the order of the calls, and at once if it can. */
   interface Owner {
     /** Returns false if the thread has ended. */
     boolean run(Runnable task);

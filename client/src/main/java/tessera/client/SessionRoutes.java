@@ -30,6 +30,7 @@ final class SessionRoutes {
     ServerHealth server;
     @Nullable ServerHealth overloaded;
     long overloadedAtNanos;
+    @Nullable ServerHealth lastOutsider;
 
     Route(ServerHealth server) {
       this.server = server;
@@ -80,6 +81,28 @@ final class SessionRoutes {
     }
   }
 
+  /**
+   * Routes the board to the next server that is not on its roster. The board may have moved since
+   * the roster was learned, and its former servers may be cut off from the present ones.
+   */
+  void tryOutsider(String board, long nowNanos) {
+    var outsiders = new ArrayList<>(table.roster(RoutingTable.ANY_BOARD));
+    outsiders.removeAll(table.roster(board));
+    if (!outsiders.isEmpty()) {
+      Route route = routeOf(board);
+      ServerHealth from =
+          route.lastOutsider != null
+              ? route.lastOutsider
+              : outsiders.get(offset % outsiders.size());
+      ServerHealth next = RoutingTable.nextUnsuspected(from, outsiders, nowNanos);
+      if (next != null) {
+        route.server = next;
+        route.lastOutsider = next;
+      }
+    }
+    table.markStale();
+  }
+
   void leaveOverloaded(String board, ServerHealth overloaded, long nowNanos) {
     moveOn(board, overloaded, nowNanos);
     Route route = routeOf(board);
@@ -93,6 +116,9 @@ final class SessionRoutes {
     if (server == null) {
       table.markStale();
     } else if (!server.isSuspected(nowNanos) && !board.equals(RoutingTable.ANY_BOARD)) {
+      if (!table.holds(server, board)) {
+        table.markStale();
+      }
       Route route = routeOf(board);
       if (!server.equals(route.overloaded) || nowNanos - route.overloadedAtNanos > AVOID_NANOS) {
         route.server = server;

@@ -38,6 +38,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The output of this event-loop iteration, which is flushed in one write at its end. */
   private @Nullable ByteBuf unwritten;
 
+  /** How many whole texts have arrived. */
+  private long texts;
+
   SocketConnection(LoopEnvironment environment, URI server, Environment.Listener listener) {
     this.environment = environment;
     this.server = environment.transport().urlOf(server);
@@ -144,7 +147,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    long textsBefore = texts;
     frames.onBytes(bytes);
+    if (texts == textsBefore) {
+      listener.onPartialMessage();
+    }
   }
 
   @Override
@@ -160,6 +167,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onText(byte[] bytes, int from, int to) {
+    texts++;
     ServerMessage.parse(bytes, from, to, receiver);
   }
 

@@ -203,19 +203,16 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
     }
   }
 
-  /**
-   * Looks for the majority with a default read, which only the majority can answer and which leaves
-   * the route pointing there.
-   */
+  /** Looks for the majority, which leaves the board's route pointing there. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void probe() {
     probing = stalled && !ended && !pool.isClosed();
     if (probing) {
       queries
-          .read(board)
-          .whenComplete(
-              (found, failure) -> {
-                if (failure == null && stalled) {
+          .findMajority(board)
+          .thenAccept(
+              found -> {
+                if (found && stalled) {
                   followsRoute = true;
                   leave();
                   send();

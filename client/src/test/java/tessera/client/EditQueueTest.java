@@ -280,6 +280,18 @@ final class EditQueueTest {
   }
 
   @Test
+  void anotherSubjectsEditOfTheSameNameIsNotTakenForAnExpiredEdit() {
+    world.servers.forEach(server -> server.helloAnswer = "'status':'ok','subject':'ines'");
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().answer("'events':[{'seq':6,'subject':'omar','client':'me','n':2}]");
+    assertThat(outcome).isNotDone();
+    world.next().answer("'events':[{'seq':7,'subject':'ines','client':'me','n':2}]");
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(2, Map.of("east", 7L)));
+  }
+
+  @Test
   void anExpiredEditThatHistoryLacksWasNotApplied() {
     var outcome = expireAnEditSentAfterSeqFive();
 

@@ -48,6 +48,35 @@ final class RenewalTest {
     assertThat(second.join()).isInstanceOf(Outcome.Confirmed.class);
   }
 
+  @Test
+  void editsGoOnAndTheRenewalIsRepeatedIfTheSupplierOfTokensThrows() {
+    var unused = world.session.edit(Edit.on("east", "[]"));
+    world.next().confirm("east", 1);
+    world.pass(44_990);
+    unused = world.session.edit(Edit.on("east", "[]"));
+    CompletableFuture<Outcome> queued = world.session.edit(Edit.on("east", "[]"));
+    world.tokenFailures = 1;
+    world.millis += 20; // The renewal falls due before any timer can claim it.
+
+    world.next().confirm("east", 2);
+    world.next().confirm("east", 3);
+    assertThat(queued.getNow(null)).isInstanceOf(Outcome.Confirmed.class);
+
+    world.pass(10_000);
+    unused = world.session.edit(Edit.on("east", "[]"));
+    assertThat(world.next().is("hello")).isTrue();
+  }
+
+  @Test
+  void aRequestOverHttpIsRepeatedIfTheSupplierOfTokensThrows() {
+    world.tokenFailures = 1;
+    var page = world.session.history("east", 0, 10);
+
+    world.next().answer("'events':[]");
+
+    assertThat(page).isCompleted();
+  }
+
   private static String grantedUntil(long millis) {
     return "'status':'ok','expiresAt':" + (ScriptedEnvironment.SERVER_EPOCH_MILLIS + millis);
   }

@@ -33,6 +33,7 @@ final class ScriptedEnvironment implements Environment {
     final List<Socket> sockets = new ArrayList<>();
     boolean down;
     boolean paused;
+    long roundTripMillis = 1;
     String helloAnswer = "'status':'ok'";
 
     FakeServer(String name) {
@@ -61,7 +62,9 @@ final class ScriptedEnvironment implements Environment {
       var request = new Request(this, json);
       if (request.is("ping")) {
         pings++;
-        schedule(1, () -> answerUnlessPaused(request.number("ref"), "'status':'ok'"));
+        schedule(
+            server.roundTripMillis,
+            () -> answerUnlessPaused(request.number("ref"), "'status':'ok'"));
       } else if (!request.is("unwatch")) {
         requests.add(request);
       }
@@ -69,6 +72,7 @@ final class ScriptedEnvironment implements Environment {
 
     @Override
     public void http(long ref, String method, String path, String body) {
+      askForToken();
       if (!path.equals("/v1/cluster") && !path.equals("/v1/placement")) {
         requests.add(new Request(this, "{\"type\":\"http\",\"ref\":" + ref + "} " + path));
       } else {
@@ -78,6 +82,7 @@ final class ScriptedEnvironment implements Environment {
 
     @Override
     public void hello() {
+      askForToken();
       requests.add(new Request(this, "{\"type\":\"hello\",\"ref\":" + ServerLink.HELLO_REF + "}"));
     }
 
@@ -147,6 +152,10 @@ final class ScriptedEnvironment implements Environment {
           Comparator.comparingLong(Timer::atMillis).thenComparingLong(Timer::order));
   private final RandomGenerator random = new SplittableRandom(1);
   long clockErrorMillis;
+
+  /** How often the supplier of tokens will throw. */
+  int tokenFailures;
+
   private long timersSet;
   private final RoutingTable routingTable;
   private final int maxConnections;
@@ -165,6 +174,7 @@ final class ScriptedEnvironment implements Environment {
             urls,
             Map.of(
                 "east", List.of("s1", "s2", "s3"),
+                "moved", List.of("s1", "s2"),
                 "north", List.of("s2", "s3", "s1"),
                 "south", List.of("s3", "s1", "s2"))));
     session = openSession();
@@ -182,6 +192,13 @@ final class ScriptedEnvironment implements Environment {
         owner,
         new ConnectionPool(this, routingTable, new Counters(), PATIENCE, maxConnections),
         closed -> {});
+  }
+
+  private void askForToken() {
+    if (tokenFailures > 0) {
+      tokenFailures--;
+      throw new IllegalStateException("there is no token for now");
+    }
   }
 
   FakeServer server(String name) {
@@ -226,7 +243,7 @@ final class ScriptedEnvironment implements Environment {
     var socket = new Socket(server(url.getHost()), listener);
     socket.server.sockets.add(socket);
     schedule(
-        1,
+        3 * socket.server.roundTripMillis - 2,
         socket.server.down
             ? () -> listener.onClosed("connection refused")
             : () -> socket.answerUnlessPaused(ServerLink.HELLO_REF, socket.server.helloAnswer));

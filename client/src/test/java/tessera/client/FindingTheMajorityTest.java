@@ -1,0 +1,41 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.client.ScriptedEnvironment.Request;
+
+final class FindingTheMajorityTest {
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
+
+  @Test
+  void aBoardIsFoundThoughAllOfItsFormerRosterIsCutOff() {
+    CompletableFuture<Outcome> outcome = world.session.edit(Edit.on("moved", "[]"));
+
+    while (!outcome.isDone()) {
+      Request attempt = world.next();
+      if (attempt.server().equals("s3")) {
+        attempt.confirm("moved", 1);
+      } else {
+        attempt.fail("refused", "no_majority");
+      }
+    }
+
+    assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  @Test
+  void aStalledWatchIsLiveAgainOnABoardThatIsInDoubt() {
+    var events = new ArrayList<Event>();
+    world.session.watch("east", events::add);
+    Request watch = world.next();
+    watch.answer("'status':'ok'");
+
+    watch.socket().say("'type':'stalled','board':'east','reason':'no_majority'");
+    world.next().fail("refused", "in_doubt");
+
+    assertThat(events).last().isInstanceOf(Event.Live.class);
+  }
+}

@@ -1,0 +1,21 @@
+# In the Java client an edit from a callback overtook earlier ones
+
+## How it showed
+
+A lock ordered the calls of a program's main thread and of its watcher. With no fault, 42 of 1,000 edits were applied before an earlier one.
+
+## Cause
+
+A call on the session's own thread ran at once, ahead of those that other threads had queued.
+
+## Fix
+
+`LoopEnvironment.run` runs a task at once only if none is queued.
+
+## Test
+
+`LoopEnvironmentTest`.
+
+## Cost
+
+Two atomic operations for each call from another thread.
