@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,11 @@ public final class Tokens {
   private static final String PURPOSE = "tessera token v1";
   private static final int MAX_TOKEN_CHARS = 32 << 10;
 
-  /**
-   * The cache is bounded by size rather than by count, because one token can be encoded in endless
-   * ways.
-   */
+  /** Nimbus skips other characters, so a token could be padded without breaking its signature. */
+  private static final Pattern THREE_PARTS_IN_BASE_64 =
+      Pattern.compile("[\\w+/-]*+={0,2}(\\.[\\w+/-]*+={0,2}){2}");
+
+  /** The cache is bounded by size rather than by count, because tokens may be long. */
   private static final int MAX_CACHED_CHARS = 16 << 20;
 
   private record Provider(Issuer issuer, PublicKeys keys) {}
@@ -114,7 +116,9 @@ public final class Tokens {
     return token.serialize();
   }
 
-  public Rights verify(String token, long nowMillis) throws BadTokenException {
+  /** White space around the token is ignored. */
+  public Rights verify(String text, long nowMillis) throws BadTokenException {
+    String token = text.strip();
     Cache known = cache;
     Rights rights = known.rights().get(token);
     if (rights == null) {
@@ -135,6 +139,9 @@ public final class Tokens {
     if (token.length() > MAX_TOKEN_CHARS) {
       throw new BadTokenException("a token is at most 32 KiB");
     }
+    if (!THREE_PARTS_IN_BASE_64.matcher(token).matches()) {
+      throw notAJwt();
+    }
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       if (provider != null && PublicKeys.couldVerify(jwt.getHeader().getAlgorithm())) {
@@ -154,8 +161,12 @@ public final class Tokens {
           claims.getExpirationTime().toInstant().toEpochMilli());
     } catch (ParseException | JOSEException | RuntimeException e) {
       // Nimbus throws unchecked exceptions for some garbage, such as a header of `null`.
-      throw new BadTokenException("the token is not a signed JWT; get one from `tessera token`");
+      throw notAJwt();
     }
+  }
+
+  private static BadTokenException notAJwt() {
+    return new BadTokenException("the token is not a signed JWT; get one from `tessera token`");
   }
 
   private void verifyOwn(SignedJWT jwt) throws BadTokenException, JOSEException {

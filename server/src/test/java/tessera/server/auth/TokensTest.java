@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.ref.WeakReference;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,19 +46,29 @@ final class TokensTest {
     }
   }
 
-  /** Base 64 is read leniently, so these are all genuine, and the cache is keyed by the text. */
   @Test
-  void endlessSpellingsOfOneTokenDoNotStayInMemory() throws Exception {
+  void aTokenCannotBePadded() throws Exception {
     String token = tokens.issue(INES);
-    String spelling = token + "=".repeat(30_000);
-    assertThat(tokens.verify(spelling, 0)).isEqualTo(INES);
-    var first = new WeakReference<>(spelling);
+
+    for (String padding : List.of("=".repeat(30_000), "\u0100 =", "!", "\n=")) {
+      assertThatThrownBy(() -> tokens.verify(token + padding, 0))
+          .isInstanceOf(BadTokenException.class);
+    }
+    assertThat(tokens.verify(token + "=\n", 0)).isEqualTo(INES);
+  }
+
+  @Test
+  void endlessLongTokensDoNotStayInMemory() throws Exception {
+    IntFunction<String> longToken =
+        n -> tokens.issue(new Rights("ines" + n, false, List.of("x".repeat(23_000)), List.of(), 1));
+    String token = longToken.apply(0);
+    assertThat(tokens.verify(token, 0).subject()).isEqualTo("ines0");
+    var first = new WeakReference<>(token);
 
     for (int i = 1; i < 1_000; i++) {
-      spelling = token + "=".repeat(30_000 + i);
-      tokens.verify(spelling, 0);
+      token = longToken.apply(i);
+      tokens.verify(token, 0);
     }
-
     // The JVM ignores a request to collect while another thread is in a JNI critical section.
     Await.until(
         "the first is collected",
