@@ -9,6 +9,7 @@ import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.connection.SlowReaderGuard;
 import tessera.server.gateway.connection.SlowSenderGuard;
+import tessera.server.gateway.http.HttpAccounts;
 import tessera.server.gateway.http.HttpConnection;
 import tessera.server.gateway.http.HttpRequestReader;
 import tessera.server.gateway.http.HttpRoutes;
@@ -25,7 +26,7 @@ final class ConnectionInitializer {
   private final StallDetector stalls;
   private final ServiceBridge bridge;
   private final HttpRoutes routes;
-  private final SlowSenderGuard slowSenders;
+  final SlowSenderGuard slowSenders;
 
   ConnectionInitializer(
       EventLoop loop,
@@ -45,6 +46,9 @@ final class ConnectionInitializer {
   }
 
   void admit(Channel channel) {
+    if (securityConfig.tls() != null) {
+      securityConfig.tls().protect(channel, slowSenders.intakeOf(channel));
+    }
     var decoder = new HttpRequestReader();
     StallDetector.Stamper stamper = stalls.newStamper();
     channel.config().setWriteBufferWaterMark(SlowReaderGuard.WATER_MARK);
@@ -59,7 +63,7 @@ final class ConnectionInitializer {
                 origins,
                 decoder,
                 slowSenders.intakeOf(channel),
-                resources.unsent.newAccount(),
+                new HttpAccounts(resources),
                 stamper,
                 () ->
                     new WebSocketConnection(channel, securityConfig, bridge, resources, stamper)));

@@ -26,7 +26,7 @@ public final class PrometheusExporter {
 
   private static final Pattern SAMPLE = Pattern.compile("(?m)^([^#\\s]+ )(-?[0-9][0-9.E-]*)$");
 
-  /** Its queue is bounded by the connections, each of which has one request open at a time. */
+  /** The gateway bounds its queue, by limiting the requests for metrics that are open. */
   private static final Executor THREAD =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("metrics", true));
 

@@ -15,7 +15,7 @@ public final class RawSocket implements AutoCloseable {
   public static final int NEXT_FRAGMENT = 0x00;
   public static final int LAST_FRAGMENT = 0x80;
 
-  private static final String UPGRADE =
+  public static final String UPGRADE =
       """
       GET /v1/ws HTTP/1.1\r
       Host: localhost\r

@@ -1,14 +1,18 @@
 package tessera.server.gateway.connection;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A memory budget that all connections share for one purpose. Each connection has a small
  * guaranteed allowance, so that greedy ones cannot starve the rest, and may use more while the
- * budget has room. The allowance shrinks as the number of connections grows, so that the total
- * never much exceeds twice the budget.
+ * budget has room. The allowances come from a reserve as large as the budget. Each is an equal
+ * share of what is left of that reserve, so the total never much exceeds twice the budget.
  */
 public final class ConnectionMemoryBudget {
   private static final long GUARANTEED_BYTES = 64 << 10;
@@ -17,11 +21,10 @@ public final class ConnectionMemoryBudget {
   private final long maxBytesInAll;
   private final IntSupplier connections;
 
-  /**
-   * Every thread updates this for every message, but it is read only for connections that hold a
-   * lot.
-   */
   private final LongAdder total = new LongAdder();
+
+  /** For each subject, how many of its closed connections still hold something. */
+  private final Map<String, Integer> abandoned = new ConcurrentHashMap<>();
 
   ConnectionMemoryBudget(long maxBytesEach, long maxBytesInAll, IntSupplier connections) {
     this.connections = connections;
@@ -43,7 +46,8 @@ public final class ConnectionMemoryBudget {
   }
 
   private boolean isGuaranteed(long bytes) {
-    return bytes < GUARANTEED_BYTES && bytes * connections.getAsInt() < maxBytesInAll;
+    long reserve = Math.min(maxBytesInAll, 2 * maxBytesInAll - total.sum());
+    return bytes < GUARANTEED_BYTES && bytes * Math.max(1, connections.getAsInt()) < reserve;
   }
 
   public Account newAccount() {
@@ -53,6 +57,7 @@ public final class ConnectionMemoryBudget {
   /** One connection's share. Safe to use from any thread. */
   public final class Account {
     private final AtomicLong used = new AtomicLong();
+    private final AtomicReference<@Nullable String> abandonedBy = new AtomicReference<>();
 
     /**
      * While the budget has room, only the bytes already held count, so a message of any size can
@@ -60,6 +65,19 @@ public final class ConnectionMemoryBudget {
      */
     public boolean hasRoomFor(long bytes) {
       return isUnder(bytes, maxBytesEach, maxBytesInAll);
+    }
+
+    /**
+     * Works like {@link #hasRoomFor(long)}, but a subject that has abandoned something has no
+     * allowance, and only half of the budget. It could otherwise take a fresh allowance with each
+     * new connection, and leave nothing for other subjects.
+     */
+    public boolean hasRoomFor(long bytes, String subject) {
+      return abandoned.containsKey(subject) ? !isTight() && hasRoomFor(bytes) : hasRoomFor(bytes);
+    }
+
+    public boolean isWithinAllowance(long bytes) {
+      return isGuaranteed(used.get() + bytes);
     }
 
     public boolean isHalfEmpty(long bytes) {
@@ -77,7 +95,34 @@ public final class ConnectionMemoryBudget {
     }
 
     public void release(long bytes) {
-      charge(-bytes);
+      total.add(-bytes);
+      if (used.addAndGet(-bytes) == 0) {
+        endAbandonment();
+      }
+    }
+
+    /**
+     * Notes that the client has hung up. Whatever it still holds keeps the connection's own objects
+     * in memory too, so they are charged until the rest has been released.
+     */
+    public void abandon(String subject) {
+      if (used.get() == 0 || abandonedBy.get() != null) {
+        return;
+      }
+      total.add(GatewayResources.CONNECTION_BYTES);
+      abandoned.merge(subject, 1, Integer::sum);
+      abandonedBy.set(subject);
+      if (used.get() == 0) {
+        endAbandonment();
+      }
+    }
+
+    private void endAbandonment() {
+      String subject = abandonedBy.get();
+      if (subject != null && abandonedBy.compareAndSet(subject, null)) {
+        abandoned.computeIfPresent(subject, (unused, count) -> count == 1 ? null : count - 1);
+        total.add(-GatewayResources.CONNECTION_BYTES);
+      }
     }
   }
 }

@@ -21,18 +21,17 @@ public final class GatewayResources {
   /** A WebSocket frame may be this long. */
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** A generous estimate of the memory that a connection uses without being charged for it. */
-  private static final long CONNECTION_BYTES = 16 << 10;
+  static final long CONNECTION_BYTES = 16 << 10;
 
   /**
    * Clients must leave some file descriptors: a log that cannot open a segment stops the server.
    */
   private static final long SPARE_FILES = 1024;
 
-  public static final long MAX_CONNECTIONS =
-      Math.min(Math.min(65_536, HEAP_BYTES / CONNECTION_BYTES), filesForClients());
+  public final long maxConnections;
 
   public final AtomicInteger connections = new AtomicInteger();
 
@@ -40,14 +39,19 @@ public final class GatewayResources {
   public final ConnectionMemoryBudget inFlight =
       new ConnectionMemoryBudget(32 << 20, Math.min(512 << 20, HEAP_BYTES / 8), connections::get);
 
+  /**
+   * The same for {@code /readyz} and {@code /metrics}, which must work when that budget is spent.
+   */
+  public final ConnectionMemoryBudget probes =
+      new ConnectionMemoryBudget(32 << 20, HEAP_BYTES / 64, connections::get);
+
   /** Answers and events that clients have yet to read. Without room, a connection is closed. */
   public final ConnectionMemoryBudget unsent =
       new ConnectionMemoryBudget(64 << 20, Math.min(1 << 30, HEAP_BYTES / 4), connections::get);
 
-  /** Watches, at a fixed estimate for each. Without room, new ones are refused. */
+  /** Watches, presence and long tokens, by estimates. Without room, new ones are refused. */
   public final ConnectionMemoryBudget watches =
-      new ConnectionMemoryBudget(
-          (long) MAX_WATCHES * WATCH_BYTES, HEAP_BYTES / 16, connections::get);
+      new ConnectionMemoryBudget(2L * MAX_WATCHES * WATCH_BYTES, HEAP_BYTES / 16, connections::get);
 
   /** The limit on partly received requests. Beyond it, the slowest sender is closed. */
   public final long maxArrivingBytesPerLoop;
@@ -61,6 +65,13 @@ public final class GatewayResources {
   final LongAdder slowSenders = new LongAdder();
 
   public GatewayResources(int loops) {
+    this(loops, false);
+  }
+
+  /** The keys and buffers of TLS are reckoned to double the memory of a connection. */
+  public GatewayResources(int loops, boolean hasTls) {
+    long bytesEach = hasTls ? 2 * CONNECTION_BYTES : CONNECTION_BYTES;
+    maxConnections = Math.min(Math.min(65_536, HEAP_BYTES / bytesEach), filesForClients());
     maxArrivingBytesPerLoop = Math.max(2L * MAX_FRAME_BYTES, HEAP_BYTES / 8 / loops);
   }
 
@@ -74,13 +85,12 @@ public final class GatewayResources {
 
   public void report(Metrics metrics) {
     metrics.gauge("gateway_connections", "Clients' open connections.", connections::get);
-    metrics.gauge("gateway_max_connections", "How many there is room for.", () -> MAX_CONNECTIONS);
+    metrics.gauge("gateway_max_connections", "How many there is room for.", () -> maxConnections);
     metrics.gauge(
         "gateway_arriving_bytes", "Requests that have yet to arrive whole.", arrivingBytes::sum);
     metrics.gauge(
         "gateway_watch_bytes", "What clients' watches are reckoned to take.", watches::usedBytes);
-    metrics.gauge(
-        "gateway_in_flight_bytes", "WebSocket requests awaiting an answer.", inFlight::usedBytes);
+    metrics.gauge("gateway_in_flight_bytes", "Requests awaiting an answer.", inFlight::usedBytes);
     metrics.gauge(
         "gateway_unsent_bytes", "Answers and events not yet read by clients.", unsent::usedBytes);
     metrics.gauge(

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -123,11 +124,39 @@ public final class ServiceBridge {
         || request instanceof Command.Describe;
   }
 
+  /** Runs a call that has no answer on the service's thread, or drops it if there is no room. */
+  public void tell(Consumer<Service> call, RequestCharge charge) {
+    callCharged(
+        service -> {
+          call.accept(service);
+          post(charge::release);
+        },
+        charge,
+        refusal -> {});
+  }
+
+  /** Like {@link #call}. Unless it is refused, the call must release the charge on the loop. */
+  private void callCharged(Consumer<Service> call, RequestCharge charge, Consumer<Reply> refused) {
+    if (!charge.tryHold()) {
+      refused.accept(tooManyInFlight());
+      return;
+    }
+    call(call, releasing(charge, refused));
+  }
+
+  private static <T> Consumer<T> releasing(RequestCharge charge, Consumer<T> then) {
+    return value -> {
+      then.accept(value);
+      charge.release();
+    };
+  }
+
   /**
    * Submits a request, and calls {@code reply} exactly once on the loop. It is for HTTP, which has
    * one answer outstanding at a time.
    */
-  public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
+  public void submit(
+      Request request, long timeoutMillis, RequestCharge charge, Consumer<Reply> reply) {
     Reply early = thread.earlyRefusal(request);
     if (early != null) {
       reply.accept(early);
@@ -135,17 +164,21 @@ public final class ServiceBridge {
     }
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
-    Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
-    call(service -> submitInTime(service, request, pendingCall, answer), once);
+    Consumer<Reply> answer = given -> postReply(given, releasing(charge, once));
+    callCharged(service -> submitInTime(service, request, pendingCall, answer), charge, once);
   }
 
   /** Like {@link #submit}, but the request is first recorded in the audit log. */
   public void submitRecorded(
-      AdminAction action, Request request, long timeoutMillis, Consumer<Reply> reply) {
+      AdminAction action,
+      Request request,
+      long timeoutMillis,
+      RequestCharge charge,
+      Consumer<Reply> reply) {
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
-    Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
-    call(
+    Consumer<Reply> answer = given -> postReply(given, releasing(charge, once));
+    callCharged(
         service ->
             thread
                 .auditLog()
@@ -153,6 +186,7 @@ public final class ServiceBridge {
                     action,
                     answer,
                     recording -> submitInTime(service, request, pendingCall, recording)),
+        charge,
         once);
   }
 
@@ -165,48 +199,73 @@ public final class ServiceBridge {
   }
 
   /**
-   * Charges an answer's memory before posting it, since one turn may answer thousands of reads
-   * before the loop sees any.
+   * Only a read may be refused after it was done. The other answers are small, and the charge for
+   * their request covers them.
    */
-  private void postCharged(Reply reply, Consumer<Reply> recipient) {
+  private void postReply(Reply reply, Consumer<Reply> recipient) {
     long bytes = ResponseJson.bytes(reply.answer());
-    inTransit.charge(bytes);
-    post(
-        () -> {
-          recipient.accept(reply);
-          inTransit.release(bytes);
-        });
+    if (bytes <= ResponseJson.ENVELOPE_BYTES) {
+      post(() -> recipient.accept(reply));
+    } else {
+      postIfAffordable(bytes, () -> recipient.accept(reply), recipient);
+    }
   }
 
   /**
-   * Replaces an answer with a refusal if there is no memory for it. Only reads have large answers,
-   * and a read may be refused even after it was done.
+   * Charges an answer's memory before posting it, since one turn may answer thousands of reads
+   * before the loop sees any. If there is no memory for it, it posts a refusal instead.
    */
-  private Reply ifAffordable(Reply reply) {
-    return resources.unsent.hasRoomFor(ResponseJson.bytes(reply.answer()))
-        ? reply
-        : overloaded("this server holds too many large answers that clients have not read");
+  private void postIfAffordable(long bytes, Runnable delivery, Consumer<Reply> refused) {
+    if (resources.unsent.hasRoomFor(bytes)) {
+      inTransit.charge(bytes);
+      post(
+          () -> {
+            inTransit.release(bytes);
+            delivery.run();
+          });
+    } else {
+      post(() -> refused.accept(tooMuchUnread()));
+    }
   }
 
-  /** Asks the service's thread a question, and tells {@code answer} or {@code refused}. */
-  public <T> void ask(Function<Service, T> question, Consumer<T> answer, Consumer<Reply> refused) {
-    inquire((service, found, unused) -> found.accept(question.apply(service)), answer, refused);
+  /** Asks the service's thread a question with a small answer, and tells one of the callbacks. */
+  public <T> void ask(
+      Function<Service, T> question,
+      RequestCharge charge,
+      Consumer<T> answer,
+      Consumer<Reply> refused) {
+    inquire(
+        (service, found, unused) -> found.accept(question.apply(service)),
+        unused -> 0,
+        charge,
+        answer,
+        refused);
   }
 
-  /** Like {@link #ask}, but the service may answer later. */
-  public <T> void inquire(Question<T> question, Consumer<T> answer, Consumer<Reply> refused) {
+  /** Like {@link #ask}, but the service may answer later, and the answer may be large. */
+  public <T> void inquire(
+      Question<T> question,
+      ToLongFunction<T> bytesOf,
+      RequestCharge charge,
+      Consumer<T> answer,
+      Consumer<Reply> refused) {
     PendingCall pendingCall = pendingCall(refused);
-    Consumer<Reply> failed = unlessAnswered(pendingCall, refused);
-    call(
+    Consumer<T> found = releasing(charge, unlessAnswered(pendingCall, answer));
+    Consumer<Reply> failed = releasing(charge, unlessAnswered(pendingCall, refused));
+    callCharged(
         service -> {
           if (pendingCall.take()) {
             question.put(
                 service,
-                value -> post(() -> unlessAnswered(pendingCall, answer).accept(value)),
+                value ->
+                    postIfAffordable(bytesOf.applyAsLong(value), () -> found.accept(value), failed),
                 failure -> post(() -> failed.accept(new Reply(failure, null))));
+          } else {
+            post(charge::release);
           }
         },
-        failed);
+        charge,
+        unlessAnswered(pendingCall, refused));
   }
 
   /** Returns a callback that any thread may call, and that runs {@code then} on the loop. */
@@ -270,6 +329,14 @@ public final class ServiceBridge {
     return latest.json();
   }
 
+  public Reply tooManyInFlight() {
+    return overloaded("too many requests are in flight; wait for answers");
+  }
+
+  public Reply tooMuchUnread() {
+    return overloaded("this server holds too many large answers that clients have not read");
+  }
+
   public Reply overloaded(String message) {
     resources.overloads.increment();
     return refusal(Answer.Refused.Reason.OVERLOADED, message);
@@ -291,7 +358,7 @@ public final class ServiceBridge {
     }
   }
 
-  private Reply behind() {
+  public Reply behind() {
     return overloaded("this server is too far behind to answer in time; try another");
   }
 

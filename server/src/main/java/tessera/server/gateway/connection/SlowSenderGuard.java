@@ -2,7 +2,10 @@ package tessera.server.gateway.connection;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -87,10 +90,17 @@ final class SlowSenderGuard {
     private void evict() {
       resources.slowSenders.increment();
       account(0);
-      channel.close();
+      ChannelPipeline pipeline = channel.pipeline();
+      // TLS is bypassed, since it would keep the socket open until it had said goodbye.
+      ChannelHandlerContext tls = pipeline.context(MeteredSslHandler.class);
+      (tls == null ? pipeline : tls).close();
       // Netty would free the buffers only after the loop has read from every other ready socket.
-      while (channel.pipeline().get(Holder.class) != null) {
-        channel.pipeline().remove(Holder.class);
+      // A decoder that is removed passes on what it holds, so those after it must go first.
+      List<ChannelHandler> handlers = List.copyOf(pipeline.toMap().values());
+      for (int i = handlers.size() - 1; i >= 0; i--) {
+        if (handlers.get(i) instanceof Holder holder && pipeline.context(holder) != null) {
+          pipeline.remove(holder);
+        }
       }
     }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -48,8 +47,11 @@ public final class Tls {
 
   /**
    * Beyond this a connection is closed at once, since its client would time out while it waited.
+   * Each holds up to 64 KiB, even after its connection has closed, and they get a sixteenth of the
+   * heap.
    */
-  private static final int MAX_WAITING_HANDSHAKES = 4096;
+  private static final int MAX_WAITING_HANDSHAKES =
+      (int) Math.min(4096, GatewayResources.HEAP_BYTES / 16 / (64 << 10));
 
   private static final int TEST_HANDSHAKE_BYTES = 128 << 10;
   private static final int TEST_HANDSHAKE_STEPS = 32;
@@ -97,11 +99,10 @@ public final class Tls {
     return expiry;
   }
 
-  public void protect(Channel channel) {
-    channel
-        .pipeline()
-        .addFirst(INSIDE, new ChannelInboundHandlerAdapter())
-        .addFirst(context.newHandler(channel.alloc(), handshakes));
+  /** Encrypts a connection, and charges what it has received but not decrypted to the intake. */
+  public void protect(Channel channel, SlowSenderGuard.Intake intake) {
+    var handler = new MeteredSslHandler(context.newEngine(channel.alloc()), handshakes, intake);
+    channel.pipeline().addFirst(INSIDE, handler.plaintextObserver()).addFirst(handler);
   }
 
   /** The last place at which bytes can be written, past every encoder, and still be encrypted. */

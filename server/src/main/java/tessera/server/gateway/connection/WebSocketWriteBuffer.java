@@ -6,7 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -29,13 +29,19 @@ final class WebSocketWriteBuffer {
   /** How long a client has to read the reason why its connection was closed. */
   private static final int LINGER_SECONDS = 120;
 
+  /** The memory of a waiting message, excluding its text. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 80;
+
   private record Message(long charge, byte[] json) {}
 
   private final Channel channel;
   private final ChannelHandlerContext nearestToSocket;
   private final ConnectionMemoryBudget.Account account;
   private final WriteFlusher flusher;
-  private final Queue<Message> messages = new ArrayDeque<>();
+
+  /** An array would keep the size of the longest backlog, for which nothing is charged. */
+  @SuppressWarnings("JdkObsolete")
+  private final Queue<Message> messages = new LinkedList<>();
 
   /** The charge for the bytes that were written to the channel, which it may still be holding. */
   private long writtenCharge;
@@ -56,12 +62,24 @@ final class WebSocketWriteBuffer {
     return closed;
   }
 
-  /** Takes a message for which the account was charged, and releases that when it is sent. */
+  /** Returns the memory that an encoded message takes here. */
+  public static long chargeFor(byte[] json) {
+    return (long) MESSAGE_OVERHEAD_BYTES + json.length;
+  }
+
+  /**
+   * Takes a message for which the account was charged, and releases that when it is sent. A charge
+   * that was estimated before the message was encoded is raised, if it was too low.
+   */
   public void add(long charge, byte[] json) {
     if (closed) {
       account.release(charge);
     } else {
-      messages.add(new Message(charge, json));
+      long shortfall = Math.max(0, chargeFor(json) - charge);
+      if (shortfall > 0) {
+        account.charge(shortfall);
+      }
+      messages.add(new Message(charge + shortfall, json));
     }
   }
 
@@ -86,16 +104,19 @@ final class WebSocketWriteBuffer {
     flush();
   }
 
-  void flush() {
+  /** Writes what the socket has room for. When it has more, this method is called again. */
+  public void flush() {
     flushingSoon = false;
-    while (!messages.isEmpty() && channel.isWritable()) {
+    while (channel.isWritable()) {
+      // A writable channel holds almost nothing, even if the next frame fills it again.
+      if (writtenCharge > 0) {
+        account.release(writtenCharge);
+        writtenCharge = 0;
+      }
+      if (messages.isEmpty()) {
+        return;
+      }
       nearestToSocket.writeAndFlush(nextFrame(), channel.voidPromise());
-    }
-    // A writable channel holds almost nothing. When it becomes writable, this method is called
-    // again.
-    if (writtenCharge > 0 && channel.isWritable()) {
-      account.release(writtenCharge);
-      writtenCharge = 0;
     }
   }
 

@@ -35,7 +35,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.StallDetector;
 import tessera.server.gateway.connection.ConnectionDrainer;
-import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.SlowReaderGuard;
 import tessera.server.gateway.connection.SlowSenderGuard;
 import tessera.server.gateway.json.ClientRequest;
@@ -75,7 +74,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final class Incoming {
     final HttpRequest head;
     final long headBytes;
-    final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
     long bytes;
     boolean keepAlive;
     @Nullable RequestDeniedException denial;
@@ -86,9 +85,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       this.keepAlive = HttpUtil.isKeepAlive(head);
     }
 
-    /** The body's buffer grows by doubling. */
+    /** The body's buffer grows by doubling, and later there is a parsed copy of the body. */
     long heldBytes() {
-      return headBytes + 2L * body.size();
+      return headBytes + 2 * Math.min(bytes, ClientRequest.MAX_BYTES);
+    }
+
+    byte[] takeBody() {
+      byte[] taken = body.toByteArray();
+      body = new ByteArrayOutputStream(0);
+      return taken;
     }
   }
 
@@ -96,10 +101,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final OriginPolicy origins;
   private final HttpRequestReader decoder;
   private final SlowSenderGuard.Intake intake;
-  private final ConnectionMemoryBudget.Account unsent;
+  private final HttpAccounts accounts;
   private final StallDetector.Stamper stamper;
   private final Supplier<ChannelHandler> webSocket;
-  private final Queue<Incoming> waiting = new ArrayDeque<>();
+
+  /** An array would keep the size of the longest pipeline, for which nothing is charged. */
+  @SuppressWarnings("JdkObsolete")
+  private final Queue<Incoming> waiting = new LinkedList<>();
+
   private @Nullable Incoming arriving;
   private boolean serving;
 
@@ -114,14 +123,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       OriginPolicy origins,
       HttpRequestReader decoder,
       SlowSenderGuard.Intake intake,
-      ConnectionMemoryBudget.Account unsent,
+      HttpAccounts accounts,
       StallDetector.Stamper stamper,
       Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
     this.origins = origins;
     this.decoder = decoder;
     this.intake = intake;
-    this.unsent = unsent;
+    this.accounts = accounts;
     this.stamper = stamper;
     this.webSocket = webSocket;
   }
@@ -129,6 +138,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     context.pipeline().addFirst(new IdleStateHandler(0, 0, MAX_IDLE_SECONDS));
+  }
+
+  /** A request that the service has yet to answer refers to this object, but needs no other. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    waiting.clear();
+    arriving = null;
+    accounts.onEnded();
   }
 
   @Override
@@ -228,8 +245,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (isUpgrade(request.head)) {
       upgrade(context, request.head);
     } else {
-      byte[] body = request.body.toByteArray();
-      routes.serve(request.head, body, stamper, response -> respond(context, request, response));
+      routes.serve(
+          new HttpRoutes.Call(
+              request.head,
+              request.takeBody(),
+              request.heldBytes(),
+              stamper,
+              accounts,
+              response -> respond(context, request, response)));
     }
   }
 
@@ -257,10 +280,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
     arrivedBytes -= request.heldBytes();
     int bytes = response.content().readableBytes();
-    unsent.charge(bytes);
+    accounts.unsent.charge(bytes);
     context
         .writeAndFlush(response)
-        .addListener(written -> unsent.release(bytes))
+        .addListener(written -> accounts.unsent.release(bytes))
         .addListener(written -> onWritten(context, written.isSuccess()));
   }
 
@@ -319,6 +342,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         || event instanceof ConnectionDrainer.Stage) {
       inputEnded = true;
       serveNext(context);
+      accounts
+          .onEnded(); // A client that has hung up looks like one that has only finished sending.
     }
   }
 

@@ -35,6 +35,7 @@ import tessera.base.ServerId;
 import tessera.server.audit.AdminAction;
 import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
+import tessera.server.gateway.connection.RequestCharge;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
@@ -49,6 +50,12 @@ import tessera.server.metrics.PrometheusExporter;
 public final class HttpRoutes {
   private static final String READINESS_PATH = "/readyz";
   static final String WEBSOCKET_PATH = "/v1/ws";
+
+  /** Each holds a sample of all the metrics while it waits for the exporter's thread. */
+  private static final int MAX_OPEN_SCRAPES = 64;
+
+  /** The memory of a parameter of a URL once it is parsed, which may be 100 times its text. */
+  private static final int PARAMETER_BYTES = 192;
 
   private static final String BEARER = "Bearer ";
   private static final String FRONT_PAGE =
@@ -107,11 +114,13 @@ public final class HttpRoutes {
           command(POST, "/v1/servers/([^/]*)/undrain", it -> new Command.Undrain(it.server())),
           command(POST, "/v1/servers/([^/]*)/remove", it -> new Command.Remove(it.server())),
           command(
-              POST, "/v1/vouch", it -> CommandParser.vouch(RequestJsonReader.readBody(it.body))),
+              POST,
+              "/v1/vouch",
+              it -> CommandParser.vouch(RequestJsonReader.readBody(it.call.body()))),
           command(
               POST,
               "/v1/accept-loss",
-              it -> CommandParser.acceptLoss(RequestJsonReader.readBody(it.body))),
+              it -> CommandParser.acceptLoss(RequestJsonReader.readBody(it.call.body()))),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, "/healthz", Exchange::health),
           new Route(GET, READINESS_PATH, Exchange::readiness),
@@ -121,11 +130,14 @@ public final class HttpRoutes {
   private final SecurityConfig securityConfig;
   private final ServiceBridge bridge;
   private final StaticFiles page;
+  private final Listings listings;
+  private int openScrapes;
 
   public HttpRoutes(SecurityConfig securityConfig, ServiceBridge bridge, StaticFiles page) {
     this.page = page;
     this.securityConfig = securityConfig;
     this.bridge = bridge;
+    this.listings = new Listings(bridge);
   }
 
   static boolean asksReadiness(HttpRequest head) {
@@ -136,24 +148,41 @@ public final class HttpRoutes {
     return new Route(method, path, exchange -> exchange.command(reader));
   }
 
-  /** Calls {@code respond} exactly once, possibly before returning. */
-  void serve(
+  /**
+   * A request that has arrived whole.
+   *
+   * @param bytes the memory that it takes
+   * @param respond is called exactly once, possibly before {@link #serve} returns
+   */
+  record Call(
       HttpRequest head,
       byte[] body,
+      long bytes,
       StallDetector.Stamper stamper,
-      Consumer<FullHttpResponse> respond) {
+      HttpAccounts accounts,
+      Consumer<FullHttpResponse> respond) {}
+
+  void serve(Call call) {
     try {
-      route(head, body, stamper, respond);
+      route(call);
     } catch (RequestDeniedException denial) {
-      respond.accept(HttpResponses.of(denial));
+      call.respond().accept(HttpResponses.of(denial));
     }
   }
 
-  private void route(
-      HttpRequest head,
-      byte[] body,
-      StallDetector.Stamper stamper,
-      Consumer<FullHttpResponse> respond) {
+  /** Replaces the response to a request that changes nothing, if there is no memory for it. */
+  private FullHttpResponse ifAffordable(FullHttpResponse response, Call call, boolean hasToken) {
+    if (!response.status().equals(HttpResponseStatus.OK)
+        || call.accounts().hasRoomForResponse(response.content().readableBytes(), hasToken)) {
+      return response;
+    }
+    response.release();
+    return HttpResponses.of(bridge.tooMuchUnread());
+  }
+
+  private void route(Call call) {
+    HttpRequest head = call.head();
+    Consumer<FullHttpResponse> respond = call.respond();
     var uri = new QueryStringDecoder(head.uri());
     String path;
     Map<String, List<String>> query;
@@ -167,7 +196,7 @@ public final class HttpRoutes {
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     FullHttpResponse file = method.equals(GET) ? page.serve(head, path) : null;
     if (file != null) {
-      respond.accept(file);
+      respond.accept(ifAffordable(file, call, false));
       return;
     }
     List<String> allowed = new ArrayList<>();
@@ -176,7 +205,7 @@ public final class HttpRoutes {
       if (match.matches()) {
         if (route.method().equals(method)) {
           String board = match.groupCount() > 0 ? match.group(1) : null;
-          route.action().accept(new Exchange(head, board, query, body, stamper, respond));
+          route.action().accept(new Exchange(call, board, query, method.equals(GET)));
           return;
         }
         allowed.add(route.method().name());
@@ -204,32 +233,33 @@ public final class HttpRoutes {
 
   /** One request and its response. */
   final class Exchange {
-    private final HttpRequest head;
+    private final Call call;
     private final @Nullable String board;
     private final Map<String, List<String>> query;
-    private final byte[] body;
-    private final StallDetector.Stamper stamper;
-    private final Consumer<FullHttpResponse> respond;
+    private boolean changesNothing;
+    private boolean isProbe;
+
+    /** It is empty until a token has been verified. */
+    private String subject = "";
+
+    /** It is held from the first call to the service until the response. */
+    private @Nullable RequestCharge heldCharge;
 
     Exchange(
-        HttpRequest head,
+        Call call,
         @Nullable String board,
         Map<String, List<String>> query,
-        byte[] body,
-        StallDetector.Stamper stamper,
-        Consumer<FullHttpResponse> respond) {
-      this.head = head;
+        boolean changesNothing) {
+      this.call = call;
       this.board = board;
       this.query = query;
-      this.body = body;
-      this.stamper = stamper;
-      this.respond = respond;
+      this.changesNothing = changesNothing;
     }
 
     void edit() {
       RequestValidator bearer = bearer();
       ClientRequest message = fromBody();
-      submit(bearer.edit(message, System.currentTimeMillis(), stamper), message);
+      submit(bearer.edit(message, System.currentTimeMillis(), call.stamper()), message);
     }
 
     void read() {
@@ -253,6 +283,7 @@ public final class HttpRoutes {
     void cut() {
       RequestValidator bearer = bearer();
       ClientRequest message = fromBody();
+      changesNothing = true;
       submit(bearer.cut(message), message);
     }
 
@@ -265,9 +296,10 @@ public final class HttpRoutes {
     void archival() {
       RequestValidator bearer = bearer();
       bearer.requireBackupRight();
-      BackupRequest request = CommandParser.archival(body);
-      if (!(request instanceof BackupRequest.ListBoards
-          || request instanceof BackupRequest.Export)) {
+      BackupRequest request = CommandParser.archival(call.body());
+      changesNothing =
+          request instanceof BackupRequest.ListBoards || request instanceof BackupRequest.Export;
+      if (!changesNothing) {
         bearer.requireAdmin("restore a backup");
       }
       administer(bearer, request, fromUrl(), reply -> HttpResponses.encoded(reply.answer()));
@@ -282,10 +314,14 @@ public final class HttpRoutes {
     void audit() {
       bearer().requireAdmin("read the audit log");
       AuditLog.Cursor from = AuditPages.cursorIn(query.get("from"));
-      bridge.<AuditLog.Page>inquire(
-          (service, found, unused) -> bridge.thread().auditLog().read(from, found),
-          page -> respond.accept(AuditPages.response(page)),
-          this::refuse);
+      charged(
+          charge ->
+              bridge.<AuditLog.Page>inquire(
+                  (service, found, unused) -> bridge.thread().auditLog().read(from, found),
+                  page -> page.entries().stream().mapToLong(entry -> entry.length).sum(),
+                  charge,
+                  page -> respond(AuditPages.response(page)),
+                  this::refuse));
     }
 
     /** For a route whose one parameter names a server. */
@@ -295,34 +331,36 @@ public final class HttpRoutes {
 
     void cluster() {
       bearer();
-      bridge.<List<Service.ServerInfo>>inquire(
-          Service::servers,
-          servers ->
-              respond.accept(
-                  HttpResponses.ok(
-                      json -> ResponseJson.servers(json, servers, securityConfig::urlOf))),
-          this::refuse);
+      charged(
+          charge ->
+              bridge.<List<Service.ServerInfo>>inquire(
+                  Service::servers,
+                  ResponseJson::bytesOfServers,
+                  charge,
+                  servers ->
+                      respond(
+                          HttpResponses.ok(
+                              json -> ResponseJson.servers(json, servers, securityConfig::urlOf))),
+                  this::refuse));
     }
 
     void placement() {
       Rights rights = bearer().rights();
       var rosters = new LinkedHashMap<String, List<ServerId>>();
-      Supplier<FullHttpResponse> show =
+      this.<Map<String, List<ServerId>>>gather(
+          Service::placement,
+          rosters::putAll,
           () -> {
             rosters.keySet().removeIf(id -> !rights.mayRead(id));
             return HttpResponses.ok(json -> ResponseJson.placement(json, rosters));
-          };
-      bridge.<Iterator<Map<String, List<ServerId>>>>inquire(
-          Service::placement,
-          slices -> gather(unused -> slices, rosters::putAll, show),
-          this::refuse);
+          });
     }
 
     void replicas() {
       bearer().requireAdmin("list this server's replicas");
       var replicas = new ArrayList<Service.ReplicaInfo>();
-      gather(
-          Service::replicas,
+      this.<List<Service.ReplicaInfo>>gather(
+          (service, found, unused) -> found.accept(service.replicas()),
           replicas::addAll,
           () -> HttpResponses.ok(json -> ResponseJson.replicas(json, replicas)));
     }
@@ -330,7 +368,7 @@ public final class HttpRoutes {
     void secrets() {
       bearer().requireAdmin("ask which secrets this server holds");
       List<String> held = securityConfig.tokens().secrets().fingerprints();
-      respond.accept(
+      respond(
           HttpResponses.ok(
               json -> {
                 json.field("signs", held.get(0)).name("accepts").beginArray();
@@ -341,23 +379,40 @@ public final class HttpRoutes {
 
     void metrics() {
       bearer().requireMetricsRight();
+      isProbe = true;
+      if (openScrapes >= MAX_OPEN_SCRAPES) {
+        refuse(bridge.overloaded("too many ask this server for its metrics"));
+        return;
+      }
       Consumer<String> show =
-          text -> respond.accept(HttpResponses.text(PrometheusExporter.CONTENT_TYPE, text));
-      bridge.ask(
-          service -> new MetricsSample(bridge.thread().metrics()),
-          sample -> PrometheusExporter.export(sample, bridge.onLoop(show)),
-          this::refuse);
+          text -> {
+            openScrapes--;
+            respond(HttpResponses.text(PrometheusExporter.CONTENT_TYPE, text));
+          };
+      charged(
+          charge -> {
+            openScrapes++;
+            bridge.ask(
+                service -> new MetricsSample(bridge.thread().metrics()),
+                charge,
+                sample -> PrometheusExporter.export(sample, bridge.onLoop(show)),
+                refusal -> {
+                  openScrapes--;
+                  refuse(refusal);
+                });
+          });
     }
 
     void describe() {
-      respond.accept(OpenApi.response());
+      respond(OpenApi.response());
     }
 
     void health() {
-      respond.accept(HttpResponses.ok(json -> json.field("status", "ok")));
+      respond(HttpResponses.ok(json -> json.field("status", "ok")));
     }
 
     void readiness() {
+      isProbe = true;
       inspect(
           Service::isReady,
           ready ->
@@ -371,28 +426,30 @@ public final class HttpRoutes {
     }
 
     void notAnUpgrade() {
-      respond.accept(
+      respond(
           HttpResponses.of(
               RequestDeniedException.malformed(
                   "connect to " + WEBSOCKET_PATH + " with a WebSocket, version 13")));
     }
 
     void frontPage() {
-      respond.accept(HttpResponses.text("text/plain; charset=utf-8", FRONT_PAGE));
+      respond(HttpResponses.text("text/plain; charset=utf-8", FRONT_PAGE));
     }
 
     private RequestValidator bearer() {
-      String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+      String header = call.head().headers().get(HttpHeaderNames.AUTHORIZATION, "");
       if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
         throw RequestDeniedException.unauthorized(
             "send the header `Authorization: Bearer TOKEN`, with a token from `tessera token`");
       }
-      return RequestValidator.of(
-          securityConfig.tokens(), header.substring(BEARER.length()).strip());
+      RequestValidator bearer =
+          RequestValidator.of(securityConfig.tokens(), header.substring(BEARER.length()));
+      subject = bearer.rights().subject();
+      return bearer;
     }
 
     private ClientRequest fromBody() {
-      ClientRequest message = RequestJsonReader.readBody(body);
+      ClientRequest message = RequestJsonReader.readBody(call.body());
       message.board = board;
       if (message.timeoutMillis == ClientRequest.ABSENT) {
         message.timeoutMillis = count("timeoutMs");
@@ -423,10 +480,11 @@ public final class HttpRoutes {
     }
 
     private void submit(Request request, ClientRequest message) {
-      bridge.submit(
-          request,
-          RequestValidator.timeoutMillis(message),
-          reply -> respond.accept(HttpResponses.of(reply)));
+      long timeoutMillis = RequestValidator.timeoutMillis(message);
+      charged(
+          charge ->
+              bridge.submit(
+                  request, timeoutMillis, charge, reply -> respond(HttpResponses.of(reply))));
     }
 
     /** Submits a request, after recording it if it is an administrative action. */
@@ -436,42 +494,63 @@ public final class HttpRoutes {
         ClientRequest message,
         Function<Reply, FullHttpResponse> show) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
-      Consumer<Reply> answer = reply -> respond.accept(show.apply(reply));
-      AdminAction.of(bearer.rights().subject(), request)
-          .ifPresentOrElse(
-              action -> bridge.submitRecorded(action, request, timeoutMillis, answer),
-              () -> bridge.submit(request, timeoutMillis, answer));
-    }
-
-    /** Makes a separate call to the service for each slice, so that edits are served in between. */
-    private <T> void gather(
-        Function<Service, Iterator<T>> slices,
-        Consumer<T> collect,
-        Supplier<FullHttpResponse> show) {
-      bridge.ask(
-          service -> {
-            Iterator<T> rest = slices.apply(service);
-            return rest.hasNext()
-                ? Optional.of(Map.entry(rest.next(), rest))
-                : Optional.<Map.Entry<T, Iterator<T>>>empty();
-          },
-          slice -> {
-            if (slice.isEmpty()) {
-              respond.accept(show.get());
+      Consumer<Reply> answer = reply -> respond(show.apply(reply));
+      Optional<AdminAction> action = AdminAction.of(bearer.rights().subject(), request);
+      charged(
+          charge -> {
+            if (action.isPresent()) {
+              bridge.submitRecorded(action.get(), request, timeoutMillis, charge, answer);
             } else {
-              collect.accept(slice.get().getKey());
-              gather(unused -> slice.get().getValue(), collect, show);
+              bridge.submit(request, timeoutMillis, charge, answer);
             }
           },
-          this::refuse);
+          answer);
+    }
+
+    private <T> void gather(
+        ServiceBridge.Question<Iterator<T>> slices,
+        Consumer<T> collect,
+        Supplier<FullHttpResponse> show) {
+      long timeoutMillis = RequestValidator.timeoutMillis(fromUrl());
+      var recipient = new Listings.Recipient<>(collect, () -> respond(show.get()), this::refuse);
+      charged(charge -> listings.gather(slices, timeoutMillis, charge, recipient));
     }
 
     private <T> void inspect(Function<Service, T> question, Function<T, FullHttpResponse> show) {
-      bridge.ask(question, value -> respond.accept(show.apply(value)), this::refuse);
+      charged(
+          charge ->
+              bridge.ask(question, charge, value -> respond(show.apply(value)), this::refuse));
+    }
+
+    private void charged(Consumer<RequestCharge> work) {
+      charged(work, this::refuse);
+    }
+
+    /** Starts work that keeps this request in memory, or refuses it if there is no room. */
+    private void charged(Consumer<RequestCharge> work, Consumer<Reply> refused) {
+      long bytes = call.bytes();
+      for (List<String> values : query.values()) {
+        bytes += (long) PARAMETER_BYTES * values.size();
+      }
+      RequestCharge charge = call.accounts().chargeFor(subject, bytes, isProbe);
+      if (charge.tryHold()) {
+        heldCharge = charge;
+        work.accept(charge);
+      } else {
+        refused.accept(bridge.tooManyInFlight());
+      }
     }
 
     private void refuse(Reply refusal) {
-      respond.accept(HttpResponses.of(refusal));
+      respond(HttpResponses.of(refusal));
+    }
+
+    private void respond(FullHttpResponse response) {
+      if (heldCharge != null) {
+        heldCharge.release();
+      }
+      call.respond()
+          .accept(changesNothing ? ifAffordable(response, call, !subject.isEmpty()) : response);
     }
   }
 }

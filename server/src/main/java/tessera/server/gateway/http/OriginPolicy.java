@@ -38,6 +38,9 @@ public final class OriginPolicy {
   private static final Pattern LOOPBACK =
       Pattern.compile("https?://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
+  /** No host's name is longer. A response repeats the origin, in memory that is not charged. */
+  private static final int MAX_ORIGIN_CHARS = 300;
+
   /** In a larger fleet, most servers must fetch the list of the others from a keeper. */
   private static final int FEW_SERVERS = 64;
 
@@ -77,6 +80,9 @@ public final class OriginPolicy {
    */
   boolean permit(HttpRequest request) {
     String origin = request.headers().get(ORIGIN);
+    if (origin != null && origin.length() > MAX_ORIGIN_CHARS) {
+      return false;
+    }
     boolean isPermitted =
         origin == null
             || origin.endsWith("://" + request.headers().get(HOST, ""))

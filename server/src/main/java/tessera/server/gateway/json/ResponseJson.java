@@ -186,6 +186,10 @@ public final class ResponseJson {
     json.endArray();
   }
 
+  public static long bytesOfServers(List<Service.ServerInfo> servers) {
+    return (long) ENVELOPE_BYTES * servers.size();
+  }
+
   public static long bytes(Answer answer) {
     if (answer instanceof Answer.Found found) {
       return bytes(found.snapshot());

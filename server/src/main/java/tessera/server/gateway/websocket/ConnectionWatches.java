@@ -3,10 +3,11 @@ package tessera.server.gateway.websocket;
 import static tessera.server.gateway.connection.GatewayResources.MAX_WATCHES;
 import static tessera.server.gateway.connection.GatewayResources.WATCH_BYTES;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -24,11 +25,15 @@ import tessera.server.gateway.connection.ServiceBridge;
  * of a second watch of a board never mix with those of the first.
  */
 public final class ConnectionWatches {
+  /** The estimate for a watch includes a {@code ref} of this length. */
+  private static final int USUAL_REF_CHARS = 32;
 
   private final ServiceBridge bridge;
   private final WebSocketSender sender;
   private final ConnectionMemoryBudget.Account account;
-  private final Map<String, Subscription> byBoard = new HashMap<>();
+
+  /** A hash table would keep its largest size, for which nothing is charged. */
+  private final Map<String, Subscription> byBoard = new TreeMap<>();
 
   ConnectionWatches(
       ServiceBridge bridge, WebSocketSender sender, ConnectionMemoryBudget.Account account) {
@@ -48,16 +53,21 @@ public final class ConnectionWatches {
           ref, bridge.overloaded("a connection carries " + MAX_WATCHES + " watches; open another"));
       return;
     }
-    if (!account.hasRoomFor(WATCH_BYTES)) {
+    long bytes = (long) WATCH_BYTES + Math.max(0, ref.length() - USUAL_REF_CHARS);
+    if (!account.hasRoomFor(bytes)) {
       sender.answer(ref, bridge.overloaded("this server has too many watches; try another"));
       return;
     }
-    var subscription = new Subscription(ref, board);
-    account.charge(WATCH_BYTES);
+    var subscription = new Subscription(ref, board, bytes);
+    account.charge(bytes);
     byBoard.put(board, subscription);
     bridge.call(
         service -> subscription.start(service, after, local),
-        ServiceBridge.unlessAnswered(subscription.pendingCall, subscription::refuse));
+        refusal -> {
+          subscription.release();
+          ServiceBridge.unlessAnswered(subscription.pendingCall, subscription::refuse)
+              .accept(refusal);
+        });
   }
 
   void cancel(String board) {
@@ -70,7 +80,6 @@ public final class ConnectionWatches {
 
   void cancelAll() {
     byBoard.values().forEach(Subscription::cancel);
-    account.release((long) byBoard.size() * WATCH_BYTES);
     byBoard.clear();
   }
 
@@ -78,19 +87,22 @@ public final class ConnectionWatches {
     private final String ref;
     private final String board;
     private final PendingCall pendingCall = bridge.pendingCall(this::onExpired);
+    private final AtomicLong charge;
     private volatile boolean cancelled;
 
     // Owned by the service's thread.
     private Service.@Nullable Watch watch;
     private boolean answered;
 
-    Subscription(String ref, String board) {
+    Subscription(String ref, String board, long bytes) {
+      this.charge = new AtomicLong(bytes);
       this.ref = ref;
       this.board = board;
     }
 
     void start(Service service, OptionalLong after, boolean local) {
       if (!pendingCall.take()) {
+        release();
         return;
       }
       if (!sender.hasRoomForBoard()) {
@@ -107,6 +119,7 @@ public final class ConnectionWatches {
       answered = true;
       sender.postAnswer(ref, pendingCall, reply);
       if (!(reply.answer() instanceof Answer.Watching)) {
+        release();
         bridge.post(this::forget);
       } else if (cancelled) {
         bridge.thread().execute(this::stop);
@@ -114,9 +127,14 @@ public final class ConnectionWatches {
     }
 
     void forget() {
-      if (byBoard.remove(board, this)) {
-        account.release(WATCH_BYTES);
-      }
+      byBoard.remove(board, this);
+    }
+
+    /**
+     * Ends the charge when the service has let go of the watch, which may be well after a cancel.
+     */
+    void release() {
+      account.release(charge.getAndSet(0));
     }
 
     void refuse(Reply refusal) {
@@ -142,6 +160,7 @@ public final class ConnectionWatches {
       if (answered && watch != null) {
         watch.cancel();
         watch = null;
+        release();
       }
     }
   }

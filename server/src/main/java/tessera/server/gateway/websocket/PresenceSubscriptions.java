@@ -7,6 +7,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Presence;
 import tessera.api.Service;
+import tessera.server.gateway.connection.ConnectionMemoryBudget;
+import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.connection.RequestCharge;
 import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.RequestDeniedException;
@@ -19,12 +22,22 @@ import tessera.server.gateway.json.ResponseJson;
 final class PresenceSubscriptions {
   static final int MAX_BOARDS = 256;
 
+  /** The service keeps the latest announcement of each subscription. */
+  private static final int SUBSCRIPTION_BYTES =
+      GatewayResources.WATCH_BYTES + Presence.MAX_DATA_BYTES;
+
   private final Channel channel;
   private final ServiceBridge bridge;
   private final WebSocketSender sender;
+  private final ConnectionMemoryBudget.Account account;
   private final Map<String, Subscription> byBoard = new HashMap<>();
 
-  PresenceSubscriptions(Channel channel, ServiceBridge bridge, WebSocketSender sender) {
+  PresenceSubscriptions(
+      Channel channel,
+      ServiceBridge bridge,
+      WebSocketSender sender,
+      ConnectionMemoryBudget.Account account) {
+    this.account = account;
     this.channel = channel;
     this.bridge = bridge;
     this.sender = sender;
@@ -35,7 +48,7 @@ final class PresenceSubscriptions {
   }
 
   /** The answer says only that the request was valid, since presence may be dropped at any step. */
-  void announce(String ref, Presence presence, Set<String> watched) {
+  void announce(String ref, Presence presence, Set<String> watched, RequestCharge charge) {
     String board = presence.board();
     if (!watched.contains(board)) {
       throw RequestDeniedException.malformed("presence is for watchers; first watch " + board);
@@ -45,8 +58,15 @@ final class PresenceSubscriptions {
           ref, bridge.overloaded("a connection has presence on " + MAX_BOARDS + " boards"));
       return;
     }
+    if (!byBoard.containsKey(board)) {
+      if (!account.hasRoomFor(SUBSCRIPTION_BYTES)) {
+        sender.answer(ref, bridge.overloaded("this server has too many watches; try another"));
+        return;
+      }
+      account.charge(SUBSCRIPTION_BYTES);
+    }
     Subscription subscription = byBoard.computeIfAbsent(board, unused -> new Subscription());
-    bridge.call(service -> subscription.announce(service, presence), refusal -> {});
+    bridge.tell(service -> subscription.announce(service, presence), charge);
     sender.ok(ref, json -> {});
   }
 
@@ -111,6 +131,7 @@ final class PresenceSubscriptions {
                 if (participant != null) {
                   participant.leave();
                 }
+                account.release(SUBSCRIPTION_BYTES);
               });
     }
   }

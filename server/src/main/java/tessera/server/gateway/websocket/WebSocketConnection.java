@@ -32,6 +32,7 @@ import tessera.server.auth.Rights;
 import tessera.server.gateway.connection.ConnectionDrainer;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.connection.RequestCharge;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
@@ -60,13 +61,17 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   /** One frame can hold thousands of hellos, and each may cost the loop a signature check. */
   private static final int MAX_FAILED_HELLOS = 16;
 
-  /** The memory that the service uses to track a request, excluding its text. */
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
+  /** A token up to this length is part of what every connection is reckoned to take. */
+  private static final int USUAL_TOKEN_CHARS = 2 << 10;
+
+  /** A token is kept as text, and as the objects of its rights. */
+  private static final int BYTES_PER_TOKEN_CHAR = 4;
 
   private final Channel channel;
   private final SecurityConfig securityConfig;
   private final ServiceBridge bridge;
   private final ConnectionMemoryBudget.Account inFlight;
+  private final ConnectionMemoryBudget.Account longLived;
   private final WebSocketSender sender;
   private final ConnectionWatches watches;
   private final PresenceSubscriptions presenceSubscriptions;
@@ -89,8 +94,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.bridge = bridge;
     this.inFlight = resources.inFlight.newAccount();
     this.sender = new WebSocketSender(channel, bridge, resources, this::closeAsTooSlow);
-    this.watches = new ConnectionWatches(bridge, sender, resources.watches.newAccount());
-    this.presenceSubscriptions = new PresenceSubscriptions(channel, bridge, sender);
+    this.longLived = resources.watches.newAccount();
+    this.watches = new ConnectionWatches(bridge, sender, longLived);
+    this.presenceSubscriptions = new PresenceSubscriptions(channel, bridge, sender, longLived);
     this.stamper = stamper;
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
@@ -140,11 +146,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       case "history" -> submit(ref, bearer(nowMillis).history(message), message);
       case "cluster" -> {
         bearer(nowMillis);
-        listServers(ref);
+        listServers(ref, chargeFor(message));
       }
       case "presence" ->
           presenceSubscriptions.announce(
-              ref, bearer(nowMillis).presence(message), watches.boards());
+              ref, bearer(nowMillis).presence(message), watches.boards(), chargeFor(message));
       case "watch" ->
           watches.watch(
               ref,
@@ -176,8 +182,16 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     hellosFailed = 0;
     watches.boards().forEach(renewed::readable);
     presenceSubscriptions.boards().forEach(renewed::readable);
+    String text = token.strip();
+    long moreBytes = chargeForToken(text) - chargeForToken(this.token);
+    if (moreBytes > 0 && !longLived.hasRoomFor(moreBytes)) {
+      sender.answer(ref, bridge.overloaded("this server holds too many long tokens; try another"));
+      return;
+    }
+    longLived.charge(moreBytes);
+    this.token = text;
     bearer = renewed;
-    this.token = token;
+    sender.onAuthenticated();
     Rights rights = renewed.rights();
     deadline.cancel(false);
     closeAtExpiry(rights, rights.expiresAtMillis() - nowMillis);
@@ -187,6 +201,18 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
             json.field("time", nowMillis)
                 .field("subject", rights.subject())
                 .field("expiresAt", rights.expiresAtMillis()));
+  }
+
+  private static long chargeForToken(String token) {
+    return (long) BYTES_PER_TOKEN_CHAR * Math.max(0, token.length() - USUAL_TOKEN_CHARS);
+  }
+
+  private RequestCharge chargeFor(ClientRequest message) {
+    return new RequestCharge(inFlight, subject(), message.bytes);
+  }
+
+  private String subject() {
+    return bearer == null ? "" : bearer.rights().subject();
   }
 
   /**
@@ -222,9 +248,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, early);
       return;
     }
-    int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
-    if (!inFlight.hasRoomFor(bytes)) {
-      sender.answer(ref, bridge.overloaded("too many requests are in flight; wait for answers"));
+    int bytes = message.bytes + RequestCharge.OVERHEAD_BYTES;
+    if (!inFlight.hasRoomFor(bytes, subject())) {
+      sender.answer(ref, bridge.tooManyInFlight());
       return;
     }
     new SubmittedRequest(bridge, sender, inFlight, bytes, ref, request, timeoutMillis).submit();
@@ -234,10 +260,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
    * The answer names this server too, since a client may know it by a different URL than the one it
    * advertises.
    */
-  private void listServers(String ref) {
+  private void listServers(String ref, RequestCharge charge) {
     bridge.<Map.Entry<ServerId, List<Service.ServerInfo>>>inquire(
         (service, found, failed) ->
             service.servers(all -> found.accept(Map.entry(service.name(), all)), failed),
+        found -> ResponseJson.bytesOfServers(found.getValue()),
+        charge,
         found ->
             sender.ok(
                 ref,
@@ -319,6 +347,10 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     watches.cancelAll();
     presenceSubscriptions.leaveAll();
     sender.writeBuffer().discard();
+    inFlight.abandon(subject());
+    longLived.release(chargeForToken(token));
+    token = "";
+    bearer = null;
   }
 
   @Override

@@ -37,6 +37,8 @@ final class WebSocketSender {
   /** Owned by the service's thread. Once one event is dropped no later one may follow it. */
   private boolean overflowed;
 
+  private boolean isAuthenticated;
+
   WebSocketSender(
       Channel channel, ServiceBridge bridge, GatewayResources resources, Runnable onTooSlow) {
     this.channel = channel;
@@ -82,14 +84,27 @@ final class WebSocketSender {
     send(encodeAnswer(ref, reply));
   }
 
+  /** Lets the connection use more than its allowance, now that it has shown a good token. */
+  void onAuthenticated() {
+    isAuthenticated = true;
+  }
+
   private void send(byte[] json) {
-    if (unsent.hasRoomFor(ResponseJson.ENVELOPE_BYTES)) {
-      unsent.charge(ResponseJson.ENVELOPE_BYTES);
-      writeBuffer.add(ResponseJson.ENVELOPE_BYTES, json);
+    long charge = WebSocketWriteBuffer.chargeFor(json);
+    if (!hasRoomFor(charge)) {
+      writeBuffer.flush(); // The backlog may be all from one frame of requests.
+    }
+    if (hasRoomFor(charge)) {
+      unsent.charge(charge);
+      writeBuffer.add(charge, json);
       writeBuffer.flushSoon();
     } else {
       tooSlow();
     }
+  }
+
+  private boolean hasRoomFor(long charge) {
+    return isAuthenticated ? unsent.hasRoomFor(charge) : unsent.isWithinAllowance(charge);
   }
 
   void postAnswer(String ref, PendingCall pendingCall, Reply reply) {
@@ -98,7 +113,7 @@ final class WebSocketSender {
                 && !unsent.isHalfEmpty(ResponseJson.bytes(found))
             ? backlogged()
             : reply;
-    long charge = ResponseJson.bytes(sent.answer());
+    long charge = ResponseJson.bytes(sent.answer()) + ref.length();
     if (tryCharge(charge)) {
       bridge.post(
           () -> {

@@ -1,0 +1,21 @@
+# Unread downloads of the page hung the gateway, without a token
+
+## How it showed
+
+8,000 connections asked for the page's script and did not read it. `/healthz` was silent for minutes, as both event loops slept waiting for direct memory.
+
+## Cause
+
+Each response is copied to direct memory, and was charged without asking whether there was room.
+
+## Fix
+
+The response to any request that changes nothing is replaced by a refusal if the budget has no room for it. Requests without a token get half of the budget. Sharing one buffer would not have been enough, since TLS makes a copy for each connection. An origin, which a response repeats, is at most 300 characters.
+
+## Test
+
+`GatewayMemoryTest.downloadsAreRefusedWhileTooManyAreUnread`.
+
+## Cost
+
+During such a flood, the page and large reads may get 503 until the stalled readers are closed.

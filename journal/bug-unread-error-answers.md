@@ -1,0 +1,21 @@
+# Unread error answers killed a server, without a token
+
+## How it showed
+
+Three WebSockets sent malformed requests with long `ref`s and read slowly. A server with 512 MiB ran out of memory within 30 s.
+
+## Cause
+
+`WebSocketSender` charged 256 bytes for an answer of any size. Also, a connection's allowance depended only on the number of connections when it was taken, so that the allowances could add up to over three budgets.
+
+## Fix
+
+Every message is charged at least its encoded size. Before a good hello, a socket may leave only its allowance unread. An allowance is now a share of what is left of one reserve. Queues and tables of a connection no longer keep their largest size.
+
+## Test
+
+`GatewayMemoryTest.anUnreadAnswerIsChargedAtItsSize`, `withoutATokenASocketMayLeaveLittleUnread` and `allowancesNeverAddUpToMoreThanTheBudget`.
+
+## Cost
+
+A budget's total is now read for every message. That was not measured.
