@@ -1,5 +1,9 @@
 package tessera.server.cli;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -29,6 +33,9 @@ final class SecretFile {
       description = "The cluster's secret: 32 bytes or more, the same on every server.")
   Path path;
 
+  /** What was last logged about each file beside the secret. */
+  private final Map<String, String> complaints = new HashMap<>();
+
   Secret read() {
     return read(path);
   }
@@ -39,9 +46,35 @@ final class SecretFile {
    * not missed.
    */
   Secrets readAll() {
-    Optional<Secret> next = readBeside(".next");
+    return readAll(this::readBeside);
+  }
+
+  /**
+   * Works like {@link #readAll}, but leaves out a file beside the secret that cannot be used. Such
+   * a file, which another user may have put there, must not keep a retired secret in force.
+   */
+  Secrets readUsable() {
+    return readAll(this::readBesideIfUsable);
+  }
+
+  private Optional<Secret> readBesideIfUsable(String suffix) {
+    try {
+      Optional<Secret> secret = readBeside(suffix);
+      complaints.remove(suffix);
+      return secret;
+    } catch (StartupException e) {
+      String complaint = String.valueOf(e.getMessage());
+      if (!complaint.equals(complaints.put(suffix, complaint))) {
+        LoggerFactory.getLogger("Server").warn("Ignoring {}{}: {}", path, suffix, complaint);
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Secrets readAll(Function<String, Optional<Secret>> beside) {
+    Optional<Secret> next = beside.apply(".next");
     Secret current = read();
-    Optional<Secret> previous = readBeside(".previous");
+    Optional<Secret> previous = beside.apply(".previous");
     return new Secrets(
         Stream.of(Optional.of(current), next, previous).flatMap(Optional::stream).toList());
   }

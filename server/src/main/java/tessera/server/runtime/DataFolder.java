@@ -93,16 +93,33 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw unusable(path, e);
     }
-    assign(name, secrets.current());
+    try {
+      assign(name, secrets.current());
+    } catch (StartupException fullDisk) {
+      LOG.warn("Starting without {}: {}", file, fullDisk.getMessage());
+    }
+    try {
+      syncFolders();
+    } catch (IOException e) {
+      throw unusable(path, e);
+    }
   }
 
-  /** Records this server as the owner, under the secret that it now signs with. */
+  /**
+   * Records this server as the owner, under the secret that it now signs with. If that fails, as on
+   * a full disk, the old record is deleted, since it would stop a start under the new secret.
+   */
   public void assign(ServerId name, Secret secret) {
     try {
       write(
           path.resolve("owner"),
           Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret));
     } catch (IOException e) {
+      try {
+        Files.deleteIfExists(path.resolve("owner"));
+      } catch (IOException also) {
+        e.addSuppressed(also);
+      }
       throw unusable(path, e);
     }
   }
@@ -125,7 +142,13 @@ public final class DataFolder implements AutoCloseable {
     Path draft = path.resolve("owner.new");
     Files.writeString(draft, owner.line(), ISO_8859_1, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, file, ATOMIC_MOVE);
-    // A newly created folder must survive a power cut before anything in it is confirmed.
+    try (FileChannel entries = FileChannel.open(path, READ)) {
+      entries.force(true);
+    }
+  }
+
+  /** A newly created folder must survive a power cut before anything in it is confirmed. */
+  private void syncFolders() throws IOException {
     for (Path folder = path.toRealPath(); folder != null; folder = folder.getParent()) {
       if (Files.isReadable(folder) && Files.isWritable(folder)) {
         try (FileChannel entries = FileChannel.open(folder, READ)) {

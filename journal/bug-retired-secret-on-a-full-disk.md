@@ -1,0 +1,25 @@
+# A server with a full disk kept a retired secret valid
+
+## How it showed
+
+After all three steps of a rotation, a server whose disk was full still confirmed edits for the old secret's tokens. It then could not start.
+
+## Cause
+
+`SecretRotation` rewrote the file `owner` before it updated the tokens, so a failed or stalled write stopped every later step. An unusable `F.next` or `F.previous` did the same, and so did a stuck protocol thread.
+
+## Fix
+
+`owner` is written on a thread of its own, and retried. A step that drops a secret waits for nothing; another waits 3 s at most. If the write fails, the stale file is deleted, and a server starts without one. A running server ignores an unusable file beside the secret, with a warning.
+
+## Test
+
+`SecretRotationFaultsTest`.
+
+## Cost
+
+While `owner` is missing, a wrong `--name` or secret is found only later, by the log or by the peers.
+
+## What is left
+
+If the secret file itself cannot be read, the server cannot learn of a rotation, and `tessera secrets` shows it lagging.
