@@ -12,18 +12,54 @@ import tessera.base.ServerId;
  * An administrative request, as the audit log describes it.
  *
  * @param target the board or server that it concerns, or an empty string
+ * @param isRationed whether its records count against its subject's {@link RecordRations}
  */
-public record AdminAction(String subject, String action, String target, String details) {
+public record AdminAction(
+    String subject, String action, String target, String details, boolean isRationed) {
+  private static final String BACKUP = "backup-or-restore";
   private static final int MAX_DETAILS_CHARS = 4_096;
 
   public AdminAction {
     details = details.substring(0, Math.min(details.length(), MAX_DETAILS_CHARS));
   }
 
+  /** Where an action's record must be, if it is not on two servers in good time. */
+  enum Minimum {
+    /** The action waits, and is then refused. */
+    TWO_SERVERS,
+    /** The action frees disks, or saves what is on them. */
+    ONE_DISK,
+    /** The action rescues a cluster that cannot work without it. */
+    MEMORY
+  }
+
+  /** Describes an admin's action. */
+  public AdminAction(String subject, String action, String target, String details) {
+    this(subject, action, target, details, false);
+  }
+
+  /** Returns the same action by a subject that is not an admin. */
+  public AdminAction rationed() {
+    return new AdminAction(subject, action, target, details, true);
+  }
+
+  Minimum minimum() {
+    return switch (action) {
+      case "vouch", "accept-loss" -> Minimum.MEMORY;
+      case "delete", BACKUP -> Minimum.ONE_DISK;
+      default -> Minimum.TWO_SERVERS;
+    };
+  }
+
+  /** Returns whether it takes many requests, which share a record even after one has succeeded. */
+  boolean isSession() {
+    return action.equals(BACKUP);
+  }
+
   /**
    * Describes a request, unless it is not administrative. Edits are in their boards' histories, and
-   * reads and dry runs change nothing. A backup is recorded by its first request, and a restore by
-   * the one that makes each board.
+   * reads and dry runs change nothing. All requests of a backup are the same action, and a restore
+   * is recorded by the request that makes each board.
    */
   public static Optional<AdminAction> of(String subject, Request request) {
     AdminAction action = null;
@@ -47,8 +83,9 @@ public record AdminAction(String subject, String action, String target, String d
       action = new AdminAction(subject, "vouch", vouch.board(), "server=" + vouch.server().name());
     } else if (request instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
       action = new AdminAction(subject, "accept-loss", loss.board(), "lost=" + names(loss.lost()));
-    } else if (request instanceof BackupRequest.ListBoards list && list.after().isEmpty()) {
-      action = new AdminAction(subject, "backup-or-restore", "", "");
+    } else if (request instanceof BackupRequest.ListBoards
+        || request instanceof BackupRequest.Export) {
+      action = new AdminAction(subject, BACKUP, "", "");
     } else if (request instanceof BackupRequest.Enter enter) {
       action = new AdminAction(subject, "restore", enter.board(), "");
     }

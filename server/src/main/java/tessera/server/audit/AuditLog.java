@@ -21,10 +21,9 @@ public interface AuditLog {
   record Page(List<byte[]> entries, @Nullable Cursor next) {}
 
   /**
-   * Records that an action was requested, and calls {@code proceed} once that record is durable, or
-   * after a second. The action must answer through the callback that {@code proceed} is given,
-   * which records the outcome and calls {@code reply}. If there is no memory for the record, {@code
-   * reply} gets a refusal.
+   * Records that an action was requested, and calls {@code proceed} once that record is durable.
+   * The action must answer through the callback that {@code proceed} is given, which records the
+   * outcome and calls {@code reply}. If the record cannot be made, {@code reply} gets a refusal.
    */
   void record(AdminAction action, Consumer<Reply> reply, Consumer<Consumer<Reply>> proceed);
 

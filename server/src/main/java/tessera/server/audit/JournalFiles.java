@@ -12,7 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,21 +25,31 @@ import org.slf4j.LoggerFactory;
 import tessera.server.audit.AuditLog.Cursor;
 import tessera.server.audit.AuditLog.Page;
 
-/** The journals in a data folder, each in a file. Every method blocks, and one thread owns them. */
+/**
+ * The journals in a data folder, each in a file. While the disk is full, their ends are in the
+ * {@link JournalReserve}. One thread owns them, and may block in any method.
+ */
 final class JournalFiles {
   private static final Logger LOG = LoggerFactory.getLogger("Audit");
   private static final String SUFFIX = ".audit";
   private static final int NAME_CHARS = 16;
+  private static final byte[] NOTHING = new byte[0];
 
   /** This is several times the longest possible line. */
   private static final int PAGE_BYTES = 256 << 10;
 
   private final Path folder;
+  private final JournalReserve reserve;
+  private boolean isReserveAllocated;
+
+  /** The ends of the journals that are in the reserve, and not yet in their own files. */
+  private final Map<Long, byte[]> tails = new HashMap<>();
 
   /** How many bytes of each journal are synced. It is null until the folder has been checked. */
   private @Nullable NavigableMap<Long, Long> lengths;
 
-  JournalFiles(Path folder) {
+  JournalFiles(Path folder, Path reserve) {
+    this.reserve = new JournalReserve(reserve);
     this.folder = folder;
   }
 
@@ -53,6 +66,12 @@ final class JournalFiles {
       }
       syncFolder();
       lengths = found;
+      try {
+        reserve.load(piece -> addToTail(piece, found));
+      } catch (IOException e) {
+        LOG.warn("Cannot read the audit log's reserve; peers will send it again: {}", e.toString());
+      }
+      allocateReserve();
     }
     return lengths;
   }
@@ -60,31 +79,109 @@ final class JournalFiles {
   /**
    * Appends and syncs those of the bytes that the journal lacks, unless that would leave a gap.
    * Returns its length. If this throws, a later call overwrites whatever it wrote.
+   *
+   * @param isOwn whether it is this server's journal; the others get only half of the reserve
    */
-  long append(long journal, long offset, byte[] bytes) throws IOException {
+  long append(long journal, long offset, byte[] bytes, boolean isOwn) throws IOException {
     long length = lengths().getOrDefault(journal, 0L);
     long end = offset + bytes.length;
     if (offset > length || end <= length) {
       return length;
     }
+    byte[] rest = Arrays.copyOfRange(bytes, (int) (length - offset), bytes.length);
+    try {
+      moveTailToFile(journal);
+      write(journal, length, rest);
+    } catch (IOException full) {
+      var piece = new JournalReserve.Piece(journal, length, rest);
+      try {
+        reserve.add(piece, isOwn ? JournalReserve.BYTES : JournalReserve.BYTES / 2);
+      } catch (IOException also) {
+        full.addSuppressed(also);
+        throw full;
+      }
+      addToTail(piece, lengths());
+      return end;
+    }
+    lengths().put(journal, end);
+    allocateReserve();
+    return end;
+  }
+
+  int reservedBytes() {
+    return reserve.usedBytes();
+  }
+
+  /** Moves all that is in the reserve to the journals' own files. */
+  void emptyReserve() throws IOException {
+    for (long journal : List.copyOf(tails.keySet())) {
+      moveTailToFile(journal);
+    }
+    reserve.clear();
+  }
+
+  /** Returns up to {@code maxBytes} of the synced part of a journal. */
+  byte[] read(long journal, long offset, int maxBytes) throws IOException {
+    long length = lengths().getOrDefault(journal, 0L);
+    byte[] tail = tails.getOrDefault(journal, NOTHING);
+    long tailOffset = length - tail.length;
+    int count = (int) Math.max(0, Math.min(length - offset, maxBytes));
+    int inFile = (int) Math.max(0, Math.min(tailOffset - offset, count));
+    byte[] start = inFile == 0 ? NOTHING : readFile(journal, offset, inFile);
+    if (start.length < inFile || inFile == count) {
+      return start;
+    }
+    return joined(start, tail, (int) (offset + inFile - tailOffset), count - inFile);
+  }
+
+  /** Returns whether the piece has made its journal longer. */
+  private boolean addToTail(JournalReserve.Piece piece, Map<Long, Long> lengths) {
+    long known = lengths.getOrDefault(piece.journal(), 0L) - piece.offset();
+    if (known < 0 || known >= piece.bytes().length) {
+      return false;
+    }
+    byte[] tail = tails.getOrDefault(piece.journal(), NOTHING);
+    int count = piece.bytes().length - (int) known;
+    tails.put(piece.journal(), joined(tail, piece.bytes(), (int) known, count));
+    lengths.put(piece.journal(), piece.offset() + piece.bytes().length);
+    return true;
+  }
+
+  private static byte[] joined(byte[] start, byte[] more, int from, int count) {
+    return ByteBuffer.allocate(start.length + count).put(start).put(more, from, count).array();
+  }
+
+  private void moveTailToFile(long journal) throws IOException {
+    byte[] tail = tails.get(journal);
+    if (tail != null) {
+      write(journal, lengths().getOrDefault(journal, 0L) - tail.length, tail);
+      tails.remove(journal);
+    }
+  }
+
+  private void write(long journal, long offset, byte[] bytes) throws IOException {
     try (var file = FileChannel.open(pathOf(journal), CREATE, WRITE)) {
-      var rest = ByteBuffer.wrap(bytes).position((int) (length - offset));
+      var rest = ByteBuffer.wrap(bytes);
       while (rest.hasRemaining()) {
         file.write(rest, offset + rest.position());
       }
       file.force(false);
     }
-    if (length == 0) {
+    if (offset == 0) {
       syncFolder();
     }
-    lengths().put(journal, end);
-    return end;
   }
 
-  /** Returns up to {@code maxBytes} of the synced part of a journal. */
-  byte[] read(long journal, long offset, int maxBytes) throws IOException {
-    long left = lengths().getOrDefault(journal, 0L) - offset;
-    return left <= 0 ? new byte[0] : readFile(journal, offset, (int) Math.min(left, maxBytes));
+  private void allocateReserve() {
+    if (!isReserveAllocated) {
+      try {
+        reserve.allocate();
+        syncFolder();
+        isReserveAllocated = true;
+      } catch (IOException e) {
+        LOG.debug("The audit log's reserve must wait for room: {}", e.toString());
+      }
+    }
   }
 
   /** Returns entries of the first journal that is not before the cursor. It skips damaged lines. */

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.base.Decoder;
@@ -30,12 +29,18 @@ final class JournalReplicator implements Links.Receiver {
   /** The other servers, as the directory and the failure detector see them. */
   record Fleet(Supplier<CopyPlacement> placement, Predicate<ServerId> isSuspected) {}
 
+  /** Is told how many bytes of this server's own journal are synced. */
+  interface Progress {
+    /** Durable bytes are on two servers, or on one if no other server answers. */
+    void onCopied(long durableBytes, long bytesOnOneDisk);
+  }
+
   private final LocalJournals journals;
   private final JournalStore store;
   private final Fleet fleet;
   private final Links links;
   private final Clock clock;
-  private final LongConsumer onCopied;
+  private final Progress progress;
   private final Clock.Timer timer;
   private final Map<ServerId, JournalPeer> peers = new HashMap<>();
 
@@ -44,23 +49,19 @@ final class JournalReplicator implements Links.Receiver {
 
   private CopyPlacement placement;
 
-  /**
-   * Calls {@code onCopied} with how many bytes of this server's own journal are synced on two
-   * servers, or on one if no other server answers.
-   */
   JournalReplicator(
       LocalJournals journals,
       JournalStore store,
       Fleet fleet,
       Links links,
       Clock clock,
-      LongConsumer onCopied) {
+      Progress progress) {
     this.journals = journals;
     this.store = store;
     this.fleet = fleet;
     this.links = links;
     this.clock = clock;
-    this.onCopied = onCopied;
+    this.progress = progress;
     this.timer = clock.timer(this::reviewUnsettled);
     this.placement = fleet.placement().get();
     links.register(Links.Protocol.AUDIT, this);
@@ -95,6 +96,7 @@ final class JournalReplicator implements Links.Receiver {
           journal,
           append.offset(),
           append.bytes(),
+          false,
           () -> {
             peer.send(new JournalMessage.Holds(journal, store.lengthOf(journal)));
             unsettled.add(journal);
@@ -162,7 +164,7 @@ final class JournalReplicator implements Links.Receiver {
       }
     }
     if (journal == journals.own()) {
-      onCopied.accept(chosen == 0 ? longestCopy : secondLongestCopy);
+      progress.onCopied(chosen == 0 ? longestCopy : secondLongestCopy, longestCopy);
     }
   }
 

@@ -33,6 +33,11 @@ final class JournalStore {
   /** How many operations have failed, and have not succeeded since. */
   private int failing;
 
+  /** How much of the reserve was in use after the latest operation. */
+  private int reservedBytes;
+
+  private boolean isEmptyingReserve;
+
   JournalStore(JournalFiles files, Executor fileThread, Executor protocolThread, Clock clock) {
     this.files = files;
     this.fileThread = fileThread;
@@ -60,9 +65,9 @@ final class JournalStore {
     return lengths.getOrDefault(journal, 0L);
   }
 
-  void append(long journal, long offset, byte[] bytes, Runnable synced) {
+  void append(long journal, long offset, byte[] bytes, boolean isOwn, Runnable synced) {
     run(
-        () -> files.append(journal, offset, bytes),
+        () -> files.append(journal, offset, bytes, isOwn),
         false,
         length -> {
           noteLength(journal, length);
@@ -78,6 +83,24 @@ final class JournalStore {
     run(() -> files.page(from), false, done);
   }
 
+  /** Returns whether the disk is full, and half of the reserve is in use too. */
+  boolean isShortOfRoom() {
+    return reservedBytes >= JournalReserve.BYTES / 2;
+  }
+
+  private void emptyReserve() {
+    if (reservedBytes > 0 && !isEmptyingReserve) {
+      isEmptyingReserve = true;
+      run(
+          () -> {
+            files.emptyReserve();
+            return true;
+          },
+          false,
+          unused -> isEmptyingReserve = false);
+    }
+  }
+
   private void noteLength(long journal, long length) {
     if (length > 0) {
       lengths.merge(journal, length, Math::max);
@@ -89,10 +112,13 @@ final class JournalStore {
         () -> {
           try {
             T result = operation.perform();
+            int reserved = files.reservedBytes();
             protocolThread.execute(
                 () -> {
                   failing -= isRetry ? 1 : 0;
+                  reservedBytes = reserved;
                   done.accept(result);
+                  emptyReserve();
                 });
           } catch (IOException e) {
             protocolThread.execute(

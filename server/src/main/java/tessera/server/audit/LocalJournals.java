@@ -62,6 +62,7 @@ final class LocalJournals {
         own,
         syncedLength,
         batch,
+        true,
         () -> {
           syncedLength += batch.length;
           unsynced = unsynced.skipBytes(batch.length).copy();

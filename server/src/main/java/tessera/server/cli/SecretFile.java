@@ -1,9 +1,5 @@
 package tessera.server.cli;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
-import org.slf4j.LoggerFactory;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -11,8 +7,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;

@@ -43,19 +43,34 @@ final class AuditCluster {
       this.process = network.start(name);
       this.folder = folder;
       Executor later = task -> process.clock.timer(task).setAfter(MILLISECONDS.toNanos(1));
-      var store = new JournalStore(new JournalFiles(folder), later, later, process.clock);
+      var store =
+          new JournalStore(new JournalFiles(folder, reserve()), later, later, process.clock);
       var fleet = new JournalReplicator.Fleet(() -> placementFor(name), server -> false);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
     }
 
+    /** It is outside the folder, so that deleting the folder has the effect of a full disk. */
+    Path reserve() {
+      return Path.of(folder + ".reserve");
+    }
+
+    /** Makes every write fail, even to the reserve. */
+    void failDisk() throws IOException {
+      Files.delete(folder);
+      Files.delete(reserve());
+    }
+
     void delete(String board, Answer answer) {
+      ask(new AdminAction("ines", "delete", board, ""), answer);
+    }
+
+    void ask(AdminAction request, Answer answer) {
       Consumer<Consumer<Reply>> action =
           reply -> {
-            started.add(board);
+            started.add(request.target());
             reply.accept(new Reply(answer, null));
           };
-      log.record(
-          new AdminAction("ines", "delete", board, ""), it -> answers.add(it.answer()), action);
+      log.record(request, it -> answers.add(it.answer()), action);
     }
 
     List<AuditEntry> entries() {

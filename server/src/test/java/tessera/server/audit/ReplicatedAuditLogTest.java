@@ -1,6 +1,7 @@
 package tessera.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.PATH;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Report;
 import tessera.link.TestNetwork;
 import tessera.server.audit.AuditCluster.Server;
@@ -20,6 +24,8 @@ import tessera.server.audit.AuditCluster.Server;
 @SuppressWarnings("NullAway")
 final class ReplicatedAuditLogTest {
   private static final Answer DONE = new Report.Accepted("done");
+  private static final Answer NO_BOARD =
+      new Answer.Invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "");
 
   private AuditCluster cluster;
   private TestNetwork network;
@@ -137,7 +143,7 @@ final class ReplicatedAuditLogTest {
 
   @Test
   void aServerThatCannotWriteActsOnceTwoOthersHaveItsEntry() throws IOException {
-    Files.delete(a.folder);
+    a.failDisk();
     for (String board : List.of("north", "south")) {
       c.process.paused = true;
       a.delete(board, DONE);
@@ -189,18 +195,131 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  void actionsAreRefusedOnlyWhenUnwrittenEntriesFillTheirMemory() throws IOException {
-    Files.delete(a.folder);
+  void rescuesAreRefusedOnlyWhenUnwrittenEntriesFillTheirMemory() throws IOException {
+    a.failDisk();
     String longName = "x".repeat(16 << 10);
     int taken = 0;
     while (a.answers.isEmpty() && taken < 10_000) {
-      a.delete(longName + taken++, DONE);
+      a.ask(new AdminAction("ines", "accept-loss", longName + taken++, ""), DONE);
     }
 
     assertThat(a.answers).singleElement().isInstanceOf(Answer.Refused.class);
     assertThat(taken).isBetween(500, 1_024);
     network.runMillis(1_100);
     assertThat(a.started.size()).isEqualTo(taken - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "resize"})
+  void anActionOnFullDisksIsRecordedThoughEveryServerRestarts(String action) throws IOException {
+    for (Server server : cluster.servers.values()) {
+      Files.delete(server.folder);
+    }
+    a.ask(new AdminAction("ines", action, "north", ""), DONE);
+    network.runUntil(() -> !a.started.isEmpty(), 1_100);
+
+    network.blocked = datagram -> true;
+    for (String name : List.of("a", "b", "c")) {
+      cluster.start(name, Files.createDirectory(cluster.servers.get(name).folder));
+    }
+    network.runMillis(2_000);
+
+    assertThat(cluster.holdersOf("north")).contains("a").hasSizeGreaterThan(1);
+    assertThat(filesOf(a)).singleElement(PATH).content().contains("north");
+  }
+
+  @Test
+  void onlyARescueStartsIfNoDiskTakesItsEntry() throws IOException {
+    for (Server server : cluster.servers.values()) {
+      server.failDisk();
+    }
+    for (String action : List.of("create", "delete", "remove", "vouch", "accept-loss")) {
+      a.ask(new AdminAction("ines", action, action, ""), DONE);
+    }
+    network.runMillis(1_100);
+    assertThat(a.started).containsExactlyInAnyOrder("vouch", "accept-loss");
+
+    network.runMillis(10_000);
+
+    assertThat(a.started).hasSize(2);
+    assertThat(a.answers).filteredOn(Answer.Refused.class::isInstance).hasSize(3);
+  }
+
+  @Test
+  void otherActionsLeaveRoomInTheReserveForDeletions() throws IOException {
+    for (Server server : cluster.servers.values()) {
+      Files.delete(server.folder);
+    }
+    var create = new AdminAction("ines", "create", "west", "x".repeat(4_000));
+    for (int i = 0; i < 300; i++) {
+      a.ask(create, DONE);
+      network.runMillis(20);
+    }
+    assertThat(a.answers).last().isInstanceOf(Answer.Refused.class);
+
+    a.delete("north", DONE);
+    network.runUntil(() -> a.started.contains("north"), 2_500);
+
+    Files.createDirectory(a.folder);
+    network.runMillis(2_000);
+    a.ask(new AdminAction("ines", "create", "east", ""), DONE);
+    network.runUntil(() -> a.started.contains("east"), 2_500);
+    assertThat(a.requestedTargets()).contains("north", "east");
+  }
+
+  @Test
+  void aRetryThatFindsNothingToDoIsNotTheOutcomeOfAnAttemptThatTimedOut() {
+    a.delete("north", new Answer.Unknown("late"));
+    network.runMillis(1_000);
+    a.delete("north", NO_BOARD);
+    network.runMillis(1_000);
+
+    assertThat(a.entries())
+        .extracting(entry -> entry.id().substring(17) + " " + entry.status())
+        .containsExactly("1 requested", "2 requested", "2 no_such_board");
+  }
+
+  @Test
+  void norIsItTheOutcomeOfAnAttemptThatIsStillUnderWay() {
+    a.delete("north", NO_BOARD);
+    a.delete("north", new Answer.Unknown("late"));
+    network.runMillis(1_000);
+
+    assertThat(a.entries()).extracting(AuditEntry::status).containsExactly("requested");
+  }
+
+  @Test
+  void aNarrowTokensRequestsThatChangeNothingAreRationed() throws IOException {
+    String details = "x".repeat(4_000);
+    for (int i = 0; i < 1_500; i++) {
+      a.ask(new AdminAction("maker", "create", "b" + i, details).rationed(), NO_BOARD);
+      a.ask(new AdminAction("other", "create", "c" + i, details).rationed(), DONE);
+      network.runMillis(i % 100 == 0 ? 500 : 0);
+    }
+    network.runMillis(3_000);
+
+    assertThat(a.started).filteredOn(it -> it.startsWith("b")).hasSizeBetween(400, 520);
+    assertThat(a.started).filteredOn(it -> it.startsWith("c")).hasSize(1_500);
+    network.runMillis(60_000);
+    a.ask(new AdminAction("maker", "create", "later", "").rationed(), DONE);
+    network.runUntil(() -> a.started.contains("later"), 1_000);
+  }
+
+  @Test
+  void allOfABackupsRequestsInAMinuteShareOneRecord() {
+    for (int minute = 0; minute < 2; minute++) {
+      for (BackupRequest request :
+          List.of(
+              new BackupRequest.Copy("north"),
+              new BackupRequest.ListBoards("!"),
+              new BackupRequest.ListBoards(""),
+              new BackupRequest.ListBoards(""))) {
+        AdminAction.of("nightly", request).ifPresent(action -> a.ask(action, DONE));
+        network.runMillis(1_000);
+        assertThat(a.entries()).hasSize(2 * minute + 2);
+      }
+      network.runMillis(60_000);
+    }
   }
 
   /** Each server loses its disk or crashes in the middle of a stream of actions. */

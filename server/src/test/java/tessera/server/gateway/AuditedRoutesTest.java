@@ -6,6 +6,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.server.audit.AdminAction;
+import tessera.server.auth.Rights;
 import tessera.server.gateway.http.HttpRoutes;
 
 final class AuditedRoutesTest {
@@ -31,6 +34,19 @@ final class AuditedRoutesTest {
         assertThat(server.recorded).as(path).singleElement().returns("root", it -> it.subject());
       }
     }
+  }
+
+  @Test
+  void aBackupTokenCopiesNoBoardWithoutARecordAndItsRecordsAreRationed() throws Exception {
+    server.answerWith(new Answer.Found(FakeServer.snapshot("{}")));
+    var rights =
+        new Rights(
+            "nightly", false, List.of(), List.of(), List.of(), false, true, Long.MAX_VALUE / 2);
+
+    server.as(rights).send("POST", "/v1/archival", "\1\5north");
+
+    assertThat(server.recorded)
+        .containsExactly(new AdminAction("nightly", "backup-or-restore", "", "").rationed());
   }
 
   @Test

@@ -495,7 +495,9 @@ public final class HttpRoutes {
         Function<Reply, FullHttpResponse> show) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
       Consumer<Reply> answer = reply -> respond(show.apply(reply));
-      Optional<AdminAction> action = AdminAction.of(bearer.rights().subject(), request);
+      Optional<AdminAction> action =
+          AdminAction.of(bearer.rights().subject(), request)
+              .map(it -> bearer.rights().admin() ? it : it.rationed());
       charged(
           charge -> {
             if (action.isPresent()) {
