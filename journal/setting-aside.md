@@ -1,6 +1,6 @@
 # Setting erased replicas aside
 
-**Decision:** a server copies a replica's checkpoint and later records to another ledger before it erases them, keeps that copy for 7 days of running time, and `tessera salvage` exports it as a backup. **Commit:** group: set an erased replica aside for a week, and check losses that are real. **Status:** still holds.
+**Decision:** a server copies a replica's checkpoint and later records to another ledger before it erases them, keeps that copy for 7 days of running time, and `tessera salvage` exports it as a backup. **Commit:** group: set an erased replica aside for a week, and check losses that are real. **Status:** the log is now [taken over in place](bug-setting-aside-runs-out-of-memory.md), and not copied.
 
 ## The problem
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
@@ -43,8 +44,9 @@ public final class RateReporter {
 
   /** Measures one replica. Every member does so, because the ordering token may move. */
   private static final class Meter {
-    final Board board;
-    boolean isClosed;
+    /** Is null once the replica is closed, so that its state is freed before the next window. */
+    @Nullable Board board;
+
     long sampledNanos = -1;
     long deliveries;
     int previousRate = -1;
@@ -56,15 +58,15 @@ public final class RateReporter {
       this.board = board;
     }
 
-    void sample(long nowNanos) {
+    void sample(long deliveriesNow, long nowNanos) {
       if (sampledNanos >= 0) {
         double seconds = (double) (nowNanos - sampledNanos) / SECONDS.toNanos(1);
         previousRate = rate;
-        rate = (int) ((board.deliveries() - deliveries) / seconds);
+        rate = (int) ((deliveriesNow - deliveries) / seconds);
         rate = rate < RESOLUTION ? 0 : rate;
       }
       sampledNanos = nowNanos;
-      deliveries = board.deliveries();
+      deliveries = deliveriesNow;
     }
 
     /** This also rules out the burst when a replica catches up. */
@@ -120,7 +122,7 @@ public final class RateReporter {
   private void onReplicaClosed(GroupId group) {
     Meter meter = meters.remove(group);
     if (meter != null) {
-      meter.isClosed = true;
+      meter.board = null;
     }
   }
 
@@ -130,8 +132,8 @@ public final class RateReporter {
     }
     for (int i = 0; i < REPLICAS_PER_SLICE && leftInWindow > 0; i++, leftInWindow--) {
       Meter meter = rotation.remove();
-      if (!meter.isClosed) {
-        sample(meter);
+      if (meter.board != null) {
+        sample(meter, meter.board);
         rotation.add(meter);
       }
     }
@@ -147,9 +149,9 @@ public final class RateReporter {
     start();
   }
 
-  private void sample(Meter meter) {
-    meter.sample(clock.nanos());
-    Group group = meter.board.group();
+  private void sample(Meter meter, Board board) {
+    meter.sample(board.deliveries(), clock.nanos());
+    Group group = board.group();
     if (meter.isSteady()
         && group.isSequencer()
         && news.size() < MAX_RATES

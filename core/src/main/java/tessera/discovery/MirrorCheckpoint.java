@@ -40,12 +40,15 @@ final class MirrorCheckpoint {
 
   private final Log log;
   private final Ledger ledger;
+  private final Runnable onLost;
   private Pieces committed = new Pieces(0, 0);
   private Pieces written = new Pieces(1, 0);
   private DirectoryMirror.@Nullable Image image;
   private long bytes;
 
-  MirrorCheckpoint(Log log, Ledger ledger) {
+  /** The callback is told when the disk has damaged a snapshot, and another must be written. */
+  MirrorCheckpoint(Log log, Ledger ledger, Runnable onLost) {
+    this.onLost = onLost;
     this.log = log;
     this.ledger = ledger;
   }
@@ -135,7 +138,13 @@ final class MirrorCheckpoint {
 
   private Ledger pieceLedger(int number) {
     Ledger piece = log.ledger(Log.Namespace.SERVER, number);
-    piece.onCheckpointWanted(piece::carryForward);
+    piece.onCheckpointWanted(() -> piece.carryForward(() -> onUnreadable(piece)));
     return piece;
+  }
+
+  /** The snapshot is lost with its piece, which would otherwise pin the log. */
+  private void onUnreadable(Ledger piece) {
+    piece.erase();
+    onLost.run();
   }
 }

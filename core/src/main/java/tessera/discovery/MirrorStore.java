@@ -49,7 +49,7 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     this.mirror = mirror;
     this.log = log;
     this.ledger = log.ledger(Log.Namespace.SERVER, 1);
-    this.checkpoint = new MirrorCheckpoint(log, ledger);
+    this.checkpoint = new MirrorCheckpoint(log, ledger, this::onLost);
     this.saver = clock.timer(this::save);
   }
 
@@ -123,10 +123,17 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     // A full disk has no room for a second set of pieces.
     if (mirror.needsSnapshot()
         || (log.isExhausted() && image.text().remaining() > MirrorCheckpoint.PIECE_BYTES)) {
-      ledger.carryForward();
+      ledger.carryForward(this::onLost);
     } else {
       beginCheckpoint(image);
     }
+  }
+
+  /** Gives up what the disk has damaged, and writes the mirror again from memory. */
+  private void onLost() {
+    ledger.erase();
+    requireCheckpoint();
+    saver.setWithin(SAVE_DELAY_NANOS);
   }
 
   /** Records that nothing more may be appended to what the ledger has, or is about to have. */

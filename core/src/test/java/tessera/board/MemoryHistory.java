@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.log.Extent;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
@@ -51,7 +52,7 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public void carryForward() {
+  public void carryForward(Runnable ifUnreadable) {
     throw new UnsupportedOperationException();
   }
 
@@ -140,7 +141,42 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public void onCheckpointWanted(Runnable checkpointer) {
+  public void onCheckpointWanted(@Nullable Runnable checkpointer) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onDivisionWanted(Runnable divider) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void takeOver(Ledger source, byte[] state) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long contentBytes() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<Extent> extents() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void referTo(Extent extent, byte[] state) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public byte[] readNow(Extent extent) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void reduceTo(byte[] state) {
     throw new UnsupportedOperationException();
   }
 

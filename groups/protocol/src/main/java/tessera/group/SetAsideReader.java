@@ -1,38 +1,163 @@
 package tessera.group;
 
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
+import tessera.group.store.SetAsideParts;
+import tessera.log.Extent;
+import tessera.log.Ledger;
 import tessera.log.Log;
+import tessera.log.UnreadableLogException;
 
-/** Reads the log of an erased replica that a server has set aside, for an operator's tools. */
+/**
+ * Reads the log of an erased replica that a server has set aside, for an operator's tools. It holds
+ * the checkpoint in memory, but only a few of the records at a time.
+ */
 public final class SetAsideReader {
-  private SetAsideReader() {}
+  private static final Logger LOG = LoggerFactory.getLogger(SetAsideReader.class);
+
+  private final SetAsideCopy copy;
+  private final Consumer<byte[]> snapshot;
+  private final ObjLongConsumer<byte[]> messages;
+
+  /** The beginning of a checkpoint or a packed record whose end has yet to be read. */
+  private Encoder unfinished = new Encoder();
+
+  private boolean hasPassedAnything;
+
+  private SetAsideReader(
+      SetAsideCopy copy, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
+    this.copy = copy;
+    this.snapshot = snapshot;
+    this.messages = messages;
+  }
 
   /**
    * Passes the application's last checkpoint, if there is one, and then each application message
    * that was logged after it, with its position. The last of those messages may never have become
-   * safe. This method blocks on disk reads.
+   * safe. If the copy is damaged, it passes what comes before the damage, and logs a warning. This
+   * method blocks on disk reads.
+   *
+   * @throws UnreadableLogException if nothing comes before the damage
    */
   public static void replay(
       SetAsideCopy copy, Log log, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
-    SetAsideCopy.ledgerOf(copy.number(), log)
-        .replay(
-            content -> {
-              var in = new Decoder(content);
-              while (in.remaining() > 0) {
-                if (in.flag()) {
-                  snapshot.accept(GroupSnapshot.fromBytes(in.bytes()).state());
-                } else if (LogEntry.read(new Decoder(in.bytes())) instanceof LogEntry.Message entry
-                    && entry.multicast().audience() == Multicast.Audience.APPLICATION) {
-                  messages.accept(entry.multicast().payload(), entry.position());
-                }
-              }
-            },
-            unused -> {});
+    var reader = new SetAsideReader(copy, snapshot, messages);
+    boolean isWhole = copy.parts() == 0 ? reader.readUndivided(log) : reader.readParts(log);
+    try {
+      reader.finishCheckpoint();
+    } catch (MalformedException e) {
+      if (isWhole) {
+        throw e;
+      }
+    }
+    if (!isWhole && !reader.hasPassedAnything) {
+      throw new UnreadableLogException("copy " + copy.number() + " is damaged at its beginning");
+    } else if (!isWhole) {
+      LOG.warn("Copy {} is damaged, so its latest edits may be missing", copy.number());
+    }
+  }
+
+  private boolean readUndivided(Log log) {
+    Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
+    for (Extent extent : ledger.extents()) {
+      byte[] bytes;
+      try {
+        bytes = ledger.readNow(extent);
+      } catch (UnreadableLogException e) {
+        return false;
+      }
+      onBytes(bytes, extent.isOfCheckpoint());
+    }
+    return !ledger.wasDamaged();
+  }
+
+  private boolean readParts(Log log) {
+    var parts = new SetAsideParts(log);
+    for (int index = 0; index < copy.parts(); index++) {
+      SetAsideParts.Part part = parts.find(copy, index).orElse(null);
+      if (part == null) {
+        return false;
+      }
+      var bytes = new ArrayList<byte[]>();
+      try {
+        parts.ledgerOf(part).replay(bytes::add, unused -> {});
+      } catch (UnreadableLogException e) {
+        return false;
+      }
+      onBytes(bytes.get(0), part.isOfCheckpoint());
+    }
+    return true;
+  }
+
+  private void onBytes(byte[] bytes, boolean isOfCheckpoint) {
+    if (isOfCheckpoint) {
+      unfinished.raw(bytes, 0, bytes.length);
+      if (copy.isPacked()) {
+        unpack();
+      }
+    } else {
+      finishCheckpoint();
+      for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+        onRecord(in);
+      }
+    }
+  }
+
+  private void finishCheckpoint() {
+    if (!copy.isPacked() && unfinished.size() > 0) {
+      byte[] checkpoint = unfinished.toBytes();
+      unfinished = new Encoder();
+      onCheckpoint(checkpoint);
+    }
+  }
+
+  /** Passes on the complete items of a packed copy. A flag says whether each is the checkpoint. */
+  private void unpack() {
+    byte[] buffer = unfinished.buffer();
+    var in = new Decoder(buffer, 0, unfinished.size());
+    int done = 0;
+    while (in.remaining() > 0) {
+      boolean isCheckpoint;
+      byte[] item;
+      try {
+        isCheckpoint = in.flag();
+        item = in.bytes();
+      } catch (MalformedException e) {
+        break; // The rest of the item is in the next extent.
+      }
+      done = in.offset();
+      if (isCheckpoint) {
+        onCheckpoint(item);
+      } else {
+        onRecord(new Decoder(item));
+      }
+    }
+    if (done > 0) {
+      unfinished = new Encoder().raw(buffer, done, unfinished.size() - done);
+    }
+  }
+
+  private void onCheckpoint(byte[] checkpoint) {
+    snapshot.accept(GroupSnapshot.fromBytes(checkpoint).state());
+    hasPassedAnything = true;
+  }
+
+  private void onRecord(Decoder in) {
+    if (LogEntry.read(in) instanceof LogEntry.Message entry
+        && entry.multicast().audience() == Multicast.Audience.APPLICATION) {
+      messages.accept(entry.multicast().payload(), entry.position());
+      hasPassedAnything = true;
+    }
+    in.number(); // The distance from the last safe position.
   }
 }

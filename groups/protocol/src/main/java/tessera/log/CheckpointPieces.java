@@ -25,8 +25,12 @@ final class CheckpointPieces {
     places.add(piece);
   }
 
-  /** Returns the locations of all their frames, in order. */
-  long[] places() {
-    return places.stream().flatMapToLong(Arrays::stream).toArray();
+  long[] placesOf(int piece) {
+    return places.get(piece);
+  }
+
+  /** Returns the locations of all frames of the first pieces, in order. */
+  long[] placesOfFirst(int count) {
+    return places.stream().limit(count).flatMapToLong(Arrays::stream).toArray();
   }
 }

@@ -31,6 +31,14 @@ final class FrameLocation {
     return (int) place & ((1 << LENGTH_BITS) - 1);
   }
 
+  static long bytes(long[] places) {
+    long bytes = 0;
+    for (long place : places) {
+      bytes += length(place);
+    }
+    return bytes;
+  }
+
   static int payloadBytes(long[] places) {
     int bytes = 0;
     for (long place : places) {

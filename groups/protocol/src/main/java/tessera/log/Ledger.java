@@ -71,16 +71,60 @@ public interface Ledger {
 
   /**
    * Sets the callback that is asked for a checkpoint when this ledger pins a segment that should be
-   * reclaimed.
+   * reclaimed. The ledger lives as long as the log, so an owner that ends must pass null.
    */
-  void onCheckpointWanted(Runnable checkpointer);
+  void onCheckpointWanted(@Nullable Runnable checkpointer);
 
   /**
-   * Tries to rewrite the checkpoint and the records after it, for an owner that is asked for a
-   * checkpoint and cannot make one. This has no effect if the ledger changes while they are being
-   * read, if one of them is damaged, or if a full disk has no room for them.
+   * Works like {@link #onCheckpointWanted}, for an owner that answers by dividing the ledger with
+   * {@link #referTo}. That writes next to nothing, so it is also asked on a full disk.
    */
-  void carryForward();
+  void onDivisionWanted(Runnable divider);
+
+  /**
+   * Rewrites the checkpoint and the records after it, over many turns, for an owner that is asked
+   * for a checkpoint and cannot make one. Records may be appended meanwhile. The copy is given up
+   * if a record is replaced, or at any checkpoint or piece of one. If a full disk has no room for
+   * it, or something cannot be read, it waits for the next call. A call while it runs does nothing.
+   *
+   * @param ifUnreadable is told of damage. The ledger then pins its segments, and with them the
+   *     whole log, until the owner makes a checkpoint or erases it
+   */
+  void carryForward(Runnable ifUnreadable);
+
+  /** Carries the ledger forward, for an owner that will make a checkpoint in the end. */
+  default void carryForward() {
+    carryForward(() -> {});
+  }
+
+  /**
+   * Atomically replaces everything by this state, and by the checkpoint and the later records that
+   * another ledger has now. They are not copied, and stay when the source is erased. Only a ledger
+   * of the server's namespace can do this.
+   */
+  void takeOver(Ledger source, byte[] state);
+
+  /** Returns the space that the checkpoint and the records after it take. */
+  long contentBytes();
+
+  /** Divides the checkpoint and the records after it into extents, in order. */
+  List<Extent> extents();
+
+  /**
+   * Atomically replaces everything by this state, and by a checkpoint at index 1 with the bytes of
+   * an extent of another ledger. As with {@link #takeOver}, they are not copied.
+   */
+  void referTo(Extent extent, byte[] state);
+
+  /**
+   * Reads one of this ledger's extents. This blocks on the disk.
+   *
+   * @throws UnreadableLogException if it is damaged
+   */
+  byte[] readNow(Extent extent);
+
+  /** Atomically replaces everything by this state. */
+  void reduceTo(byte[] state);
 
   /**
    * Reads the checkpoint asynchronously. The result is empty if there is none or it fails its

@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ final class LedgerContents {
   private long @Nullable [] checkpoint;
   private long checkpointIndex;
   private @Nullable CheckpointPieces pieces;
+
+  /** The pieces that the open base has adopted. */
+  private @Nullable CheckpointPieces adopted;
+
   private boolean damaged;
   private long basePosition = LogOffset.NONE;
   private long baseBytes;
@@ -34,10 +39,10 @@ final class LedgerContents {
         openBase(changePosition);
       }
       case REBASE -> {
-        CheckpointPieces adopted = part.index() > 0 ? pieces : null;
+        adopted = part.index() > 0 ? pieces : null;
         openBase(adopted == null ? changePosition : adopted.firstPosition());
         if (adopted != null) {
-          checkpoint = adopted.places();
+          checkpoint = adopted.placesOfFirst(adopted.count());
           countInBase(checkpoint);
         }
       }
@@ -57,7 +62,19 @@ final class LedgerContents {
       }
       case RECORD -> records.put(part.index(), part.places());
       case DAMAGED, RESUME -> damaged = true;
-      case END -> inBase = false;
+      case CARRIED -> onCarried(part);
+      case TAKEN_OVER -> {} // The caller, who knows the other ledger, calls takeOver.
+      case REFERENCES -> {
+        var references = FrameReferences.decode(part.payload(), changePosition);
+        checkpoint = references.places();
+        checkpointIndex = part.index();
+        basePosition = references.firstPosition();
+        countInBase(checkpoint);
+      }
+      case END -> {
+        inBase = false;
+        adopted = null;
+      }
     }
     if (inBase) {
       countInBase(part.places());
@@ -65,8 +82,35 @@ final class LedgerContents {
   }
 
   private void countInBase(long[] places) {
-    for (long place : places) {
-      baseBytes += FrameLocation.length(place);
+    baseBytes += FrameLocation.bytes(places);
+  }
+
+  private void onCarried(LedgerOperation part) {
+    int checkpointPieces =
+        part.payload().length == Integer.BYTES ? ByteBuffer.wrap(part.payload()).getInt() : -1;
+    if (adopted == null || checkpointPieces < 0 || checkpointPieces > adopted.count()) {
+      throw UnreadableLogException.impossible("a copy of a ledger");
+    }
+    checkpoint = checkpointPieces == 0 ? null : adopted.placesOfFirst(checkpointPieces);
+    checkpointIndex = part.index();
+    records.endAt(checkpointIndex);
+    for (int piece = checkpointPieces; piece < adopted.count(); piece++) {
+      records.put(checkpointIndex + 1 + piece - checkpointPieces, adopted.placesOf(piece));
+    }
+  }
+
+  /** Adds another ledger's checkpoint and later records to the open base, where they lie. */
+  void takeOver(LedgerContents source) {
+    basePosition = source.basePosition;
+    checkpoint = source.checkpoint;
+    checkpointIndex = source.checkpointIndex;
+    if (checkpoint != null) {
+      countInBase(checkpoint);
+    }
+    for (long index = checkpointIndex + 1; source.records.has(index); index++) {
+      long[] places = source.records.placesOf(index);
+      records.put(index, places);
+      countInBase(places);
     }
   }
 

@@ -6,7 +6,7 @@ package tessera.log;
  *
  * @param places the locations of the frames that hold the payload; there is one unless the payload
  *     was too large for a batch
- * @param payload is needed only for a state; other payloads are read from their frames on demand
+ * @param payload is needed only if the kind {@link Kind#hasPayloadInMemory}
  */
 record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
   static final byte[] NO_PAYLOAD = {};
@@ -33,7 +33,24 @@ record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
      * A piece of the next checkpoint, in a change of its own. Its index counts from 0. It has no
      * effect until a base adopts the pieces, by giving their number as the index that opens it.
      */
-    PIECE;
+    PIECE,
+    /**
+     * Says that the pieces which its base adopted are a copy of the ledger. Its payload is how many
+     * of them make up the checkpoint, whose index it has. Each further piece is a record.
+     */
+    CARRIED,
+    /**
+     * Gives its base the checkpoint and the later records that the ledger whose key is its index
+     * has at this point of the log.
+     */
+    TAKEN_OVER,
+    /** Gives its base a checkpoint that consists of earlier frames ({@link FrameReferences}). */
+    REFERENCES;
+
+    /** Returns whether recovery needs the payload. Others are read from their frames on demand. */
+    boolean hasPayloadInMemory() {
+      return this == STATE || this == CARRIED || this == REFERENCES;
+    }
 
     boolean opensBase() {
       return this == ERASE || this == REBASE;

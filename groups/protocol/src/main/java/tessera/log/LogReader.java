@@ -109,6 +109,11 @@ final class LogReader {
     return payloads;
   }
 
+  /** Returns whether this frame, and so every later one, can be read without the disk. */
+  boolean isInMemory(long place) {
+    return !writer.isSynced(FrameLocation.position(place, segments.oldest()));
+  }
+
   boolean wantsFlush() {
     return !finished.isEmpty();
   }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Metrics;
@@ -25,7 +27,7 @@ final class LogRecovery implements LogScanner.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
   /** The state of one ledger, up to the point to which the log has been read. */
-  static final class Recovered {
+  final class Recovered {
     private final long key;
     private LedgerContents contents = new LedgerContents();
     private long lastChange = LogOffset.NONE;
@@ -68,6 +70,10 @@ final class LogRecovery implements LogScanner.Listener {
           onFlaw(); // Its pieces are damaged, or were reclaimed after a later base.
           return;
         }
+        if (parts.stream().anyMatch(part -> refersToMissingSegment(part, position))) {
+          onFlaw(); // The segment is lost, or was reclaimed after a later base.
+          return;
+        }
         if (flawed && !isHistory()) {
           contents.records().clear();
         }
@@ -78,9 +84,27 @@ final class LogRecovery implements LogScanner.Listener {
       if (!flawed || isHistory()) {
         for (LedgerOperation part : parts) {
           contents.apply(part, position);
+          if (part.kind() == Kind.TAKEN_OVER) {
+            takeOver(ledgers.get(part.index()));
+          }
         }
         lastChange = position;
       }
+    }
+
+    /** The source's damage is this ledger's too. Its base is gone if this one has a later base. */
+    private void takeOver(@Nullable Recovered source) {
+      if (source == null || source.contents.basePosition() == LogOffset.NONE) {
+        flawed = true;
+      } else {
+        contents.takeOver(source.contents);
+        flawed = source.flawed;
+      }
+    }
+
+    private boolean refersToMissingSegment(LedgerOperation part, long position) {
+      return part.kind() == Kind.REFERENCES
+          && !FrameReferences.decode(part.payload(), position).areAllIn(segments::contains);
     }
 
     private void onFlaw() {
@@ -104,6 +128,7 @@ final class LogRecovery implements LogScanner.Listener {
     }
   }
 
+  private final Set<Long> segments;
   private final Long2ObjectHashMap<Recovered> ledgers = new Long2ObjectHashMap<>();
   private final List<LedgerOperation> parts = new ArrayList<>();
   private long changeStart = LogOffset.NONE;
@@ -112,6 +137,10 @@ final class LogRecovery implements LogScanner.Listener {
   private int blindFlaws;
   private boolean headMissing;
   private boolean tornTail;
+
+  LogRecovery(List<Long> segments) {
+    this.segments = Set.copyOf(segments);
+  }
 
   @Override
   public void onFrame(LogFrame frame, long position) {
@@ -139,8 +168,12 @@ final class LogRecovery implements LogScanner.Listener {
     if (kind != Kind.RESUME && (frame.index() < 0 || frame.index() == Long.MAX_VALUE)) {
       throw UnreadableLogException.impossible("a record's index");
     }
+    if ((kind == Kind.TAKEN_OVER || kind == Kind.REFERENCES)
+        && !LedgerKey.isOn(frame.key(), Namespace.SERVER)) {
+      throw UnreadableLogException.impossible("a ledger with another's frames");
+    }
     byte[] payload = LedgerOperation.NO_PAYLOAD;
-    if (kind == Kind.STATE) {
+    if (kind.hasPayloadInMemory()) {
       payload = new byte[frame.payloadBytes()];
       frame.copyPayload(payload, 0);
     }

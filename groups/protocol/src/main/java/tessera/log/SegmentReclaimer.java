@@ -121,7 +121,7 @@ final class SegmentReclaimer {
     for (int i = 0; (i < MOVES_PER_STEP || bytesLeft > 0) && !round.isEmpty(); i++) {
       StoredLedger ledger = round.remove();
       bytesLeft -= ledger.baseBytes() - LedgerContents.BASE_OVERHEAD_BYTES;
-      if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.baseBytes())) {
+      if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.bytesToMove())) {
         moves.increment();
         ledger.moveForward();
       }

@@ -25,6 +25,7 @@ public final class SegmentedLog implements Log {
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
   private final LogReader reader;
+  private final LedgerCarrier carrier;
   private final SegmentReclaimer reclaimer;
 
   private SegmentedLog(
@@ -42,6 +43,7 @@ public final class SegmentedLog implements Log {
             clock,
             metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
+    carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
     reclaimer = new SegmentReclaimer(segments, writer, pins, settings, clock, metrics);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
@@ -56,7 +58,7 @@ public final class SegmentedLog implements Log {
    */
   public static SegmentedLog recover(
       Disk disk, LogSettings settings, Clock clock, RandomGenerator random, Metrics metrics) {
-    var recovery = new LogRecovery();
+    var recovery = new LogRecovery(disk.segments());
     LogTail tail = new LogScanner(disk, recovery).scan(random.nextLong(), settings.segmentBytes());
     var log = new SegmentedLog(disk, tail, settings, clock, metrics);
     log.start(recovery.finish(metrics));
@@ -96,7 +98,7 @@ public final class SegmentedLog implements Log {
   }
 
   private StoredLedger open(long key, LedgerContents contents) {
-    var ledger = new StoredLedger(key, contents, writer, reader, pins, segments);
+    var ledger = new StoredLedger(key, contents, writer, reader, carrier, pins, segments);
     ledgers.put(key, ledger);
     reclaimer.onOpened(ledger);
     return ledger;

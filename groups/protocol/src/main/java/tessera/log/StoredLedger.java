@@ -5,8 +5,8 @@ import static tessera.log.LedgerOperation.NO_PAYLOAD;
 import static tessera.log.LogFrame.CLOSES;
 import static tessera.log.LogFrame.OPENS;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -21,7 +21,7 @@ import tessera.log.Log.Namespace;
  * <p>A ledger's first change, and each checkpoint, is a <em>base</em>: a self-contained copy of
  * everything that the ledger must keep, including its state. Nothing before the latest base is
  * needed, and damage before it does not matter. A base whose checkpoint was written in pieces
- * begins at the first piece.
+ * begins at the first piece, and one that uses another ledger's frames begins at the first of them.
  */
 final class StoredLedger implements Ledger {
   private static final int REPLAY_BYTES = 1 << 20;
@@ -30,10 +30,13 @@ final class StoredLedger implements Ledger {
   private final LedgerContents contents;
   private final GroupCommitWriter writer;
   private final LogReader reader;
+  private final LedgerCarrier carrier;
   private final SegmentPins pins;
   private final SegmentAllocator segments;
   private @Nullable Runnable checkpointer;
-  private long partsWritten;
+  private boolean isDivisible;
+  private LedgerCarrier.@Nullable Copy copy;
+  private boolean hasOwnersPieces;
 
   /**
    * The log's oldest segment at the time when reclaimed records were last dropped from the index.
@@ -45,12 +48,14 @@ final class StoredLedger implements Ledger {
       LedgerContents contents,
       GroupCommitWriter writer,
       LogReader reader,
+      LedgerCarrier carrier,
       SegmentPins pins,
       SegmentAllocator segments) {
     this.key = key;
     this.contents = contents;
     this.writer = writer;
     this.reader = reader;
+    this.carrier = carrier;
     this.pins = pins;
     this.segments = segments;
     this.oldestSegment = segments.oldest();
@@ -103,6 +108,9 @@ final class StoredLedger implements Ledger {
     if (!isHistory()) {
       invariant(index > contents.checkpointIndex(), "a record goes after the checkpoint");
       invariant(index <= lastIndex() + 1, "records leave no gap");
+      if (copy != null && index <= lastIndex()) {
+        cancelCopy();
+      }
     }
     if (isHistory() || needsCheckpointToMove()) {
       write(Kind.RECORD, OPENS | CLOSES, index, record, length);
@@ -121,13 +129,18 @@ final class StoredLedger implements Ledger {
   @Override
   public void writePiece(int number, byte[] piece) {
     invariant(needsCheckpointToMove(), "an earlier base keeps the pieces from being reclaimed");
-    invariant(number == 0 || number == contents.pieceCount(), "pieces leave no gap");
+    invariant(
+        number == 0 || (hasOwnersPieces && number == contents.pieceCount()), "pieces leave no gap");
+    cancelCopy();
+    hasOwnersPieces = true;
     write(Kind.PIECE, OPENS | CLOSES, number, piece);
   }
 
   @Override
   public void completeCheckpoint(long index, byte[] lastPiece, List<byte[]> recordsAfter) {
-    invariant(contents.pieceCount() > 0, "no other checkpoint has discarded the pieces");
+    invariant(
+        hasOwnersPieces && contents.pieceCount() > 0,
+        "no other checkpoint has discarded the pieces");
     openBase(Kind.REBASE, contents.pieceCount(), state(), wasDamaged());
     write(Kind.CHECKPOINT, 0, index, lastPiece);
     closeBase(index, recordsAfter);
@@ -145,34 +158,100 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
-  public void onCheckpointWanted(Runnable checkpointer) {
+  public void onCheckpointWanted(@Nullable Runnable checkpointer) {
     this.checkpointer = checkpointer;
+    isDivisible = false;
   }
 
   @Override
-  public void carryForward() {
-    long[] checkpoint = contents.checkpoint();
-    List<long[]> wanted = placesFrom(contents.checkpointIndex() + 1, Integer.MAX_VALUE);
-    if (checkpoint != null) {
-      wanted.add(0, checkpoint);
+  public void onDivisionWanted(Runnable divider) {
+    checkpointer = divider;
+    isDivisible = true;
+  }
+
+  @Override
+  public void carryForward(Runnable ifUnreadable) {
+    if (!needsCheckpointToMove()) {
+      writeBareBase(state(), wasDamaged());
+      return;
     }
-    long bytes = wanted.stream().flatMapToLong(Arrays::stream).map(FrameLocation::length).sum();
-    long partsBefore = partsWritten;
-    reader.read(
-        wanted,
-        read -> {
-          if (partsWritten != partsBefore
-              || read.size() < wanted.size()
-              || !writer.canAfford(bytes)) {
-            return;
-          }
-          if (checkpoint == null) {
-            openBase(Kind.ERASE, state(), wasDamaged());
-            closeBase(0, read);
-          } else {
-            checkpoint(contents.checkpointIndex(), read.get(0), read.subList(1, read.size()));
-          }
-        });
+    if (copy == null) {
+      copy = carrier.newCopy(this, contents);
+    }
+    copy.resume(ifUnreadable);
+  }
+
+  void writeCopiedPiece(int number, byte[] piece) {
+    hasOwnersPieces = false;
+    write(Kind.PIECE, OPENS | CLOSES, number, piece);
+  }
+
+  /** Writes a base that adopts the copied pieces, of which the first are the checkpoint. */
+  void completeCopy(int checkpointPieces) {
+    long index = contents.checkpointIndex();
+    openBase(Kind.REBASE, contents.pieceCount(), state(), wasDamaged());
+    write(
+        Kind.CARRIED,
+        0,
+        index,
+        ByteBuffer.allocate(Integer.BYTES).putInt(checkpointPieces).array());
+    closeBase();
+  }
+
+  private void cancelCopy() {
+    if (copy != null) {
+      copy.cancel();
+      copy = null;
+    }
+  }
+
+  @Override
+  public void takeOver(Ledger source, byte[] state) {
+    var other = (StoredLedger) source;
+    invariant(other.needsCheckpointToMove(), "what is taken over has a base");
+    openBorrowingBase(state);
+    write(Kind.TAKEN_OVER, 0, other.key, NO_PAYLOAD);
+    contents.takeOver(other.contents);
+    closeBase();
+  }
+
+  @Override
+  public long contentBytes() {
+    return carrier.cursorOver(contents).remainingBytes();
+  }
+
+  @Override
+  public List<Extent> extents() {
+    var extents = new ArrayList<Extent>();
+    for (ContentCursor cursor = carrier.cursorOver(contents); !cursor.isAtEnd(); ) {
+      ContentCursor.Step step = cursor.peek();
+      extents.add(new Extent(step.isOfCheckpoint(), step.places()));
+      cursor.pass(step);
+    }
+    return extents;
+  }
+
+  @Override
+  public void referTo(Extent extent, byte[] state) {
+    openBorrowingBase(state);
+    write(Kind.REFERENCES, 0, 1, FrameReferences.encode(extent.places(), segments.oldest()));
+    closeBase();
+  }
+
+  private void openBorrowingBase(byte[] state) {
+    invariant(LedgerKey.isOn(key, Namespace.SERVER), "only a server's ledger has others' frames");
+    openBase(Kind.ERASE, state, false);
+  }
+
+  @Override
+  public byte[] readNow(Extent extent) {
+    return reader.readNow(List.of(extent.places())).get(0);
+  }
+
+  @Override
+  public void reduceTo(byte[] state) {
+    openBase(Kind.ERASE, state, false);
+    closeBase();
   }
 
   @Override
@@ -278,6 +357,17 @@ final class StoredLedger implements Ledger {
     return contents.baseBytes();
   }
 
+  /** Returns roughly how much {@link #moveForward} would write. */
+  long bytesToMove() {
+    if (!isDivisible) {
+      return baseBytes();
+    }
+    long[] checkpoint = contents.checkpoint();
+    long frames =
+        (checkpoint == null ? 0 : checkpoint.length) + lastIndex() - contents.checkpointIndex();
+    return frames * FrameReferences.USUAL_BYTES;
+  }
+
   private boolean isHistory() {
     return LedgerKey.isOn(key, Namespace.HISTORY);
   }
@@ -303,6 +393,7 @@ final class StoredLedger implements Ledger {
   }
 
   private void openBase(Kind kind, int adoptedPieces, byte @Nullable [] state, boolean damaged) {
+    cancelCopy();
     write(kind, OPENS, adoptedPieces, NO_PAYLOAD);
     if (state != null) {
       write(Kind.STATE, 0, 0, state);
@@ -329,7 +420,6 @@ final class StoredLedger implements Ledger {
   }
 
   private void write(Kind kind, int bounds, long index, byte[] payload, int length) {
-    partsWritten++;
     LedgerOperation part = writer.add(key, kind, bounds, index, payload, length);
     contents.apply(part, writer.changeStart());
   }

@@ -34,10 +34,7 @@ public interface Disk {
   /** Returns the size of a segment in bytes. Only recovery may call this. */
   int sizeOf(long segment);
 
-  /**
-   * Reads synchronously. It is only for recovery, and for setting aside a replica that is being
-   * erased.
-   */
+  /** Reads synchronously. Only recovery may call this. */
   byte[] readNow(long segment, int offset, int length);
 
   /**

@@ -9,6 +9,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +200,32 @@ class SetAsideTest extends FleetScenario {
 
     assertThat(replicasOn(D)).isZero();
     assertThat(fleet.counts()).containsEntry("replicas_set_aside_total", 0L);
+  }
+
+  @Test
+  void anErasedReplicaLeavesTheHeapEvenIfAPeerIsDead() {
+    fleet = SimulatedFleet.unchecked(1, FleetLayout.of(6));
+    fleet.foundCluster();
+    board = fleet.createBoard("north", D, E, F);
+    addBerth(D);
+    var replica =
+        new WeakReference<>(
+            fleet.server(D).replicas().stream()
+                .filter(each -> each.name().equals("north"))
+                .findAny()
+                .orElseThrow()
+                .group());
+    fleet.crash(F);
+    addBerth(D);
+
+    fleet.requestDeletion(board, A);
+    await(() -> !board.isOn(D));
+    fleet.runFor(Duration.ofSeconds(20));
+
+    for (int tries = 0; tries < 10 && replica.get() != null; tries++) {
+      System.gc();
+    }
+    assertThat(replica.get()).isNull();
   }
 
   private void loseTwoWithEditsThatTheThirdLacks() {

@@ -101,6 +101,25 @@ class LargeMirrorTest {
     assertThat(mirror.directory().toJson()).isEqualTo(directory.toJson());
   }
 
+  @Test
+  void aPieceThatRotsWhileTheServerRunsIsWrittenAgain() {
+    startWith(1_000);
+    // On a full disk the pieces are carried forward, since there is no room for a second set.
+    fixture.disk.setCapacity(14 * SEGMENT_BYTES);
+    fixture.corrupt("\"name\":\"b500\"");
+
+    for (int i = 0; i < 600; i++) {
+      fixture.runUntil(fixture.log::hasRoom);
+      fixture.history(1).append(i + 1, new byte[SEGMENT_BYTES / 8]);
+      fixture.sync();
+    }
+    fixture.disk.setCapacity(Long.MAX_VALUE);
+    runFor(10_000 * MILLI);
+
+    restart();
+    assertThat(mirror.directory().toJson()).isEqualTo(directory.toJson());
+  }
+
   private void startWith(int count) {
     List<ServerId> seeds = List.of(new ServerId("A"), new ServerId("B"), new ServerId("C"));
     apply(new DirectoryChange.FoundCluster(7, new Roster(seeds)));

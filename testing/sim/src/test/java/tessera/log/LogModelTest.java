@@ -23,22 +23,27 @@ import tessera.log.Log.Namespace;
 final class LogModelTest {
   @Test
   void aCrashKeepsAPrefixAndDamageIsNeverSilent() {
-    runSeeds(false);
+    runSeeds(false, false);
   }
 
   @Test
   void theSameHoldsForCheckpointsInPieces() {
-    runSeeds(true);
+    runSeeds(true, false);
   }
 
-  private static void runSeeds(boolean withPieces) {
+  @Test
+  void theSameHoldsForLedgersThatAreCarriedForward() {
+    runSeeds(true, true);
+  }
+
+  private static void runSeeds(boolean withPieces, boolean withCarrying) {
     long first = Long.getLong("log.firstSeed", 0);
     Map<String, Long> reached = new TreeMap<>();
     LongStream.range(first, first + Long.getLong("log.seeds", 300))
         .forEach(
             seed -> {
               try {
-                new Run(seed, withPieces, reached).run();
+                new Run(seed, withPieces, withCarrying, reached).run();
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("replay: -Dlog.seeds=1 -Dlog.firstSeed=" + seed, e);
               }
@@ -76,6 +81,7 @@ final class LogModelTest {
     private final List<List<LedgerModel>> past = new ArrayList<>();
 
     private final boolean withPieces;
+    private final boolean withCarrying;
 
     /** The pieces that each ledger has written for its next checkpoint. */
     private final Map<Integer, List<String>> pieces = new TreeMap<>();
@@ -85,8 +91,9 @@ final class LogModelTest {
     private boolean reclaimed;
     private int payloads;
 
-    Run(long seed, boolean withPieces, Map<String, Long> reached) {
+    Run(long seed, boolean withPieces, boolean withCarrying, Map<String, Long> reached) {
       this.withPieces = withPieces;
+      this.withCarrying = withCarrying;
       this.random = new SplittableRandom(seed);
       this.reached = reached;
       int segmentBytes = 1024 << random.nextInt(3);
@@ -129,6 +136,10 @@ final class LogModelTest {
         writePiece(id);
         return;
       }
+      if (withCarrying && !isHistory(id) && random.nextInt(8) == 0) {
+        carryForward(id);
+        return;
+      }
       int choice = random.nextInt(100);
       if (choice < 10) {
         String state = payload();
@@ -149,6 +160,12 @@ final class LogModelTest {
         ledger(id).append(index, bytes(record));
         record(id, model.append(index, record));
       }
+    }
+
+    /** This changes nothing in the model. */
+    private void carryForward(int id) {
+      pieces.remove(id);
+      ledger(id).carryForward();
     }
 
     private void writePiece(int id) {
@@ -190,7 +207,9 @@ final class LogModelTest {
                   ledger(id)
                       .onCheckpointWanted(
                           () -> {
-                            if (random.nextInt(4) > 0) {
+                            if (withCarrying && random.nextBoolean()) {
+                              carryForward(id);
+                            } else if (random.nextInt(4) > 0) {
                               checkpoint(id, true);
                             }
                           }));

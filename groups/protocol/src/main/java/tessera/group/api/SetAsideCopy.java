@@ -10,14 +10,26 @@ import tessera.log.Log;
 /**
  * Describes a copy of an erased replica's log, which {@link tessera.group.store.SetAsideCopies}
  * keeps so that an operator can recover data from it. Each copy has its own ledger, whose state is
- * this description and whose checkpoint is the copied log.
+ * this description. That ledger has the replica's checkpoint and records until the log first wants
+ * them moved, and they are then divided into parts ({@link tessera.group.store.SetAsideParts}).
  *
  * @param number identifies the copy on this server. It is reused after the copy is deleted
  * @param name the application's name when the copy was made
  * @param hour the server's count of running hours when the copy was made
+ * @param isPacked whether the copy is of disk format 7, which packed the replica's checkpoint and
+ *     records into one checkpoint
+ * @param parts the number of parts, or 0 if the copy has not been divided
  */
 public record SetAsideCopy(
-    int number, GroupId group, String name, Cause cause, long wallMillis, long hour, long bytes) {
+    int number,
+    GroupId group,
+    String name,
+    Cause cause,
+    long wallMillis,
+    long hour,
+    long bytes,
+    boolean isPacked,
+    int parts) {
   /** Why the replica was erased. */
   public enum Cause {
     /** The group was deleted. */
@@ -34,17 +46,27 @@ public record SetAsideCopy(
    */
   public static final int HOURS_LEDGER = 1_000;
 
-  /** Returns the complete copies in a log, ordered by number. */
+  /** The copies' own ledgers end here, and those of their parts begin. */
+  public static final int FIRST_PART_LEDGER = 1 << 29;
+
+  /** Returns the copies in a log, ordered by number. */
   public static List<SetAsideCopy> allIn(Log log) {
     var copies = new ArrayList<SetAsideCopy>();
     for (int ledgerNumber : log.ledgers(Log.Namespace.SERVER)) {
       Ledger ledger = log.ledger(Log.Namespace.SERVER, ledgerNumber);
       byte[] state = ledger.state();
-      if (ledgerNumber > HOURS_LEDGER && state != null && ledger.lastIndex() > 0) {
-        copies.add(read(new Decoder(state)));
+      if (ledgerNumber > HOURS_LEDGER && ledgerNumber < FIRST_PART_LEDGER && state != null) {
+        SetAsideCopy copy = read(new Decoder(state));
+        if (copy.parts() > 0 || ledger.lastIndex() > 0) {
+          copies.add(copy);
+        }
       }
     }
     return copies;
+  }
+
+  public SetAsideCopy dividedInto(int count) {
+    return new SetAsideCopy(number, group, name, cause, wallMillis, hour, bytes, isPacked, count);
   }
 
   public static Ledger ledgerOf(int number, Log log) {
@@ -59,11 +81,13 @@ public record SetAsideCopy(
         in.choice(Cause.values()),
         in.fixed64(),
         in.number(),
-        in.number());
+        in.number(),
+        in.remaining() == 0 || in.flag(),
+        in.remaining() == 0 ? 0 : in.int31());
   }
 
   public void write(Encoder out) {
     out.number(number).number(group.number()).string(name).choice(cause);
-    out.fixed64(wallMillis).number(hour).number(bytes);
+    out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts);
   }
 }

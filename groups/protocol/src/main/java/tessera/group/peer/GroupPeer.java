@@ -49,6 +49,7 @@ public final class GroupPeer implements Links.Source {
   private @Nullable Donation donation;
   private Links.@Nullable Channel channel;
   private MembershipBatcher.@Nullable GroupSlot groupSlot;
+  private @Nullable PeerOutlet outlet;
   private int rank = -1;
   private boolean isClosed;
   private MemberStatus memberStatus;
@@ -79,7 +80,9 @@ public final class GroupPeer implements Links.Source {
   }
 
   /** Attaches the channels to the peer. This is not called for the replica's own server. */
-  public void connect(Links.Channel channel, MembershipBatcher.GroupSlot groupSlot) {
+  public void connect(
+      PeerOutlet outlet, Links.Channel channel, MembershipBatcher.GroupSlot groupSlot) {
+    this.outlet = outlet;
     this.channel = channel;
     this.groupSlot = groupSlot;
     // If there is no session yet, the peer will send its status unasked when one begins.
@@ -352,6 +355,9 @@ public final class GroupPeer implements Links.Source {
     isClosed = true;
     dropDonation();
     neighbour.remove(this);
+    if (outlet != null) {
+      outlet.close();
+    }
   }
 
   private GroupMessage buildStatus(MemberStatus own, ServerId self) {

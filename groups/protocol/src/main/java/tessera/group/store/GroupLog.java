@@ -361,6 +361,7 @@ public final class GroupLog extends RingBuffer<LogEntry> {
   public void erase() {
     forgetSpilledFrom(0);
     clearMemory();
+    ledger.onCheckpointWanted(null);
     ledger.erase();
   }
 
@@ -456,7 +457,8 @@ public final class GroupLog extends RingBuffer<LogEntry> {
 
   /**
    * Encodes an entry with its distance from the last safe position, so that recovery can deliver
-   * the entries that were safe.
+   * the entries that were safe. A record must tell its own length, because a copy that is set aside
+   * keeps no boundaries between records.
    */
   private Encoder toRecord(LogEntry entry) {
     entry.write(scratch.clear());

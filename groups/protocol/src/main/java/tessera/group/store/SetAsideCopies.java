@@ -14,18 +14,19 @@ import tessera.base.Encoder;
 import tessera.base.Metrics;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
+import tessera.log.Extent;
 import tessera.log.Ledger;
 import tessera.log.Log;
-import tessera.log.UnreadableLogException;
 import tessera.runtime.Clock;
 
 /**
  * Keeps the log of an erased replica for a week, if it may be the last copy of any data.
  *
- * <p>The log is copied rather than the state in memory. The log also has the entries that were
+ * <p>The log is kept rather than the state in memory. The log also has the entries that were
  * confirmed elsewhere but not yet delivered here, and it contains only state whose hash a second
- * member has confirmed. The copy is written to the same log before the erasure, so a crash cannot
- * keep the erasure and lose the copy.
+ * member has confirmed. Nothing is read or copied: another ledger takes the frames over where they
+ * lie, so any number of replicas of any size can be set aside in one turn, even on a full disk.
+ * That is logged before the erasure, so a crash cannot keep the erasure and lose the copy.
  *
  * <p>Age is counted in hours of this server's uptime, so a wrong wall clock cannot expire a copy.
  */
@@ -46,6 +47,7 @@ public final class SetAsideCopies {
   private final Clock clock;
   private final Clock.Timer timer;
   private final Ledger hours;
+  private final SetAsideParts parts;
   private final Counter added;
   private final Counter droppedEarly;
   private final ArrayDeque<SetAsideCopy> oldestFirst = new ArrayDeque<>();
@@ -59,6 +61,7 @@ public final class SetAsideCopies {
     this.clock = clock;
     this.timer = clock.timer(this::onHour);
     this.hours = log.ledger(Log.Namespace.SERVER, SetAsideCopy.HOURS_LEDGER);
+    this.parts = new SetAsideParts(log);
     this.added = metrics.counter("replicas_set_aside_total", "Erased replicas whose log was kept.");
     this.droppedEarly =
         metrics.counter("set_aside_dropped_early_total", "Copies dropped before their week's end.");
@@ -69,28 +72,17 @@ public final class SetAsideCopies {
     SetAsideCopy.allIn(log).stream()
         .sorted(Comparator.comparingLong(SetAsideCopy::hour))
         .forEach(this::track);
+    parts.keepOnlyThoseOf(oldestFirst);
   }
 
-  /**
-   * Copies the group's ledger, which the caller then erases. This blocks while it reads the disk.
-   */
+  /** Keeps the content of the group's ledger, which the caller then erases. */
   public void add(GroupId group, String name, SetAsideCopy.Cause cause) {
-    var content = new Encoder();
-    try {
-      copy(log.ledger(Log.Namespace.GROUP, group.number()), content);
-    } catch (UnreadableLogException e) {
-      LOG.error("The log of board {} is damaged; only what comes before is set aside", name);
-    }
+    Ledger replica = log.ledger(Log.Namespace.GROUP, group.number());
     int number = numbers.nextClearBit(1);
     var copy =
-        new SetAsideCopy(number, group, name, cause, clock.wallMillis(), hour, content.size());
-    var description = new Encoder();
-    copy.write(description);
-    // The checkpoint is written last, because a ledger without one does not count as a copy.
-    Ledger ledger = SetAsideCopy.ledgerOf(number, log);
-    ledger.erase();
-    ledger.putState(description.toBytes());
-    ledger.replace(1, content.toBytes(), List.of());
+        new SetAsideCopy(
+            number, group, name, cause, clock.wallMillis(), hour, replica.contentBytes(), false, 0);
+    SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
     track(copy);
     added.increment();
     LOG.info("The replica of board {} is set aside as copy {} ({})", name, number, cause);
@@ -106,8 +98,15 @@ public final class SetAsideCopies {
     numbers.set(copy.number());
     bytes += copy.bytes();
     hour = Math.max(hour, copy.hour());
+    SetAsideCopy.ledgerOf(copy.number(), log).onDivisionWanted(() -> divide(copy));
+  }
+
+  /** The copy's own ledger lets go last, so a crash leaves either it or all of the parts. */
+  private void divide(SetAsideCopy copy) {
     Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
-    ledger.onCheckpointWanted(ledger::carryForward);
+    List<Extent> extents = ledger.extents();
+    parts.add(copy, extents);
+    ledger.reduceTo(describe(copy.dividedInto(extents.size())));
   }
 
   private void onHour() {
@@ -137,12 +136,13 @@ public final class SetAsideCopies {
       numbers.clear(oldest.number());
       bytes -= oldest.bytes();
       SetAsideCopy.ledgerOf(oldest.number(), log).erase();
+      parts.erase(oldest);
     }
   }
 
-  /** Appends a replica's checkpoint and records in the form that {@code SetAsideReader} reads. */
-  private static void copy(Ledger replica, Encoder out) {
-    replica.replay(
-        checkpoint -> out.flag(true).bytes(checkpoint), record -> out.flag(false).bytes(record));
+  private static byte[] describe(SetAsideCopy copy) {
+    var out = new Encoder();
+    copy.write(out);
+    return out.toBytes();
   }
 }

@@ -1,0 +1,22 @@
+# Copies of a ledger that was carried forward piled up
+
+## How it showed
+
+A replica that had spilled its entries pinned the oldest segment and kept growing. After a minute, reading one record took 128 s, and the board never recovered.
+
+## Cause
+
+The log asks again every second. Each time `carryForward` read the whole ledger into memory, although the last read was still queued, and dropped the result if a record had been appended.
+
+## Fix
+
+`LedgerCarrier` copies a ledger in steps, as pieces that a last change adopts (`CARRIED`). A ledger has one copy under way, which survives appends,
+and keeps its progress on a full disk. About one batch, or 256 frames, is in flight for the whole server.
+
+## Test
+
+`CarryForwardPileUpTest`, and `LogModelTest.theSameHoldsForLedgersThatAreCarriedForward` for crashes and damage.
+
+## Cost
+
+One new kind of frame in disk format 8.

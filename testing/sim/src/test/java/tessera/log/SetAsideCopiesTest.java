@@ -1,0 +1,260 @@
+package tessera.log;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.log.LogFixture.bytes;
+import static tessera.log.LogFixture.text;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.base.Encoder;
+import tessera.base.Metrics;
+import tessera.group.SetAsideReader;
+import tessera.group.api.GroupId;
+import tessera.group.api.SetAsideCopy;
+import tessera.group.message.GroupSnapshot;
+import tessera.group.message.LogEntry;
+import tessera.group.message.Multicast;
+import tessera.group.message.PrefixSummary;
+import tessera.group.store.SetAsideCopies;
+
+/** Tests that a copy which is set aside needs little heap and disk, however large it is. */
+final class SetAsideCopiesTest {
+  private static final LogSettings SETTINGS = LogSettings.small();
+  private static final int SEGMENT = SETTINGS.segmentBytes();
+
+  private String state = stateFor(SEGMENT);
+  private List<String> edits = editsFor(SEGMENT);
+  private LogFixture rig = new LogFixture(1, SETTINGS);
+  private SetAsideCopies copies = open();
+
+  @Test
+  void settingManyReplicasAsideWritesNextToNothing() {
+    IntStream.rangeClosed(1, 5).forEach(this::writeReplica);
+    rig.runFor(SECONDS.toNanos(1));
+
+    IntStream.rangeClosed(1, 5).forEach(this::setAside);
+
+    assertThat(rig.metric("log_backlog_bytes")).isLessThan(2_000);
+    rig.sync();
+    restart();
+    assertThat(rig.log.ledgers(Log.Namespace.GROUP)).isEmpty();
+    assertThat(SetAsideCopy.allIn(rig.log)).hasSize(5).allSatisfy(this::assertWhole);
+  }
+
+  @Test
+  void aLaterReplicaOfTheGroupDoesNotChangeTheCopy() {
+    writeReplica(1);
+    setAside(1);
+    rig.group(1).append(1, record(1, "another order"));
+    rig.sync();
+
+    restart();
+
+    assertWhole(onlyCopy());
+    assertThat(rig.group(1).lastIndex()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeCopyGoesRoundAFullDiskInSmallSteps(boolean isOfFormat7) {
+    // As in production, the padding of a batch is small beside the reserve.
+    int segment = 1 << 20;
+    long milli = MILLISECONDS.toNanos(1);
+    rig =
+        new LogFixture(
+            1,
+            new LogSettings(
+                segment, segment / 8, 3, 1L << 30, 32 << 20, milli, milli, 200 * milli));
+    rig.disk.setCapacity(40L * segment);
+    state = stateFor(segment);
+    edits = editsFor(segment);
+    if (isOfFormat7) {
+      writeCopyOfFormat7();
+      restart();
+    } else {
+      copies = open();
+      writeReplica(1);
+      setAside(1);
+      rig.sync();
+    }
+    assertWhole(onlyCopy());
+
+    while (rig.metric("log_segments_reclaimed_total") < 100) {
+      rig.runUntil(
+          () -> {
+            assertThat(rig.metric("log_backlog_bytes")).isLessThan(segment);
+            return rig.log.hasRoom();
+          });
+      rig.history(0).append(rig.history(0).lastIndex() + 1, new byte[segment / 10]);
+      rig.sync();
+    }
+
+    restart();
+    assertWhole(onlyCopy());
+  }
+
+  @Test
+  void aCrashAtAnyMomentLeavesTheCopyWhole() {
+    writeReplica(1);
+    setAside(1);
+    rig.sync();
+
+    for (int crashes = 0; crashes < 400; crashes++) {
+      for (int i = 0; i < 4; i++) {
+        writeHistory();
+      }
+      rig.runFor(rig.random.nextLong(MILLISECONDS.toNanos(crashes % 4 == 0 ? 400 : 8)));
+      restart();
+      assertWhole(onlyCopy());
+      assertThat(rig.metric("log_damaged_ledgers_total")).isZero();
+    }
+
+    assertThat(rig.disk.segments().get(0)).isGreaterThan(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBadBitCostsTheEndOfTheCopyAndDoesNotPinTheLog(boolean isFoundByRecovery) {
+    writeReplica(1);
+    setAside(1);
+    rig.runFor(SECONDS.toNanos(1));
+    rig.corrupt("edit 200;");
+    if (isFoundByRecovery) {
+      restart();
+    }
+
+    goRound();
+
+    restart();
+    List<String> salvaged = salvage(onlyCopy());
+    assertThat(salvaged).hasSizeBetween(190, 201);
+    assertThat(salvaged.subList(1, 190)).isEqualTo(edits.subList(0, 189));
+  }
+
+  @Test
+  void aCopyWithoutItsCheckpointIsReportedAsDamaged() {
+    writeReplica(1);
+    setAside(1);
+    rig.runFor(SECONDS.toNanos(1));
+    rig.corrupt("the state");
+
+    goRound();
+
+    assertThatThrownBy(() -> salvage(onlyCopy())).isInstanceOf(UnreadableLogException.class);
+  }
+
+  @Test
+  void thePartsGoWithTheirCopy() {
+    writeReplica(1);
+    setAside(1);
+    goRound();
+    restart();
+
+    rig.runFor(DAYS.toNanos(8));
+
+    assertThat(rig.log.ledgers(Log.Namespace.SERVER)).containsExactly(SetAsideCopy.HOURS_LEDGER);
+  }
+
+  /** The checkpoint alone is larger than the reserve of a full disk. */
+  private static String stateFor(int segmentBytes) {
+    return "the state " + "s".repeat(5 * segmentBytes);
+  }
+
+  private static List<String> editsFor(int segmentBytes) {
+    return IntStream.range(0, 300)
+        .mapToObj(i -> "edit " + i + ";" + "e".repeat(i * (segmentBytes / 6_000)))
+        .toList();
+  }
+
+  private void writeReplica(int group) {
+    Ledger ledger = rig.group(group);
+    ledger.putState(bytes("promise"));
+    ledger.append(1, record(1, "history"));
+    byte[] checkpoint = checkpoint();
+    ledger.writePiece(0, Arrays.copyOf(checkpoint, SEGMENT));
+    ledger.completeCheckpoint(
+        1, Arrays.copyOfRange(checkpoint, SEGMENT, checkpoint.length), List.of());
+    for (String edit : edits) {
+      ledger.append(ledger.lastIndex() + 1, record(ledger.lastIndex() + 1, edit));
+    }
+    rig.sync();
+  }
+
+  private void setAside(int group) {
+    copies.add(new GroupId(group), "north", SetAsideCopy.Cause.DELETED);
+    rig.group(group).erase();
+  }
+
+  private void writeCopyOfFormat7() {
+    var content = new Encoder().flag(true).bytes(checkpoint());
+    for (int i = 0; i < edits.size(); i++) {
+      content.flag(false).bytes(record(i + 2, edits.get(i)));
+    }
+    var description = new Encoder().number(1).number(1).string("north");
+    description.choice(SetAsideCopy.Cause.DELETED).fixed64(0).number(0).number(content.size());
+    Ledger ledger = SetAsideCopy.ledgerOf(1, rig.log);
+    ledger.putState(description.toBytes());
+    ledger.replace(1, content.toBytes(), List.of());
+    rig.sync();
+  }
+
+  private byte[] checkpoint() {
+    return new GroupSnapshot(PrefixSummary.EMPTY, 0, bytes(state)).toBytes();
+  }
+
+  private static byte[] record(long position, String edit) {
+    var out = new Encoder();
+    var multicast = new Multicast(position, Multicast.Audience.APPLICATION, bytes(edit));
+    new LogEntry.Message(position, 1, 0, multicast).write(out);
+    return out.number(1).toBytes();
+  }
+
+  private void goRound() {
+    for (int i = 0; rig.disk.segments().get(0) < 100; i++) {
+      assertThat(i).as("records written to free the first segments").isLessThan(5_000);
+      writeHistory();
+      rig.runFor(MILLISECONDS.toNanos(10));
+    }
+  }
+
+  private void writeHistory() {
+    rig.history(0).append(rig.history(0).lastIndex() + 1, new byte[1_500]);
+    rig.sync();
+  }
+
+  private void restart() {
+    rig.restart();
+    copies = open();
+  }
+
+  private SetAsideCopies open() {
+    return new SetAsideCopies(rig.log, rig.clock(), new Metrics());
+  }
+
+  private SetAsideCopy onlyCopy() {
+    assertThat(SetAsideCopy.allIn(rig.log)).hasSize(1);
+    return SetAsideCopy.allIn(rig.log).get(0);
+  }
+
+  private void assertWhole(SetAsideCopy copy) {
+    List<String> salvaged = salvage(copy);
+    assertThat(salvaged.get(0)).isEqualTo(state);
+    assertThat(salvaged.subList(1, salvaged.size())).isEqualTo(edits);
+  }
+
+  private List<String> salvage(SetAsideCopy copy) {
+    var found = new ArrayList<String>();
+    SetAsideReader.replay(
+        copy, rig.log, bytes -> found.add(text(bytes)), (edit, unused) -> found.add(text(edit)));
+    return found;
+  }
+}
