@@ -55,6 +55,54 @@ final class GroupServerTest {
         .isInstanceOf(IllegalArgumentException.class);
   }
 
+  @Test
+  void aNegativeGroupNumberIsRefused() throws IOException {
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      assertThatThrownBy(() -> server.createGroup(new GroupId(-1), new Roster(List.of(A))))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void theCallerMayReuseTheArrayOfAMessage() throws IOException {
+    var state = new StringBuilder();
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      server.createGroup(new GroupId(1), new Roster(List.of(A)));
+      server.run(
+          group -> {
+            byte[] buffer = {'a'};
+            server.execute(
+                () -> {
+                  group.multicast(buffer);
+                  buffer[0] = 'b';
+                });
+            return new Concatenation(state, server::stop);
+          });
+    }
+
+    assertThat(state).hasToString("a");
+  }
+
+  @Test
+  void aLateCallOfTheRecipeForChangingTheRosterDoesNothing() throws IOException {
+    var state = new StringBuilder();
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      server.createGroup(new GroupId(1), new Roster(List.of(A)));
+      server.run(
+          group -> {
+            server.execute(
+                () -> {
+                  group.intend(group.roster(), group.roster().with(A));
+                  group.intend(group.roster(), group.roster().without(new ServerId("gone")));
+                  group.multicast("works".getBytes(UTF_8));
+                });
+            return new Concatenation(state, server::stop);
+          });
+    }
+
+    assertThat(state).hasToString("works");
+  }
+
   /** Runs a group of one server until it has delivered the text, and returns its whole state. */
   private String append(String text) throws IOException {
     var state = new StringBuilder();

@@ -28,6 +28,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
 import tessera.board.Salvage;
+import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 import tessera.log.LogSettings;
@@ -208,13 +209,7 @@ class SetAsideTest extends FleetScenario {
     fleet.foundCluster();
     board = fleet.createBoard("north", D, E, F);
     addBerth(D);
-    var replica =
-        new WeakReference<>(
-            fleet.server(D).replicas().stream()
-                .filter(each -> each.name().equals("north"))
-                .findAny()
-                .orElseThrow()
-                .group());
+    var replica = new WeakReference<>(groupOn(D));
     fleet.crash(F);
     addBerth(D);
 
@@ -226,6 +221,27 @@ class SetAsideTest extends FleetScenario {
       System.gc();
     }
     assertThat(replica.get()).isNull();
+  }
+
+  @Test
+  void aBarrierOnAnErasedReplicaIsToldThatItStalled() {
+    makeBoard(6);
+    Group group = groupOn(D);
+    delete();
+
+    var outcomes = new ArrayList<String>();
+    group.afterBarrier(() -> outcomes.add("passed"), () -> outcomes.add("stalled"));
+    confirm(fleet.createBoard("south", D, E, F), D);
+
+    assertThat(outcomes).containsExactly("stalled");
+  }
+
+  private Group groupOn(ServerId server) {
+    return fleet.server(server).replicas().stream()
+        .filter(each -> each.name().equals("north"))
+        .findAny()
+        .orElseThrow()
+        .group();
   }
 
   private void loseTwoWithEditsThatTheThirdLacks() {
