@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,21 +32,28 @@ final class PageCacheRepair {
   private PageCacheRepair() {}
 
   /**
-   * Repairs the file at this path. {@code cached} is its content as an ordinary read returned it.
+   * Repairs the file at this path.
+   *
+   * @param cached its content as an ordinary read returned it
+   * @param unreadable the offsets of the sectors which that read failed on. They are left alone,
+   *     because recovery must see them, and they may yet hold data
    */
-  static void repair(Path path, byte[] cached, FileChannel file) throws IOException {
-    writeDifferences(cached, readFromDevice(path, cached.length), file);
+  static void repair(Path path, byte[] cached, List<Integer> unreadable, FileChannel file)
+      throws IOException {
+    writeDifferences(cached, readFromDevice(path, cached.length), Set.copyOf(unreadable), file);
   }
 
   /**
    * Writes and syncs the sectors of {@code cached} that are missing or different in {@code stored}.
    */
-  static void writeDifferences(byte[] cached, ByteBuffer stored, FileChannel file)
-      throws IOException {
+  static void writeDifferences(
+      byte[] cached, ByteBuffer stored, Set<Integer> skipped, FileChannel file) throws IOException {
     for (int offset = 0; offset < cached.length; offset += SECTOR_BYTES) {
       int length = Math.min(SECTOR_BYTES, cached.length - offset);
       ByteBuffer sector = ByteBuffer.wrap(cached).slice(offset, length);
-      if (offset + length > stored.limit() || !sector.equals(stored.slice(offset, length))) {
+      boolean isStored =
+          offset + length <= stored.limit() && sector.equals(stored.slice(offset, length));
+      if (!isStored && !skipped.contains(offset)) {
         while (sector.hasRemaining()) {
           file.write(sector, (long) offset + sector.position());
         }
@@ -53,21 +62,27 @@ final class PageCacheRepair {
     file.force(false);
   }
 
-  /** Returns as much of the file as can be read from the device. The rest is then written again. */
+  /**
+   * Returns the file as the device has it, with zeros for a bad sector, or nothing if there are no
+   * direct reads.
+   */
   private static ByteBuffer readFromDevice(Path path, int size) {
-    var stored = ByteBuffer.allocate(size);
     var chunk = ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
     try (var device = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT)) {
-      while (stored.hasRemaining()
-          && device.read(chunk.clear().limit(CHUNK_BYTES), stored.position()) > 0) {
-        stored.put(chunk.flip());
-      }
+      SectorReader.Source aligned =
+          (target, position) -> {
+            int sectors = (target.remaining() + SECTOR_BYTES - 1) / SECTOR_BYTES;
+            int read = device.read(chunk.clear().limit(sectors * SECTOR_BYTES), position);
+            target.put(chunk.flip());
+            return read;
+          };
+      return ByteBuffer.wrap(SectorReader.read(aligned, 0, size, unused -> {}));
     } catch (IOException | UnsupportedOperationException e) {
       LOG.warn(
           "Cannot read {} past the page cache, so it is being written again in place: {}",
           path,
           e.toString());
     }
-    return stored.flip();
+    return ByteBuffer.allocate(0);
   }
 }

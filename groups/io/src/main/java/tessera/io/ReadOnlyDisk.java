@@ -4,13 +4,14 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.runtime.Disk;
 
@@ -20,6 +21,7 @@ import tessera.runtime.Disk;
  */
 public final class ReadOnlyDisk implements Disk {
   private final TreeMap<Long, Path> files = new TreeMap<>();
+  private final TreeMap<Long, Set<Integer>> unreadable = new TreeMap<>();
 
   public ReadOnlyDisk(Path directory) throws IOException {
     try (var paths = Files.newDirectoryStream(directory)) {
@@ -48,15 +50,20 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public byte[] readNow(long segment, int offset, int length) {
-    var bytes = ByteBuffer.allocate(length);
     try (FileChannel channel = FileChannel.open(pathOf(segment), READ)) {
-      for (int read = 0; read >= 0 && bytes.hasRemaining(); ) {
-        read = channel.read(bytes, (long) offset + bytes.position());
-      }
+      return SectorReader.read(
+          channel::read,
+          offset,
+          length,
+          sector -> unreadable.computeIfAbsent(segment, unused -> new TreeSet<>()).add(sector));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.array();
+  }
+
+  @Override
+  public List<Integer> unreadableSectors(long segment) {
+    return List.copyOf(unreadable.getOrDefault(segment, Set.of()));
   }
 
   @Override

@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +28,7 @@ final class PageCacheRepairTest {
 
     try (var file = FileChannel.open(path, WRITE)) {
       PageCacheRepair.writeDifferences(
-          ones(0, SIZE), ByteBuffer.wrap(stored, 0, 3 * SECTOR_BYTES), file);
+          ones(0, SIZE), ByteBuffer.wrap(stored, 0, 3 * SECTOR_BYTES), Set.of(), file);
     }
 
     byte[] written = ones(SECTOR_BYTES, 2 * SECTOR_BYTES);
@@ -40,10 +42,21 @@ final class PageCacheRepairTest {
     byte[] cached = ones(0, SIZE);
 
     try (var file = FileChannel.open(path, WRITE)) {
-      PageCacheRepair.repair(path, cached, file);
+      PageCacheRepair.repair(path, cached, List.of(), file);
     }
 
     assertThat(path).hasBinaryContent(cached);
+  }
+
+  @Test
+  void aSectorThatCouldNotBeReadIsNotOverwrittenWithZeros() throws IOException {
+    Path path = Files.write(directory.resolve("segment"), ones(0, SIZE));
+
+    try (var file = FileChannel.open(path, WRITE)) {
+      PageCacheRepair.repair(path, ones(SECTOR_BYTES, SIZE), List.of(0), file);
+    }
+
+    assertThat(path).hasBinaryContent(ones(0, SIZE));
   }
 
   private static byte[] ones(int from, int to) {

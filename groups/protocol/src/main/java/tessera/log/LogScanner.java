@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,10 @@ import tessera.runtime.Disk;
  * <p>Each batch is classified when the next one is found. If the next batch says that it was
  * synced, any error in it is corruption, and the manifest identifies the affected ledgers. If no
  * batch says so, it was never acknowledged: it is kept if it is complete, and discarded otherwise.
+ *
+ * <p>An unreadable sector is read as zeros, and so is judged like any other bad one. But at the end
+ * of the log it may hide the very batch that would prove an earlier one synced. If there is room
+ * for such a pair, the end counts as lost, and not as torn.
  */
 final class LogScanner {
   /** Receives the content of the log, in order. */
@@ -53,6 +58,7 @@ final class LogScanner {
   private @Nullable ScannedBatch newest;
 
   private boolean hasGarbageAtEnd;
+  private final List<Long> spoiledAhead = new ArrayList<>();
 
   LogScanner(Disk disk, Listener listener) {
     this.disk = disk;
@@ -64,7 +70,9 @@ final class LogScanner {
   LogTail scan(long newSalt, int newSegmentBytes) {
     OptionalLong salt = findSalt();
     if (salt.isEmpty()) {
-      long start = segmentAfterHoles(oldestSegment(), newSegmentBytes);
+      long start =
+          Math.max(
+              segmentAfterHoles(oldestSegment(), newSegmentBytes), segmentAfter(unreadableFrom(0)));
       if (start > 0) {
         listener.onBlindFlaw();
       }
@@ -225,7 +233,14 @@ final class LogScanner {
     // that it lacked.
     long position = last.end();
     long sound = segmentAfterHoles(LogOffset.segment(position), header.segmentBytes());
-    if (sound > LogOffset.segment(position)) {
+    List<Long> unreadable = unreadableFrom(position);
+    if (unreadable.size() > (last.isWhole() ? 1 : 0)) {
+      // The sectors may be readable again later, so no serial number in them may be used again.
+      long resumed = LogOffset.of(Math.max(sound, segmentAfter(unreadable)), 0);
+      reportBlindFlaw();
+      judgedSerial += resumed - position;
+      position = resumed;
+    } else if (sound > LogOffset.segment(position)) {
       // The skipped serial number shows this flaw to later recoveries, which will see a different
       // tail.
       reportBlindFlaw();
@@ -235,8 +250,26 @@ final class LogScanner {
     if (last.isWhole() && header.floor() < oldestSegment()) {
       listener.onHeadMissing();
     }
+    long resumedAt = position;
+    unreadable.stream().filter(sector -> sector >= resumedAt).forEach(spoiledAhead::add);
     long syncedThrough = last.isWhole() ? last.end() : header.syncedThrough();
     return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
+  }
+
+  /** Returns the positions of the unreadable sectors in which the log will continue. */
+  List<Long> spoiledAhead() {
+    return spoiledAhead;
+  }
+
+  private List<Long> unreadableFrom(long position) {
+    return segments.stream()
+        .flatMap(each -> disk.unreadableSectors(each).stream().map(at -> LogOffset.of(each, at)))
+        .filter(sector -> sector >= position)
+        .toList();
+  }
+
+  private static long segmentAfter(List<Long> positions) {
+    return positions.isEmpty() ? 0 : LogOffset.segment(positions.get(positions.size() - 1)) + 1;
   }
 
   /**

@@ -59,7 +59,14 @@ public final class SegmentedLog implements Log {
   public static SegmentedLog recover(
       Disk disk, LogSettings settings, Clock clock, RandomGenerator random, Metrics metrics) {
     var recovery = new LogRecovery(disk.segments());
-    LogTail tail = new LogScanner(disk, recovery).scan(random.nextLong(), settings.segmentBytes());
+    var scanner = new LogScanner(disk, recovery);
+    LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
+    for (long sector : scanner.spoiledAhead()) {
+      // A batch may end within the sector, and the kernel would then have to read the rest.
+      int offset = LogOffset.offset(sector);
+      byte[] zeros = new byte[Math.min(disk.sectorBytes(), tail.segmentBytes() - offset)];
+      disk.write(LogOffset.segment(sector), offset, zeros, () -> {});
+    }
     var log = new SegmentedLog(disk, tail, settings, clock, metrics);
     log.start(recovery.finish(metrics));
     return log;

@@ -34,8 +34,16 @@ public interface Disk {
   /** Returns the size of a segment in bytes. Only recovery may call this. */
   int sizeOf(long segment);
 
-  /** Reads synchronously. Only recovery may call this. */
+  /** Reads synchronously, with zeros for unreadable sectors. Only recovery may call this. */
   byte[] readNow(long segment, int offset, int length);
+
+  /**
+   * Returns the offsets of the segment's sectors that a read has failed on, in ascending order.
+   * Only recovery may call this.
+   */
+  default List<Integer> unreadableSectors(long segment) {
+    return List.of();
+  }
 
   /**
    * May start reading a whole segment in the background. The supplier blocks until the data is

@@ -34,6 +34,78 @@ final class LogRecoveryTest {
   }
 
   @Test
+  void oneUnreadableSectorAfterTheLastBatchIsATornWrite() {
+    appendAndSync(1, "kept");
+    appendAndSync(1, "torn");
+    spoilSectors("torn", 1);
+
+    rig.restart();
+    appendAndSync(1, "next");
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("kept", "next");
+    assertThat(rig.group(1).wasDamaged()).isFalse();
+  }
+
+  @Test
+  void unreadableSectorsThatCouldHideABatchAndItsSealAreDamage() {
+    appendAndSync(1, "kept");
+    appendAndSync(1, "confirmed");
+    rig.settle();
+    spoilSectors("confirmed", 2);
+
+    rig.restart();
+    assertThat(rig.group(1).wasDamaged()).isTrue();
+    rig.settle();
+    rig.restart();
+
+    assertThat(rig.group(1).wasDamaged()).isTrue();
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+  }
+
+  @Test
+  void aBadBatchWhoseSuccessorIsUnreadableIsDamage() {
+    appendAndSync(1, "kept");
+    appendAndSync(1, "x".repeat(rig.disk.sectorBytes()) + "confirmed");
+    rig.settle();
+    spoilSectors("confirmed", 2);
+
+    rig.restart();
+
+    assertThat(rig.group(1).wasDamaged()).isTrue();
+  }
+
+  @Test
+  void sectorsThatBecomeReadableAgainDoNotHideWhatWasWrittenMeanwhile() {
+    appendAndSync(1, "kept");
+    for (int i = 0; i < 5; i++) {
+      appendAndSync(1, "hidden " + i);
+    }
+    rig.settle();
+    long position = rig.find("hidden 0");
+    position -= position % rig.disk.sectorBytes();
+    byte[] hidden = rig.disk.readNow(0, LogOffset.offset(position), 6 * rig.disk.sectorBytes());
+    spoilSectors("hidden 0", 6);
+    rig.restart();
+    appendAndSync(2, "later");
+    rig.settle();
+
+    rig.overwrite(position, hidden);
+    rig.restart();
+
+    assertThat(rig.group(1).wasDamaged()).isTrue();
+    assertThat(replay(rig.group(2))).containsExactly("later");
+  }
+
+  private void spoilSectors(String text, int count) {
+    long position = rig.find(text);
+    for (int i = 0; i < count; i++) {
+      rig.disk.spoilSector(
+          LogOffset.segment(position), LogOffset.offset(position) + i * rig.disk.sectorBytes());
+    }
+  }
+
+  @Test
   void aTornWriteHarmsNothingThatWasSyncedBeforeIt() {
     rig.disk.garbleEveryTornWrite();
     for (int group = 1; group <= 50; group++) {

@@ -64,6 +64,11 @@ final class ObservedDisk implements Disk {
   }
 
   @Override
+  public List<Integer> unreadableSectors(long segment) {
+    return disk.unreadableSectors(segment);
+  }
+
+  @Override
   public void create(long segment, int bytes, Consumer<Boolean> done) {
     changesUnderWay++;
     disk.create(segment, bytes, made -> finish(() -> done.accept(made)));

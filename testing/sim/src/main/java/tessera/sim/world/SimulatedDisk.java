@@ -122,6 +122,10 @@ public final class SimulatedDisk implements Disk {
     File file = file(segment);
     invariant(offset + bytes.length <= file.size, "a write stays inside its segment");
     file.written.set(offset, offset + bytes.length);
+    for (int sector : List.copyOf(file.unreadable.subSet(offset, offset + bytes.length))) {
+      invariant(sector + sectorBytes <= offset + bytes.length, "a bad sector is written whole");
+      file.unreadable.remove(sector);
+    }
     writes.add(
         () -> {
           file.put(offset, bytes, 0, bytes.length);
@@ -312,6 +316,19 @@ public final class SimulatedDisk implements Disk {
     file(segment).put(offset, one, 0, 1);
   }
 
+  /** Makes the sector with this byte unreadable, until all of it is written. */
+  public void spoilSector(long segment, int offset) {
+    damaged.add(segment);
+    int start = offset - offset % sectorBytes;
+    file(segment).put(start, new byte[sectorBytes], 0, sectorBytes);
+    file(segment).unreadable.add(start);
+  }
+
+  @Override
+  public List<Integer> unreadableSectors(long segment) {
+    return List.copyOf(file(segment).unreadable);
+  }
+
   /** Removes a segment without the log's knowledge. */
   public void lose(long segment) {
     damaged.add(segment);
@@ -421,6 +438,7 @@ public final class SimulatedDisk implements Disk {
     int size;
     int syncedEnd;
     final BitSet written = new BitSet();
+    final TreeSet<Integer> unreadable = new TreeSet<>();
     private final List<byte[]> pages = new ArrayList<>();
 
     File(int size) {
@@ -460,6 +478,7 @@ public final class SimulatedDisk implements Disk {
       var copy = new File(size);
       copy.syncedEnd = syncedEnd;
       copy.written.or(written);
+      copy.unreadable.addAll(unreadable);
       copy.pages.addAll(pages);
       return copy;
     }
