@@ -185,6 +185,24 @@ describe("resending", () => {
     expect(await outcomeOf(edit)).toMatchObject(outcome);
   });
 
+  test.each([0, 1])("an expired edit is unknown after a loss and %d more edits", async (later) => {
+    cluster.fate = () => {
+      setAll("dead");
+      return "lost";
+    };
+    const edit = ines.edit({ board: "south", ops: [book(AURORA)] });
+    await world.run(400_000);
+    const south = cluster.board("south");
+    south.jump(2 ** 40);
+    if (later > 0) {
+      const ops = [{ op: "equip", addBerths: ["B9"] }];
+      south.apply({ subject: "omar", client: "tab", n: 1, ops });
+    }
+    script();
+    setAll("up");
+    expect(await outcomeOf(edit)).toMatchObject({ status: "unknown" });
+  });
+
   test.each([600_000, -600_000])("stamps an edit again if clocks were set by %d ms", async (ms) => {
     await outcomeOf(north.edit({ op: "equip", addBerths: ["B8"] }));
     cluster.clockErrorMillis = ms;

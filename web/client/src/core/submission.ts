@@ -142,25 +142,26 @@ async function searchHistory(
     const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
     if (head.status !== "ok") return cannotTell(head);
     const start = name.after[index] ?? 0;
-    // After an accepted loss `seq`s are reused, so the edit may lie before the start.
+    // A restore that keeps `seq`s takes a board back, so the edit may lie before the start.
     if (head.seq < start) return ended("unknown", why);
     let found: Applied<unknown> | undefined;
+    // `seq` jumps at an accepted loss, and the edit may be among those that were lost.
+    let hasJumped = false;
     for (let after = start; found === undefined && after < head.seq; ) {
       const request = { type: "history", board, after } as const;
       const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
       if (page.status !== "ok") return cannotTell(page);
       const last = page.events.at(-1);
-      if (last === undefined) {
-        fleet.moveOn(board, fleet.linkFor(board));
-        return undefined;
-      }
+      // Only a current replica gives an empty page, so nothing follows the jump yet.
+      if (last === undefined) return ended("unknown", why);
+      hasJumped ||= page.events[0]?.seq !== after + 1;
       found = page.events.find(
         (event) => event.subject === subject && event.client === name.client && event.n === name.n,
       );
       after = last.seq;
     }
     if (found === undefined) {
-      if (index > 0) return ended("unknown", why);
+      if (index > 0 || hasJumped) return ended("unknown", why);
       return ended("failed", { reason: "expired", message: "history shows it was not applied" });
     }
     seqs[board] = found.seq;

@@ -8,6 +8,7 @@ export class ModelBoard {
   readonly #model: Model<unknown, unknown>;
   readonly #copy: Copy<unknown, unknown>;
   readonly #states: { state: unknown; hash: string }[] = [];
+  #skipped = 0;
 
   constructor(model: Model<unknown, unknown>, init: unknown) {
     this.#model = model;
@@ -16,7 +17,12 @@ export class ModelBoard {
   }
 
   get seq(): number {
-    return this.events.length;
+    return this.events.length + this.#skipped;
+  }
+
+  /** Makes `seq` jump, as an accepted loss does. Watches are not modelled across the jump. */
+  jump(by: number): void {
+    this.#skipped += by;
   }
 
   check(ops: readonly unknown[]) {
@@ -26,11 +32,12 @@ export class ModelBoard {
   apply(edit: Omit<Applied<unknown>, "seq" | "hash" | "view">): number {
     const seq = this.seq + 1;
     this.#copy.apply(edit.ops, seq);
-    return this.events.push({ ...edit, seq, hash: this.#record(), view: 1 });
+    this.events.push({ ...edit, seq, hash: this.#record(), view: 1 });
+    return seq;
   }
 
   snapshot(seq = this.seq) {
-    return { seq, view: 1, pending: [], ...this.#states[seq] };
+    return { seq, view: 1, pending: [], ...this.#states[seq - this.#skipped] };
   }
 
   /** The hash is computed from scratch, whereas the client updates its hash incrementally. */

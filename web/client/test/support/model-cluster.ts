@@ -205,7 +205,7 @@ export class ModelCluster {
       const { atLeast = board.seq } = request;
       ok(board.snapshot(Math.max(atLeast, board.seq - Math.floor(3 * this.#world.random()))));
     } else if (type === "history") {
-      ok({ events: board.events.slice(request.after, request.after + 2) });
+      ok({ events: board.events.filter((event) => event.seq > request.after).slice(0, 2) });
     } else if (type === "watch") {
       ok();
       connection.watches.set(id, request.after);

@@ -24,6 +24,9 @@ final class HistorySearch {
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
+  /** Whether {@code seq} has jumped. The edit may then be among those whose loss was accepted. */
+  private boolean isPastGap;
+
   HistorySearch(Queries queries, String subject, String client, long n) {
     this.queries = queries;
     this.subject = subject;
@@ -57,6 +60,10 @@ final class HistorySearch {
   }
 
   private void search(String board, long afterSeq, long throughSeq, Runnable onFound) {
+    if (afterSeq >= throughSeq && isPastGap) {
+      outcome.complete(new Outcome.Unknown("it expired, and " + board + " has lost edits since"));
+      return;
+    }
     if (afterSeq >= throughSeq) {
       outcome.complete(
           seqs.isEmpty()
@@ -67,6 +74,7 @@ final class HistorySearch {
     await(
         queries.history(board, afterSeq, PAGE_EVENTS),
         page -> {
+          isPastGap |= !page.isEmpty() && page.get(0).seq() != afterSeq + 1;
           for (Event.Applied edit : page) {
             // Another subject may use the same client and number.
             if (edit.n() == n && edit.client().equals(client) && edit.subject().equals(subject)) {

@@ -301,6 +301,15 @@ final class EditQueueTest {
   }
 
   @Test
+  void anExpiredEditThatHistoryLacksStaysUnknownIfEditsWereLostSince() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().answer("'events':[{'seq':7,'client':'x','n':1}]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
   void anExpiredEditStaysUnknownIfHistoryIsGone() {
     var outcome = expireAnEditSentAfterSeqFive();
 

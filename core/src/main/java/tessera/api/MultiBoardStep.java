@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -9,10 +10,15 @@ import tessera.base.MalformedException;
  * A request from one board to another in the protocol for multi-board edits and reads. Clients
  * never send these. Any of them may be lost, delayed or duplicated.
  *
- * <p>A <em>vote</em> is a timestamp from the voting board's logical clock. A board never issues the
- * same one twice, so the vote also identifies the hold that was made for it.
+ * <p>A <em>vote</em> is a timestamp from the voting board's logical clock. After an accepted loss a
+ * board may issue the same one again, so a hold is identified by its vote and its edit together.
  */
 public sealed interface MultiBoardStep extends Request {
+  /**
+   * Stands for the {@code seq} of a committed part that an accepted loss has taken from its board.
+   */
+  long NO_SEQ = -1;
+
   /** Returns the board that receives the request. */
   String board();
 
@@ -42,6 +48,8 @@ public sealed interface MultiBoardStep extends Request {
               in.number(),
               in.number(),
               in.number());
+      case 5 -> new Commit(board, EditId.read(in), in.number(), in.number());
+      case 6 -> new Release(board, EditId.read(in), in.number(), in.number());
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -76,20 +84,46 @@ public sealed interface MultiBoardStep extends Request {
   /**
    * Gives a hold its final timestamp. The answer comes once the hold reaches the head of the
    * board's queue: {@link Answer.Reached} with the edit's {@code seq}, or {@link Answer.Found} for
-   * a fence.
+   * a fence. If the board has neither the hold nor its {@code seq}, it gives {@link #NO_SEQ}.
+   *
+   * @param id null only in a log of disk format 7 or earlier
    */
-  record Commit(String board, long vote, long timestamp) implements MultiBoardStep {
+  record Commit(String board, @Nullable EditId id, long vote, long timestamp)
+      implements MultiBoardStep {
+    public Commit(String board, long vote, long timestamp) {
+      this(board, null, vote, timestamp);
+    }
+
     @Override
     public void write(Encoder out) {
-      out.number(2).string(board).number(vote).number(timestamp);
+      out.number(id == null ? 2 : 5).string(board);
+      if (id != null) {
+        id.write(out);
+      }
+      out.number(vote).number(timestamp);
     }
   }
 
-  /** Releases a hold, because it is not needed or because its {@code seq} has been recorded. */
-  record Release(String board, long vote) implements MultiBoardStep {
+  /**
+   * Releases a hold, because it is not needed or because its {@code seq} has been recorded.
+   *
+   * @param id null only in a log of disk format 7 or earlier
+   * @param settled what the edit's client has settled, or 0 if that is not known
+   */
+  record Release(String board, @Nullable EditId id, long vote, long settled)
+      implements MultiBoardStep {
+    public Release(String board, long vote) {
+      this(board, null, vote, 0);
+    }
+
     @Override
     public void write(Encoder out) {
-      out.number(3).string(board).number(vote);
+      if (id == null) {
+        out.number(3).string(board).number(vote);
+      } else {
+        id.write(out.number(6).string(board));
+        out.number(vote).number(settled);
+      }
     }
   }
 
@@ -97,7 +131,7 @@ public sealed interface MultiBoardStep extends Request {
    * Resends a vote, or the resulting {@code seq}, to the decider. The answer is an {@link
    * Answer.Verdict}.
    *
-   * @param seq 0 while the voter does not know the outcome
+   * @param seq 0 while the voter does not know the outcome, or {@link #NO_SEQ}
    * @param patientInView the voter can wait if the decider is still in this view; 0 if it cannot
    *     wait
    */

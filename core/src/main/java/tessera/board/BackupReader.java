@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Request;
+import tessera.board.history.SeqJumps;
 import tessera.board.machine.BoardStateMachine;
 
 /** Answers a backup's reads. They leave no state behind, and never block an edit. */
@@ -11,11 +12,18 @@ final class BackupReader {
   private BackupReader() {}
 
   static void serve(
-      Board board, ReadHandler reads, BackupRequest.Export export, Consumer<Answer> answer) {
+      Board board,
+      ReadHandler reads,
+      SeqJumps jumps,
+      BackupRequest.Export export,
+      Consumer<Answer> answer) {
     if (!board.canAnswer() || board.isSealed()) {
       answer.accept(board.refusal());
     } else if (export instanceof BackupRequest.Tail tail) {
-      if (tail.after() < 0 || tail.after() > board.seq() - tail.count()) {
+      if (jumps.hasOneAfter(tail.after())) {
+        // The copy may hold edits that were lost, so it must be taken again.
+        answer.accept(new Answer.Invalid(Answer.Invalid.Reason.GONE, "a loss was accepted since"));
+      } else if (tail.after() < 0 || tail.after() > board.seq() - tail.count()) {
         answer.accept(board.refusal());
       } else {
         reads.history(new Request.History(tail.board(), tail.after(), tail.count()), answer);

@@ -111,14 +111,15 @@ final class ReadHandler {
   /**
    * Reads a page of history. A client searches the history for an expired edit, so a page that ends
    * early only because this replica lags would mislead it. Such a page waits for a read barrier, if
-   * one is available.
+   * one is available. An empty page means the end, and is never given without one.
    */
   void history(Request.History request, Consumer<Answer> answer) {
     if (!admit(answer)) {
       return;
     }
     long id = lastId;
-    if (board.seq() - request.after() >= request.limit() || board.isStalled()) {
+    if (editsAfter(history.jumps().skipGapsAfter(request.after())) >= request.limit()
+        || board.isStalled()) {
       readPage(id, request, false);
     } else {
       board
@@ -128,15 +129,19 @@ final class ReadHandler {
   }
 
   private void readPage(long id, Request.History request, boolean current) {
-    long count = Math.min(request.limit(), board.seq() - request.after());
-    if (!board.canAnswer() || (count < 0 && !current)) {
+    boolean canAnswer = board.canAnswer();
+    long after = history.jumps().skipGapsAfter(request.after());
+    long count = Math.min(request.limit(), editsAfter(after));
+    if (canAnswer && history.jumps().isInGap(after)) {
+      finish(id, gone(request));
+    } else if (!canAnswer || (count <= 0 && !current)) {
       finish(id, board.refusal());
     } else if (count <= 0) {
       finish(id, new Answer.Edits(List.of()));
     } else {
       history.read(
           board.name(),
-          request.after(),
+          after,
           count,
           events -> {
             if (!board.canAnswer()) {
@@ -146,6 +151,11 @@ final class ReadHandler {
             }
           });
     }
+  }
+
+  /** Counts the edits that follow this {@code seq} without a gap. */
+  private long editsAfter(long seq) {
+    return Math.min(board.seq(), history.jumps().nextGapFrom(seq)) - seq;
   }
 
   void close() {

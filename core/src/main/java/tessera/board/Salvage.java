@@ -18,6 +18,7 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.group.SetAsideReader;
 import tessera.group.api.SetAsideCopy;
+import tessera.group.api.View;
 import tessera.log.Log;
 
 /** Rebuilds a board from a copy that was set aside. It runs in the operator's command. */
@@ -42,7 +43,7 @@ public final class Salvage {
    */
   public static Optional<Result> of(SetAsideCopy copy, Log log, List<App> apps) {
     var salvage = new Salvage(apps);
-    SetAsideReader.replay(copy, log, salvage::restore, salvage::deliver);
+    SetAsideReader.replay(copy, log, salvage::restore, salvage::deliver, salvage::onView);
     return Optional.ofNullable(salvage.machine).map(Salvage::resultOf);
   }
 
@@ -56,7 +57,7 @@ public final class Salvage {
           BoardStateMachine.read(
               BoardContent.read(in, apps, BoardContent.Observer.NONE), in, format, unused -> {});
     } else {
-      EditHistory.skip(in);
+      EditHistory.skip(in, format);
       upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
     }
   }
@@ -69,6 +70,12 @@ public final class Salvage {
       onImport(imported.request());
     } else if (machine != null) {
       machine.deliver(message, position);
+    }
+  }
+
+  private void onView(View view) {
+    if (machine != null) {
+      machine.content().jumpAt(view);
     }
   }
 

@@ -31,6 +31,7 @@ final class MultiBoardRead {
    */
   private static final long STEP_NANOS = SECONDS.toNanos(1);
 
+  private final EditId id;
   private final StepSender stepSender;
   private final TimeoutQueue deadlines;
   private final long deadlineNanos;
@@ -41,12 +42,15 @@ final class MultiBoardRead {
   private final TimeoutQueue.Deadline deadline;
   private boolean hasFailed;
 
+  /** Prepares a read, with an id that no other read or edit has. */
   MultiBoardRead(
+      EditId id,
       List<String> boards,
       StepSender stepSender,
       TimeoutQueue deadlines,
       long deadlineNanos,
       Consumer<Answer> answer) {
+    this.id = id;
     this.boards = boards;
     this.stepSender = stepSender;
     this.deadlines = deadlines;
@@ -58,8 +62,7 @@ final class MultiBoardRead {
             () -> fail(RoutingRefusals.noMajority("not all of " + boards + " answered in time")));
   }
 
-  /** Starts the read, with an id that no other read or edit has. */
-  void begin(EditId id) {
+  void begin() {
     boards.forEach(
         board -> send(new MultiBoardStep.Fence(board, id), given -> onVote(board, given)));
   }
@@ -75,7 +78,9 @@ final class MultiBoardRead {
         long timestamp = Collections.max(votes.values());
         votes.forEach(
             (each, vote) ->
-                send(new MultiBoardStep.Commit(each, vote, timestamp), copy -> onCopy(each, copy)));
+                send(
+                    new MultiBoardStep.Commit(each, id, vote, timestamp),
+                    copy -> onCopy(each, copy)));
       }
     }
   }
@@ -110,7 +115,7 @@ final class MultiBoardRead {
   }
 
   private void release(String board, long vote) {
-    stepSender.send(new MultiBoardStep.Release(board, vote), STEP_NANOS, unused -> {});
+    stepSender.send(new MultiBoardStep.Release(board, id, vote, 0), STEP_NANOS, unused -> {});
   }
 
   private void send(MultiBoardStep step, Consumer<Answer> given) {

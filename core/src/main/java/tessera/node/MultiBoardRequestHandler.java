@@ -61,7 +61,7 @@ final class MultiBoardRequestHandler {
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
     // No token has an empty subject, so this id cannot collide with a client's edit.
     var id = new EditId("", Long.toHexString(self.incarnation()), ++reads);
-    new MultiBoardRead(read.boards(), stepSender, deadlines, deadlineNanos, answer).begin(id);
+    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, answer).begin();
   }
 
   /**

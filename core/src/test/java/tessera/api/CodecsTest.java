@@ -94,6 +94,8 @@ class CodecsTest {
             new MultiBoardStep.Fence("south", ID),
             new MultiBoardStep.Commit("south", 5, 8),
             new MultiBoardStep.Release("south", 5),
+            new MultiBoardStep.Commit("south", new EditId("ines", "tab", 3), 5, 8),
+            new MultiBoardStep.Release("south", new EditId("ines", "tab", 3), 5, 2),
             new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 7, 4)));
   }
 

@@ -148,6 +148,15 @@ class HistoryTest {
     assertThat(replica.notes.records).isEmpty();
   }
 
+  @Test
+  void aReplicaThatIsCutOffDoesNotSayThatTheHistoryEnds() {
+    replica.applyEdits(2, "1");
+    replica.become(Status.STALLED);
+
+    assertThat(history(0)).isEqualTo("edits 1 to 2");
+    assertThat(history(2)).isEqualTo("no_majority");
+  }
+
   private String history(long after) {
     return brief(replica.ask(new Request.History("north", after, 1_000)));
   }

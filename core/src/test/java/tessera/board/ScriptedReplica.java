@@ -53,6 +53,7 @@ final class ScriptedReplica implements Group {
 
   private Status status = Status.MEMBER;
   private View view = View.NONE;
+  private Roster roster = new Roster(List.of(A, B, C));
   private long position;
   private long lastTicket;
   private long lastN;
@@ -95,17 +96,29 @@ final class ScriptedReplica implements Group {
   void installSnapshotOf(ScriptedReplica peer) {
     position = peer.position;
     view = peer.view;
+    roster = peer.roster;
     logged.clear();
     undelivered.clear();
     board.restore(peer.board.snapshot());
   }
 
+  /** The replica learns that an operator has accepted a loss. The new era's view is yet to come. */
+  void decree() {
+    roster = roster.forcedTo(List.of(A, B), 0);
+    board.onStatusChanged();
+  }
+
   void installView() {
+    installView(roster.era() > view.roster().era() ? clock.wallMillis() : 0);
+  }
+
+  void installView(long eraBeganMillis) {
     view =
         new View(
             view.number() + 1,
             List.of(new Member(A, 1), new Member(B, 1)),
-            Configuration.of(roster()));
+            Configuration.of(roster()),
+            eraBeganMillis);
     board.onView(++position, view);
   }
 
@@ -227,7 +240,7 @@ final class ScriptedReplica implements Group {
 
   @Override
   public Roster roster() {
-    return new Roster(List.of(A, B, C));
+    return roster;
   }
 
   @Override

@@ -153,6 +153,35 @@ final class StateMachineTest {
     assertThat(seen).containsSequence("edit 3", "snapshot 3");
   }
 
+  @Test
+  void aVoterDoesNotHoldAgainWhatItHasAppliedThoughItIsRestored() {
+    voteAndApply(1, 0);
+    voteAndApply(2, 1);
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+
+    restored.deliver(ask(1, "1").toBytes(), Application.NO_TICKET);
+    restored.deliver(ask(2, "1").toBytes(), Application.NO_TICKET);
+
+    assertThat(restored.board.pending()).isEmpty();
+  }
+
+  @Test
+  void aBoardThatOnlyVotesForgetsItsPartsInTime() {
+    for (int n = 1; n <= 60; n++) {
+      voteAndApply(n, 0);
+      north.pass(Duration.ofMinutes(1));
+    }
+
+    assertThat(north.board.rememberedEntries()).isBetween(10, 15);
+  }
+
+  private void voteAndApply(long n, long settled) {
+    long vote = ((Answer.Voted) deliver(ask(n, "1"))).timestamp();
+    north.ask(new MultiBoardStep.Commit("north", id(n), vote, vote));
+    north.ask(new MultiBoardStep.Release("north", id(n), vote, settled));
+  }
+
   private Answer deliver(BoardMessage message) {
     return north.board.machine().deliver(message, north.position());
   }

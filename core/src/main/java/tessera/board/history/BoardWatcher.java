@@ -116,7 +116,8 @@ public final class BoardWatcher {
       return;
     }
     if (phase == Simple.WAITING && board.seq() >= seq) {
-      if (needsSnapshot) {
+      // Before a jump the watcher may have seen edits that are lost.
+      if (needsSnapshot || history.jumps().hasOneAfter(seq)) {
         sendSnapshot();
       } else {
         var catchUp = new CatchUp(board.seq(), recentViews);

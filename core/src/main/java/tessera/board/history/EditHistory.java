@@ -30,6 +30,7 @@ public final class EditHistory {
 
   // This is replicated state.
   private final Encoder openBatch = new Encoder(0);
+  private final SeqJumps jumps = new SeqJumps();
   private long fullBatches;
   private long lastBatchChecksum;
 
@@ -43,10 +44,15 @@ public final class EditHistory {
     this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
   }
 
+  public SeqJumps jumps() {
+    return jumps;
+  }
+
   public void onApplied(long seq, HistoryRecord record) {
     record.write(openBatch);
-    if (seq % RECORDS_PER_BATCH == 0) {
-      long index = seq / RECORDS_PER_BATCH;
+    long ordinal = seq - jumps.skippedUpTo(seq);
+    if (ordinal % RECORDS_PER_BATCH == 0) {
+      long index = ordinal / RECORDS_PER_BATCH;
       byte[] batch = openBatch.toBytes();
       long checksum = checksumOf(batch);
       fullBatches = index;
@@ -82,20 +88,23 @@ public final class EditHistory {
 
   public void write(Encoder out) {
     out.number(fullBatches).number(lastBatchChecksum).bytes(openBatch.toBytes());
+    jumps.write(out);
   }
 
-  public void restore(Decoder in) {
+  public void restore(Decoder in, long format) {
     fullBatches = in.number();
     lastBatchChecksum = in.number();
     openBatch.clear();
     HistoryRecord.readAll(in.bytes()).forEach(record -> record.write(openBatch));
+    jumps.restore(in, format);
   }
 
   /** Passes over what {@link #write} wrote. */
-  public static void skip(Decoder in) {
+  public static void skip(Decoder in, long format) {
     in.number();
     in.number();
     in.bytes();
+    new SeqJumps().restore(in, format);
   }
 
   /**
@@ -156,7 +165,9 @@ public final class EditHistory {
           }
         };
     var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
-    new HistoryPageReader(group, batches, open, board, after, count, checked).read();
+    new HistoryPageReader(
+            group, batches, open, board, after, jumps.skippedUpTo(after), count, checked)
+        .read();
   }
 
   private boolean isEmpty() {

@@ -32,6 +32,7 @@ public final class HistoryPageReader {
   private final Batch open;
   private final String board;
   private final long after;
+  private final long recordsBefore;
   private final int wanted;
   private final Consumer<List<Event.Edit>> done;
 
@@ -47,6 +48,7 @@ public final class HistoryPageReader {
       Batch open,
       String board,
       long after,
+      long skipped,
       long count,
       Consumer<List<Event.Edit>> done) {
     this.group = group;
@@ -54,12 +56,13 @@ public final class HistoryPageReader {
     this.open = open;
     this.board = board;
     this.after = after;
+    this.recordsBefore = after - skipped;
     this.wanted = (int) Math.min(count, MAX_EDITS);
     this.done = done;
   }
 
   void read() {
-    long index = (after + records.size()) / RECORDS_PER_BATCH + 1;
+    long index = (recordsBefore + records.size()) / RECORDS_PER_BATCH + 1;
     if (index == open.index()) {
       take(open.records());
       readMessages();
@@ -70,7 +73,7 @@ public final class HistoryPageReader {
 
   private void take(byte[] batch) {
     List<HistoryRecord> all = HistoryRecord.readAll(batch);
-    for (int i = (int) ((after + records.size()) % RECORDS_PER_BATCH);
+    for (int i = (int) ((recordsBefore + records.size()) % RECORDS_PER_BATCH);
         i < all.size() && !isFull();
         i++) {
       records.add(all.get(i));

@@ -40,7 +40,9 @@ public sealed interface BoardMessage {
               Edit.read(in),
               in.list(Vote::read),
               in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null);
-      case STEP -> new Asked(MultiBoardStep.read(in));
+      case STEP ->
+          new Asked(
+              MultiBoardStep.read(in), in.remaining() > 0 ? Timestamps.read(in) : Timestamps.NONE);
     };
   }
 
@@ -104,12 +106,23 @@ public sealed interface BoardMessage {
     }
   }
 
-  /** Another board's step, which takes effect in this board's order. */
-  record Asked(MultiBoardStep step) implements BoardMessage {
+  /**
+   * Another board's step, which takes effect in this board's order.
+   *
+   * @param timestamps those of a release, by which a board that only ever votes forgets its parts
+   */
+  record Asked(MultiBoardStep step, Timestamps timestamps) implements BoardMessage {
+    public Asked(MultiBoardStep step) {
+      this(step, Timestamps.NONE);
+    }
+
     @Override
     public byte[] toBytes() {
       var out = new Encoder().choice(Kind.STEP);
       step.write(out);
+      if (!timestamps.equals(Timestamps.NONE)) {
+        timestamps.write(out);
+      }
       return out.toBytes();
     }
   }

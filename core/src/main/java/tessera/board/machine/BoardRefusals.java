@@ -51,8 +51,8 @@ public final class BoardRefusals {
   }
 
   /**
-   * Returns the objection with the higher priority: "held" comes first, then any permanent reason,
-   * then "aborted".
+   * Returns the objection with the higher priority: a part that is applied already comes first,
+   * then "held", then any permanent reason, then "aborted".
    */
   public static Answer.Rejected higherPriority(
       Answer.Rejected one, Answer.@Nullable Rejected other) {
@@ -60,7 +60,20 @@ public final class BoardRefusals {
   }
 
   private static int weight(Answer.Rejected objection) {
+    if (objection.reason().equals(AppliedParts.APPLIED)) {
+      return 3;
+    }
     return objection.reason().equals(Rejection.HELD) ? 2 : objection.isWorthRetrying() ? 0 : 1;
+  }
+
+  /**
+   * The outcome of a multi-board edit of which an accepted loss took a part or the decision. It is
+   * neither confirmed nor rejected, and this answer sends a client to the histories.
+   */
+  static Answer partlyLost() {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.EXPIRED,
+        "one of its boards has lost edits since; their histories tell where it is applied");
   }
 
   public static Answer sealed() {

@@ -71,8 +71,12 @@ public final class DecisionTable {
     } else {
       objection = BoardRefusals.higherPriority((Answer.Rejected) own, objection);
     }
-    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(objection));
-    return objection;
+    // A voter can have applied an edit that has no outcome only if this board has lost its
+    // decision.
+    Answer outcome =
+        objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
+    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome));
+    return outcome;
   }
 
   /**
@@ -133,14 +137,20 @@ public final class DecisionTable {
   }
 
   private void record(CommitRecord commitRecord, String board, long seq) {
-    commitRecord.seqs().put(board, seq);
+    // A voter also lacks a part that it has released, but then its seq was recorded earlier.
+    if (seq != MultiBoardStep.NO_SEQ || !commitRecord.seqs().containsKey(board)) {
+      commitRecord.seqs().put(board, seq);
+    }
     if (commitRecord.isComplete()) {
       open.remove(commitRecord.id());
       dedupTable.remember(
           commitRecord.id(),
           commitRecord.atMillis(),
           commitRecord.settled(),
-          EditOutcome.of(new Answer.Confirmed(commitRecord.seqs())));
+          EditOutcome.of(
+              commitRecord.seqs().containsValue(MultiBoardStep.NO_SEQ)
+                  ? BoardRefusals.partlyLost()
+                  : new Answer.Confirmed(commitRecord.seqs())));
     }
   }
 }

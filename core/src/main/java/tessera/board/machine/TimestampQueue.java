@@ -83,8 +83,14 @@ public final class TimestampQueue {
     return byVote.values();
   }
 
-  public @Nullable PreparedEdit find(long vote) {
-    return byVote.get(vote);
+  /** Returns the entry with this vote, unless it is another edit's. An old log gives no id. */
+  public @Nullable PreparedEdit find(long vote, @Nullable EditId id) {
+    PreparedEdit prepared = byVote.get(vote);
+    return prepared != null && (id == null || id.equals(prepared.part().id())) ? prepared : null;
+  }
+
+  boolean contains(EditId id) {
+    return byId.containsKey(id);
   }
 
   /** The edits that hold something here, oldest first. */

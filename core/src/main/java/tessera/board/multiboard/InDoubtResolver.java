@@ -211,7 +211,8 @@ public final class InDoubtResolver {
         && releasing.add(prepared.vote())) {
       counters.fencesAbandoned().increment();
       participant.multicast(
-          new BoardMessage.Asked(new MultiBoardStep.Release(board.name(), prepared.vote())),
+          new BoardMessage.Asked(
+              new MultiBoardStep.Release(board.name(), prepared.part().id(), prepared.vote(), 0)),
           unused -> releasing.remove(prepared.vote()));
     }
   }

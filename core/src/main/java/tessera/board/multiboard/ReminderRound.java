@@ -79,18 +79,23 @@ final class ReminderRound {
     MultiBoardStep step;
     if (given.equals(Answer.Verdict.RELEASE)) {
       counters.holdsDropped().add(reminder.seq() == 0 ? 1 : 0);
-      step = new MultiBoardStep.Release(board.name(), vote);
+      step = new MultiBoardStep.Release(board.name(), reminder.id(), vote, 0);
     } else {
       counters.commitsLearned().increment();
-      step = new MultiBoardStep.Commit(board.name(), vote, ((Answer.Verdict) given).timestamp());
+      step =
+          new MultiBoardStep.Commit(
+              board.name(), reminder.id(), vote, ((Answer.Verdict) given).timestamp());
     }
-    participant.multicast(new BoardMessage.Asked(step), unused -> done.accept(given));
+    participant.multicast(
+        new BoardMessage.Asked(step, board.timestamps()), unused -> done.accept(given));
   }
 
   /** Returns whether the edit is still in the state that the reminder describes. */
   private boolean isStillNeeded(MultiBoardStep.Remind reminder) {
     PreparedEdit now =
-        board.canTakeEdits() ? board.machine().timestampQueue().find(reminder.vote()) : null;
+        board.canTakeEdits()
+            ? board.machine().timestampQueue().find(reminder.vote(), reminder.id())
+            : null;
     return now != null && (reminder.seq() != 0 || !now.isCommitted());
   }
 

@@ -9,6 +9,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
 import tessera.group.api.SetAsideCopy;
+import tessera.group.api.View;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
@@ -28,6 +29,7 @@ public final class SetAsideReader {
   private final SetAsideCopy copy;
   private final Consumer<byte[]> snapshot;
   private final ObjLongConsumer<byte[]> messages;
+  private final Consumer<View> views;
 
   /** The beginning of a checkpoint or a packed record whose end has yet to be read. */
   private Encoder unfinished = new Encoder();
@@ -35,10 +37,14 @@ public final class SetAsideReader {
   private boolean hasPassedAnything;
 
   private SetAsideReader(
-      SetAsideCopy copy, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
+      SetAsideCopy copy,
+      Consumer<byte[]> snapshot,
+      ObjLongConsumer<byte[]> messages,
+      Consumer<View> views) {
     this.copy = copy;
     this.snapshot = snapshot;
     this.messages = messages;
+    this.views = views;
   }
 
   /**
@@ -51,7 +57,17 @@ public final class SetAsideReader {
    */
   public static void replay(
       SetAsideCopy copy, Log log, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
-    var reader = new SetAsideReader(copy, snapshot, messages);
+    replay(copy, log, snapshot, messages, unused -> {});
+  }
+
+  /** Like the other form, but passes the views among the messages too. */
+  public static void replay(
+      SetAsideCopy copy,
+      Log log,
+      Consumer<byte[]> snapshot,
+      ObjLongConsumer<byte[]> messages,
+      Consumer<View> views) {
+    var reader = new SetAsideReader(copy, snapshot, messages, views);
     boolean isWhole = copy.parts() == 0 ? reader.readUndivided(log) : reader.readParts(log);
     try {
       reader.finishCheckpoint();
@@ -153,7 +169,10 @@ public final class SetAsideReader {
   }
 
   private void onRecord(Decoder in) {
-    if (LogEntry.read(in) instanceof LogEntry.Message entry
+    LogEntry read = LogEntry.read(in);
+    if (read instanceof LogEntry.ViewStart start) {
+      views.accept(start.view());
+    } else if (read instanceof LogEntry.Message entry
         && entry.multicast().audience() == Multicast.Audience.APPLICATION) {
       messages.accept(entry.multicast().payload(), entry.position());
       hasPassedAnything = true;

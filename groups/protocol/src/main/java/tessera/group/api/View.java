@@ -12,8 +12,14 @@ import tessera.base.Member;
  * @param members at least a majority of the roster. The first member starts with the ordering token
  * @param configuration the installed roster that the view's coordinator knew, and the roster that
  *     this view installs, if any
+ * @param eraBeganMillis the coordinator's wall clock if this is the first view of its {@linkplain
+ *     Roster#era era}, and otherwise 0. It is always 0 in a log of disk format 7 or earlier
  */
-public record View(long number, List<Member> members, Configuration configuration) {
+public record View(
+    long number, List<Member> members, Configuration configuration, long eraBeganMillis) {
+  /** Written before the number, which is never negative, to signal that a time follows. */
+  private static final long BEGINS_ERA = -1;
+
   /** The placeholder for the time before a group's first view. */
   public static final View NONE = new View(0, List.of(), Configuration.of(new Roster(List.of())));
 
@@ -21,16 +27,31 @@ public record View(long number, List<Member> members, Configuration configuratio
     members = List.copyOf(members);
   }
 
+  public View(long number, List<Member> members, Configuration configuration) {
+    this(number, members, configuration, 0);
+  }
+
   public static View read(Decoder in) {
-    return new View(in.number(), in.list(Member::read), Configuration.read(in));
+    long first = in.number();
+    long eraBeganMillis = first == BEGINS_ERA ? in.number() : 0;
+    long number = first == BEGINS_ERA ? in.number() : first;
+    return new View(number, in.list(Member::read), Configuration.read(in), eraBeganMillis);
   }
 
   public void write(Encoder out) {
+    if (beginsEra()) {
+      out.number(BEGINS_ERA).number(eraBeganMillis);
+    }
     configuration.write(out.number(number).list(members, Member::write));
   }
 
   /** Returns the roster that is in effect once this view is installed. */
   public Roster roster() {
     return configuration.latest();
+  }
+
+  /** Whether entries that follow the previous view may have been delivered elsewhere, and lost. */
+  public boolean beginsEra() {
+    return eraBeganMillis != 0;
   }
 }

@@ -209,9 +209,11 @@ final class CoordinatingPhase implements MembershipPhase {
   }
 
   private Optional<View> viewOf(Configuration configuration, List<Member> present) {
+    boolean beginsEra = configuration.latest().era() > groupLog.logged().view().roster().era();
+    long eraBeganMillis = beginsEra ? Math.max(1, trigger.wallMillis()) : 0;
     return configuration
         .installersAmong(present)
-        .map(members -> new View(number, members, configuration));
+        .map(members -> new View(number, members, configuration, eraBeganMillis));
   }
 
   private LogEntry.ViewStart logView(View view, ViewChangeReports.Cut decided) {

@@ -48,6 +48,7 @@ public record MemberStatus(
       out.number(start.position()).number(start.previousView()).number(start.viewNumber());
       out.list(start.view().members(), (member, to) -> members.write(member, to, Member::write));
       write(start.view().configuration(), out);
+      out.number(start.view().eraBeganMillis());
     }
 
     private Configuration readConfiguration(Decoder in) {
@@ -61,7 +62,8 @@ public record MemberStatus(
           new View(
               in.number(),
               in.list(from -> members.read(from, Member::read)),
-              readConfiguration(in)));
+              readConfiguration(in),
+              in.number()));
     }
   }
 

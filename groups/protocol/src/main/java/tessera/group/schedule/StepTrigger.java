@@ -103,6 +103,10 @@ public abstract class StepTrigger {
     return was;
   }
 
+  public final long wallMillis() {
+    return clock.wallMillis();
+  }
+
   public final long nowNanos() {
     return clock.nanos();
   }

@@ -1,0 +1,56 @@
+package tessera.board.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+
+/**
+ * A voter's memory of the parts that it has applied and released. Without it, a late request for a
+ * vote would hold a finished edit again, until the decider said that the hold is stale.
+ *
+ * <p>The parts are kept in the board's {@link DedupTable}, which bounds, forgets and saves them as
+ * it does outcomes. They have names of their own there, as they are no edit's final answer.
+ */
+public final class AppliedParts {
+  /** The reason of a vote on a part that is applied already. No app may give an empty reason. */
+  static final String APPLIED = "";
+
+  private final DedupTable dedupTable;
+
+  AppliedParts(DedupTable dedupTable) {
+    this.dedupTable = dedupTable;
+  }
+
+  /** Returns the part's {@code seq}, or {@link MultiBoardStep#NO_SEQ} if it is not remembered. */
+  public long seqOf(@Nullable EditId id) {
+    EditOutcome outcome = id == null ? null : dedupTable.find(nameOf(id));
+    return outcome == null ? MultiBoardStep.NO_SEQ : outcome.seq();
+  }
+
+  void remember(PreparedEdit applied, long settled, Timestamps timestamps) {
+    EditId name = nameOf(applied.part().id());
+    dedupTable.advance(timestamps);
+    if (dedupTable.find(name) == null && !dedupTable.isSettled(name)) {
+      long atMillis = requireNonNull(applied.decider()).atMillis();
+      dedupTable.remember(name, atMillis, settled, EditOutcome.appliedAt(applied.seq()));
+    }
+  }
+
+  /** Returns a no vote if the edit is over, and otherwise null. */
+  Answer.@Nullable Rejected objectionTo(MultiBoardStep.Ask ask) {
+    long seq = seqOf(ask.id());
+    if (seq != MultiBoardStep.NO_SEQ) {
+      return new Answer.Rejected(ask.board(), seq, APPLIED, "it is applied already");
+    }
+    return dedupTable.isSettled(nameOf(ask.id()))
+        ? BoardRefusals.aborted(ask.board(), "its client has settled it")
+        : null;
+  }
+
+  private static EditId nameOf(EditId id) {
+    return new EditId("\0" + id.subject(), id.client(), id.n());
+  }
+}

@@ -1,0 +1,150 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.DedupWatermarks;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.api.Request;
+import tessera.api.RestoreImage;
+import tessera.backup.Restore;
+import tessera.board.machine.BoardMessage;
+import tessera.group.api.Application;
+
+/** Tests that a board gives no number a second meaning after an operator has accepted a loss. */
+final class AcceptedLossTest {
+  private static final long ERA = 1L << 40;
+
+  private ScriptedReplica north = ScriptedReplica.created();
+
+  @Test
+  void theHistoryIsReadAcrossTwoLossesAndFromASnapshot() {
+    north.applyEdits(21, "1");
+    acceptLoss();
+    north.applyEdits(30, "1");
+    acceptLoss();
+    acceptLoss();
+    north.applyEdits(2, "1");
+    byte[] checkpoint = north.board.snapshot();
+    north.restart();
+    north.board.restore(checkpoint);
+
+    assertThat(history(0)).isEqualTo("edits 1 to 21");
+    assertThat(history(21)).isEqualTo("edits " + (ERA + 1) + " to " + (ERA + 30));
+    assertThat(history(ERA + 30)).isEqualTo("edits " + (3 * ERA + 1) + " to " + (3 * ERA + 2));
+    assertThat(history(3 * ERA + 2)).isEqualTo("no edits");
+    assertThat(history(22)).isEqualTo("gone");
+    assertThat(history(ERA + 31)).isEqualTo("gone");
+  }
+
+  @Test
+  void everyWatcherFromBeforeTheLossIsGivenASnapshot() {
+    north.applyEdits(2, "1");
+    List<String> sawLostEdits = north.watch(OptionalLong.of(3));
+    north.settle();
+    acceptLoss();
+    north.applyEdits(1, "1");
+    List<String> resumed = north.watch(OptionalLong.of(1));
+    north.settle();
+
+    assertThat(sawLostEdits).containsExactly("snapshot " + ERA, "edit " + (ERA + 1));
+    assertThat(resumed).containsExactly("snapshot " + (ERA + 1));
+  }
+
+  @Test
+  void whatASurvivorDeliversBeforeTheNewEraIsShownToNobody() {
+    List<String> seen = north.watch(OptionalLong.of(0));
+    north.submit(north.edit(1, "1"));
+    north.settle();
+    seen.clear();
+
+    north.decree();
+    north.deliverAll();
+
+    assertThat(brief(north.ask(new Request.Read("north", OptionalLong.of(1)))))
+        .isEqualTo("catching_up");
+    north.installView();
+    assertThat(seen).containsExactly("snapshot " + ERA);
+  }
+
+  @Test
+  void aLossInAnOldLogIsReplayedWithoutAJump() {
+    north.applyEdits(2, "1");
+    north.decree();
+    north.installView(0);
+
+    assertThat(brief(north.ask(north.edit(1, "1")))).isEqualTo("confirmed 3");
+  }
+
+  @Test
+  void aRestoredBoardJumpsPastItsLostEditsButNotPastALaterRestore() {
+    restore();
+    north.pass(Duration.ofMinutes(1));
+    acceptLoss();
+    assertThat(north.board.seq()).isEqualTo(Restore.seqAt(north.clock.wallMillis()));
+
+    north.pass(Duration.ofMinutes(1));
+    acceptLoss();
+    assertThat(north.board.seq()).isEqualTo(Restore.seqAt(north.clock.wallMillis()));
+  }
+
+  @Test
+  void aRestoredBoardJumpsThoughTheClockIsWrong() {
+    restore();
+    for (int years : new int[] {-1, 1_000}) {
+      long before = north.board.seq();
+      north.leap(Duration.ofDays(365L * years));
+      acceptLoss();
+
+      assertThat(north.board.seq()).isBetween(before + 4_000_000_000L, 1L << 53);
+    }
+  }
+
+  @Test
+  void aStepOfALostHoldLeavesAloneTheHoldThatHasItsVoteNow() {
+    var lost = new EditId("planners", "ines", 1);
+    var next = new EditId("planners", "omar", 1);
+    var ask =
+        new MultiBoardStep.Ask("north", next, 1, List.of("east", "north"), 1, "1".getBytes(UTF_8));
+    long vote = ((Answer.Voted) north.ask(ask)).timestamp();
+
+    assertThat(north.ask(new MultiBoardStep.Commit("north", lost, vote, vote)))
+        .isEqualTo(new Answer.Reached(MultiBoardStep.NO_SEQ));
+    north.ask(new MultiBoardStep.Release("north", lost, vote, 0));
+
+    assertThat(north.tally()).isZero();
+    assertThat(north.board.pending()).hasSize(1);
+  }
+
+  private void acceptLoss() {
+    north.decree();
+    north.installView();
+  }
+
+  private void restore() {
+    long seq = Restore.seqAt(north.clock.wallMillis());
+    var judged = new DedupWatermarks(0, List.of(), List.of());
+    var image = new RestoreImage(seq, north.board.hash(), north.board.state().toJson(), judged);
+    north = new ScriptedReplica();
+    north.installView();
+    for (BoardMessage message :
+        List.of(
+            new BoardMessage.Create("north", "tally", RestoreUpload.initFor(1).getBytes(UTF_8)),
+            new BoardMessage.Imported(new BackupRequest.Load("north", 1, 0, image.toBytes())),
+            new BoardMessage.Imported(new BackupRequest.Open("north", 1)))) {
+      north.deliver(message.toBytes(), Application.NO_TICKET);
+    }
+  }
+
+  private String history(long after) {
+    return brief(north.ask(new Request.History("north", after, 1_000)));
+  }
+}

@@ -1,0 +1,25 @@
+# A confirmed multi-board edit was held again
+
+## How it showed
+
+A board listed as `pending` an edit that it had applied, rejected others as `held`, and fell into doubt while the decider was out of reach.
+
+## Cause
+
+A voter forgot an edit once the decider had its `seq`, so a late request for a vote made a new hold.
+
+## Fix
+
+A voter remembers each part that it has applied, in its table of outcomes, until the client has settled it or ten minutes have passed (`AppliedParts`). It votes no on a late request, and holds nothing.
+
+## Test
+
+`StateMachineTest.aVoterDoesNotHoldAgainWhatItHasAppliedThoughItIsRestored` and `aBoardThatOnlyVotesForgetsItsPartsInTime`, and `MoveTest.aLateDuplicateOfAnAppliedPartIsNeitherHeldNorApplied`.
+
+## Cost
+
+A voter remembers one outcome for each part, as a decider does. A release carries clock readings.
+
+## What is left
+
+A late request for an edit that was *rejected* can still make a hold until the first reminder, since the voter may never have heard of that edit.

@@ -1,0 +1,22 @@
+# A board whose partner had lost edits could never be deleted
+
+## How it showed
+
+After `accept-loss` on a voter, the deletion of its decider never finished. Backups and drains then waited for that board for ever.
+
+## Cause
+
+A decider kept its record of a commit until the voter sent its `seq`, and a voter that had lost its part never did.
+
+## Fix
+
+The decider's sequencer asks for any `seq` that has been missing for five to ten seconds (`ReceiptCollector`). If the voter has neither the hold nor its `seq`, the record is closed, and resends are answered `expired`.
+A voter that no longer exists counts the same, but only once the decider is being deleted, since a board that was given up by mistake may come back.
+
+## Test
+
+`PartlyLostMoveTest.aDeciderCanBeDeletedAfterItsVoterHasLostItsPart` and `aDeciderCanBeDeletedAfterItsVoterWasGivenUp`.
+
+## Cost
+
+A decider whose voter was given up asks for it once in five seconds, until it is deleted.

@@ -1,0 +1,32 @@
+# After an accepted loss, a board gave the lost `seq`s to other edits
+
+## How it showed
+
+A watcher went on without a snapshot and kept the lost edits. A stale `ifVersion` overwrote a confirmed edit. A client searched the history from a `seq` that it had seen, missed its expired edit, and sent it again.
+
+## Cause
+
+Only the directory's `seq` jumped in a new era. Every other board continued from the survivor's.
+
+## Fix
+
+The first view of an era carries a time (`View.beginsEra`), and at that view `seq` jumps to the era's number times 2^40. A restored board is already beyond that, and jumps to the time in microseconds, so that a later restore is still ahead of it.
+If that clock is plainly wrong, it skips 2^32 for each era. Views in old logs have no time, so those logs replay as before. `salvage` replays views too.
+
+A replica answers nothing between the decree and that view. Watchers from before the jump get a snapshot. The history stores its records without the gap (`SeqJumps`), so it stays readable, and is 410 inside the gap.
+A backup that meets a jump copies the board again. Both client libraries end an expired edit as `unknown` if their search crosses a jump without finding it.
+
+## Test
+
+`AcceptedLossTest` in `core`, `SurvivorsTailTest.aVersionFromALostEditMatchesNoLaterEdit`, `SetAsideTest.aCopyWhoseLogHasAnAcceptedLossIsSalvagedWithTheSameVersions`, `EditQueueTest.anExpiredEditThatHistoryLacksStaysUnknownIfEditsWereLostSince`, and "an expired edit is unknown after a loss" in `client.test.ts`.
+The random simulator no longer restarts its watchers after a loss, and checks that each jump passes every `seq` that the board has had.
+
+## Cost
+
+A field in views and in a board's snapshot. Clients must keep `seq` in 64 bits.
+
+## What is left
+
+The entries that a survivor had logged but not delivered are applied before the jump. They may have been confirmed at those `seq`s, or the lost servers may have put other edits there, and the survivor cannot tell which.
+Renumbering them would break the first case, where later entries name their versions. So in the second case such a `seq` still means two edits. Watchers and history searches are safe from that, but an `ifVersion` is not.
+`SurvivorsTailTest.aVersionFromALostEditMatchesNoEditThatTheSurvivorHadLogged` shows it.
