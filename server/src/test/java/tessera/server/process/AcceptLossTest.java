@@ -66,7 +66,7 @@ class AcceptLossTest {
     Await.until("the board stalls", () -> run("status").contains("no_majority"));
     assertThat(fail("board accept-loss north --lost s4,s5,s6 --yes")).contains("has a copy on s4");
     run("board accept-loss north --lost s5,s6 --yes");
-    assertThat(edit("s4", 4)).isEqualTo(3);
+    assertThat(edit("s4", 4)).isEqualTo((1L << 40) + 1);
   }
 
   private void salvage(Path backup) throws Exception {

@@ -51,7 +51,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
     order(new Command.AcceptLoss(List.of(F), "north", true), A);
 
     confirm(board, D);
-    assertThat(board.seq()).isEqualTo(2);
+    assertThat(board.appliedEdits()).hasSize(2);
   }
 
   @Test

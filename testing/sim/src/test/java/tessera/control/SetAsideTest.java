@@ -36,6 +36,7 @@ import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedDisk;
@@ -129,6 +130,20 @@ class SetAsideTest extends FleetScenario {
     fleet.settle();
 
     assertSalvaged(D, DECLARED_LOST);
+  }
+
+  @Test
+  void aCopyWhoseLogHasAnAcceptedLossIsSalvagedWithTheSameVersions() {
+    loseTwoWithEditsThatTheThirdLacks();
+    fleet.runUntil(
+        fleet.planner("ines").submit(board, Ops.book("aurora", "B1", 0, 9))::isConfirmed);
+    awaitRoster(board, 3, D, E);
+    seq = board.on(F).seq();
+    hash = board.on(F).stateHash();
+
+    delete();
+
+    assertSalvaged(F, DELETED);
   }
 
   /** The checkers know one order for each board, so this scenario checks for itself. */
@@ -254,7 +269,7 @@ class SetAsideTest extends FleetScenario {
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
     confirm(board, F);
-    assertThat(board.seq()).isEqualTo(seq - 1);
+    assertThat(board.appliedEdits()).hasSize((int) seq - 1);
   }
 
   private void makeBoard(int servers) {

@@ -1,5 +1,6 @@
 package tessera.sim.check;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
@@ -69,6 +71,7 @@ public final class AcceptedLosses implements Observer {
   private final Consumer<Consumer<Observer>> everyone;
   private final Map<GroupId, Order> orders = new HashMap<>();
   private final Set<ReplicaId> onLostOrder = new HashSet<>();
+  private final Set<Tag> multiBoardEdits = new HashSet<>();
   private final List<Write> writes = new ArrayList<>();
   private final Map<ServerId, Integer> writesBeforeSpoiling = new HashMap<>();
 
@@ -137,6 +140,8 @@ public final class AcceptedLosses implements Observer {
   public void onSent(Call call) {
     if (call.request() instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
       commands.put(call.id(), loss);
+    } else if (call.request() instanceof Request.Edit edit && edit.parts().size() > 1) {
+      multiBoardEdits.add(Tag.of(edit));
     }
   }
 
@@ -274,13 +279,21 @@ public final class AcceptedLosses implements Observer {
       require(
           !order.survivors.contains(write.server)
               || index < writesBeforeSpoiling.getOrDefault(write.server, 0)
-              || !Tag.allIn(write.bytes).contains(tag),
+              || !holds(write, firstLost),
           PROMISE,
           "%s goes on without %s, which %s has synced",
           copy,
           tag,
           write.server);
     }
+  }
+
+  /** A server may have logged a multi-board edit for another board, in another message. */
+  private boolean holds(Write write, Delivery delivery) {
+    return Tag.allIn(write.bytes).contains(delivery.tag)
+        && (!multiBoardEdits.contains(delivery.tag)
+            || new String(write.bytes, ISO_8859_1)
+                .contains(new String(((ByteBuffer) delivery.content).array(), ISO_8859_1)));
   }
 
   private boolean wasNamedLost(ServerId server, Order order) {

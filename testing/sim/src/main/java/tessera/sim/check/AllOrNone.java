@@ -40,12 +40,19 @@ final class AllOrNone implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Request.Edit edit && answer instanceof Answer.Confirmed) {
       List<String> boards = lacking.get(Tag.of(edit));
-      require(boards == null, PROMISE, "%s got %s, but %s lack it", call, answer, boards);
+      require(
+          boards == null || reference.isCaughtByLoss(Tag.of(edit)),
+          PROMISE,
+          "%s got %s, but %s lack it",
+          call,
+          answer,
+          boards);
     }
   }
 
   @Override
   public void onAtRest(ReplicaId copy, long seq) {
+    lacking.keySet().removeIf(reference::isCaughtByLoss);
     require(lacking.isEmpty(), PROMISE, "at rest, edits are missing from boards: %s", lacking);
   }
 }

@@ -66,6 +66,13 @@ final class ConfirmedEditsAreDurable implements Observer {
   }
 
   @Override
+  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
+    if (furthestSeq.getOrDefault(copy.group(), 0L) == keptSeq) {
+      furthestSeq.put(copy.group(), seq);
+    }
+  }
+
+  @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     furthestSeq.computeIfPresent(group, (unused, furthest) -> Math.min(furthest, seq));
   }

@@ -83,7 +83,7 @@ final class ExactlyOnce implements Observer {
     long first = fate.appliedAt.computeIfAbsent(board, unused -> seq);
     require(first == seq, PROMISE, "%s applied %s at seq %d, after seq %d", copy, edit, seq, first);
     require(
-        !(fate.outcome instanceof Answer.Rejected),
+        !(fate.outcome instanceof Answer.Rejected) || reference.isCaughtByLoss(edit),
         PROMISE,
         "%s applied %s after %s",
         copy,
@@ -126,7 +126,7 @@ final class ExactlyOnce implements Observer {
           call,
           answer,
           fate.appliedAt);
-    } else if (!(answer instanceof Answer.Unknown)) {
+    } else if (!(answer instanceof Answer.Unknown) && !reference.isCaughtByLoss(Tag.of(edit))) {
       Map<String, Long> claimed =
           answer instanceof Answer.Confirmed confirmed ? confirmed.seqs() : Map.of();
       require(

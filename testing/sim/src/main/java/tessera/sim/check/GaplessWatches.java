@@ -29,6 +29,11 @@ final class GaplessWatches implements Observer {
   }
 
   private final Map<Watcher, Cursor> cursors = new HashMap<>();
+  private final ReferenceHistory reference;
+
+  GaplessWatches(ReferenceHistory reference) {
+    this.reference = reference;
+  }
 
   @Override
   public void onWatchAnswered(Watcher watcher, Answer answer) {
@@ -68,10 +73,11 @@ final class GaplessWatches implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Request.History history && answer instanceof Answer.Edits edits) {
       List<Long> seqs = edits.events().stream().map(Event.Edit::seq).toList();
+      int count = Math.min(seqs.size(), history.limit());
       List<Long> expected =
-          LongStream.rangeClosed(1, Math.min(seqs.size(), history.limit()))
-              .mapToObj(i -> history.after() + i)
-              .toList();
+          reference.jumpsFrom(history.board(), history.after())
+              ? reference.seqsAfter(history.board(), history.after(), count)
+              : LongStream.rangeClosed(1, count).mapToObj(i -> history.after() + i).toList();
       require(seqs.equals(expected), PROMISE, "%s got seqs %s", call, seqs);
     }
   }

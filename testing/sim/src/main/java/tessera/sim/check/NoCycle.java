@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.group.api.GroupId;
 
 /**
  * Checks promise 4: the boards' orders of multi-board edits are consistent with one global order,
@@ -39,6 +40,7 @@ final class NoCycle implements Observer {
   public void onApplied(ReplicaId copy, String board, long seq, Tag edit) {
     if (!reference.isCurrent(copy, board)
         || reference.edit(edit).parts().size() == 1
+        || reference.isCaughtByLoss(edit)
         || order(board).put(seq, edit) != null) {
       return;
     }
@@ -52,6 +54,23 @@ final class NoCycle implements Observer {
           edit,
           before.getValue());
       successors.computeIfAbsent(before.getValue(), unused -> new ArrayList<>()).add(edit);
+    }
+  }
+
+  /** The lost edits order nothing any more, and may be applied again in another order. */
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    reference.boardOf(group).ifPresent(board -> order(board).tailMap(seq, false).clear());
+    successors.clear();
+    for (NavigableMap<Long, Tag> order : orders.values()) {
+      order.values().removeIf(reference::isCaughtByLoss);
+      Tag before = null;
+      for (Tag edit : order.values()) {
+        if (before != null) {
+          successors.computeIfAbsent(before, unused -> new ArrayList<>()).add(edit);
+        }
+        before = edit;
+      }
     }
   }
 

@@ -37,6 +37,11 @@ public interface Observer {
 
   default void onView(ReplicaId copy, long position, View view) {}
 
+  /**
+   * The view just delivered is the first of its era, and took the board from one seq to another.
+   */
+  default void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {}
+
   /** The message just delivered made the board, at {@code seq} 0. */
   default void onCreated(ReplicaId copy, String board) {}
 

@@ -33,7 +33,7 @@ public final class Promises {
         new WholeMoves(reference),
         new TrueHolds(reference),
         new TrueAnswers(reference),
-        new GaplessWatches(),
+        new GaplessWatches(reference),
         errors,
         new TimelyAnswers(nanos));
   }

@@ -3,7 +3,7 @@ package tessera.sim.check;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.check.Violation.require;
 
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -38,7 +39,14 @@ public final class ReferenceHistory implements Observer {
 
   /** What one group has done. */
   private static final class Past {
-    final List<Step> steps = new ArrayList<>();
+    final TreeMap<Long, Step> steps = new TreeMap<>();
+
+    /** The {@code seq}s to which it has jumped after accepted losses. */
+    final TreeSet<Long> jumps = new TreeSet<>(List.of(0L));
+
+    /** The highest {@code seq} that it has had, even if that was lost. */
+    long highestEver;
+
     final Map<Tag, Long> seqByTag = new HashMap<>();
     final TreeMap<Long, Installed> views = new TreeMap<>();
     final TreeMap<Long, Long> viewByPosition = new TreeMap<>();
@@ -47,6 +55,10 @@ public final class ReferenceHistory implements Observer {
 
     /** Those rosters and also forced ones, which take effect before any view contains them. */
     final Set<Roster> believed = new HashSet<>();
+
+    long seq() {
+      return Math.max(jumps.last(), steps.isEmpty() ? 0 : steps.lastKey());
+    }
   }
 
   private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
@@ -56,6 +68,7 @@ public final class ReferenceHistory implements Observer {
   private final Map<String, ReplicaId> founders = new HashMap<>();
   private final Map<GroupId, Past> pasts = new HashMap<>();
 
+  private final Set<Tag> caughtByLoss = new HashSet<>();
   private final Set<StateHash> tampered = new HashSet<>();
 
   @Override
@@ -78,34 +91,64 @@ public final class ReferenceHistory implements Observer {
     Past past = past(copy.group());
     List<ServerId> members = view.members().stream().map(Member::server).sorted().toList();
     past.rosters.put(view.roster().epoch(), view.roster());
-    past.views.putIfAbsent(view.number(), new Installed(members, past.steps.size()));
+    past.views.putIfAbsent(view.number(), new Installed(members, past.seq()));
     past.viewByPosition.put(position, view.number());
+  }
+
+  @Override
+  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
+    Past past = past(copy.group());
+    if (boardOf(copy.group()).isEmpty() || (seq > keptSeq && past.jumps.contains(seq))) {
+      return;
+    }
+    require(keptSeq == past.seq(), PROMISE, "%s began an era at seq %d", copy, keptSeq);
+    require(
+        past.highestEver < seq && seq < 1L << 53,
+        "no seq is given twice",
+        "%s goes on from seq %d, but the board has had %d",
+        copy,
+        seq,
+        past.highestEver);
+    past.highestEver = seq;
+    past.jumps.add(seq);
+    past.views.computeIfPresent(view.number(), (unused, was) -> new Installed(was.members(), seq));
   }
 
   @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     Past past = past(group);
-    past.steps.subList((int) Math.min(seq, past.steps.size()), past.steps.size()).clear();
+    past.steps.tailMap(seq, false).clear();
+    past.jumps.tailSet(seq, false).clear();
     past.seqByTag.values().removeIf(lost -> lost > seq);
     past.hashBySeq.keySet().removeIf(lost -> lost > seq);
     Map<Long, Long> lostViews = past.viewByPosition.tailMap(position, false);
     lostViews.values().forEach(past.views::remove);
     lostViews.clear();
+    String board = boardOf(group).orElse("");
+    sent.forEach(
+        (tag, edit) -> {
+          if (edit.parts().size() > 1
+              && boardsOf(edit).contains(board)
+              && !past.seqByTag.containsKey(tag)) {
+            caughtByLoss.add(tag);
+          }
+        });
   }
 
   @Override
   public void onApplied(ReplicaId copy, String board, long seq, Tag tag) {
     Past past = past(copy.group());
-    if (!initialPlans.containsKey(board) || seq <= past.steps.size()) {
+    if (!initialPlans.containsKey(board) || past.steps.containsKey(seq)) {
       return;
     }
     Request.Edit edit = sent.get(tag);
     if (edit == null || !boardsOf(edit).contains(board)) {
       throw new Violation(PROMISE, copy + " applied " + tag + ", which nobody sent to " + board);
     }
-    require(seq == past.steps.size() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
+    require(seq == past.seq() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
     NaivePlan.Outcome outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq);
-    past.steps.add(new Step(tag, edit, past.views.lastKey(), outcome));
+    past.steps.put(seq, new Step(tag, edit, past.views.lastKey(), outcome));
+    past.highestEver = Math.max(past.highestEver, seq);
     past.seqByTag.put(tag, seq);
   }
 
@@ -141,27 +184,53 @@ public final class ReferenceHistory implements Observer {
 
   /** Returns the highest {@code seq} that any replica has reached. */
   public long seq(String board) {
-    return past(board).steps.size();
+    return past(board).seq();
   }
 
   public List<Tag> edits(String board) {
-    return past(board).steps.stream().map(Step::tag).toList();
-  }
-
-  Step step(String board, long seq) {
-    require(1 <= seq && seq <= seq(board), PROMISE, "no replica of %s has seq %d", board, seq);
-    return past(board).steps.get((int) seq - 1);
+    return edits(board, seq(board));
   }
 
   /** The board's edits up to that {@code seq}. */
-  List<Step> steps(String board, long seq) {
+  public List<Tag> edits(String board, long seq) {
+    return steps(board, seq).stream().map(Step::tag).toList();
+  }
+
+  /** Returns the {@code seq}s of the board's first edits after this one, up to the limit. */
+  List<Long> seqsAfter(String board, long seq, int limit) {
+    return past(board).steps.tailMap(seq, false).keySet().stream().limit(limit).toList();
+  }
+
+  /** Whether the board has jumped from exactly this {@code seq}. */
+  boolean jumpsFrom(String board, long seq) {
+    Past past = past(board);
+    return past.jumps.higher(seq) != null
+        && !past.steps.containsKey(seq + 1)
+        && (past.steps.containsKey(seq) || past.jumps.contains(seq));
+  }
+
+  Step step(String board, long seq) {
+    Step step = past(board).steps.get(seq);
+    require(step != null, PROMISE, "no replica of %s has seq %d", board, seq);
+    return requireNonNull(step);
+  }
+
+  Collection<Step> steps(String board, long seq) {
     require(seq <= seq(board), PROMISE, "no replica of %s has seq %d", board, seq);
-    return past(board).steps.subList(0, (int) seq);
+    return past(board).steps.headMap(seq, true).values();
   }
 
   /** Whether the board had applied the edit by that {@code seq}. */
   boolean shows(String board, long seq, Tag edit) {
     return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq;
+  }
+
+  /**
+   * Whether this multi-board edit was sent before one of its boards lost entries, and is not among
+   * those that the board kept. Only such an edit may be applied on some of its boards.
+   */
+  boolean isCaughtByLoss(Tag edit) {
+    return caughtByLoss.contains(edit);
   }
 
   /** Whether the replica is of the board, and not of a founding that was given up. */
@@ -191,7 +260,11 @@ public final class ReferenceHistory implements Observer {
   }
 
   NaivePlan plan(String board, long seq) {
-    return seq == 0 ? requireNonNull(initialPlans.get(board)) : step(board, seq).outcome().plan();
+    Long last =
+        past(board).jumps.contains(seq) ? past(board).steps.floorKey(seq) : Long.valueOf(seq);
+    return last == null
+        ? requireNonNull(initialPlans.get(board))
+        : step(board, last).outcome().plan();
   }
 
   @Nullable StateHash hash(String board, long seq) {

@@ -75,6 +75,7 @@ final class WholeMoves implements Observer {
     }
     for (ReferenceHistory.Step step : reference.steps(other, seq)) {
       if (step.edit().parts().size() > 1
+          && !reference.isCaughtByLoss(step.tag())
           && ReferenceHistory.boardsOf(step.edit()).contains(board)) {
         require(
             reference.shows(board, snapshot.seq(), step.tag()),

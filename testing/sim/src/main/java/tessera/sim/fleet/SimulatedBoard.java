@@ -31,7 +31,7 @@ public final class SimulatedBoard {
 
     /** The edits that make up its state, whether they came one by one or in a snapshot. */
     public List<Tag> appliedEdits() {
-      return fleet.reference().edits(name).subList(0, (int) replica.seq());
+      return fleet.reference().edits(name, replica.seq());
     }
 
     public long seq() {

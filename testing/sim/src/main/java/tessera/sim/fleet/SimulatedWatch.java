@@ -76,16 +76,6 @@ public final class SimulatedWatch {
     }
   }
 
-  public boolean isOf(SimulatedBoard other) {
-    return board.equals(other);
-  }
-
-  /** Drops its copy of the board, and watches again from a snapshot. */
-  public void startAfresh() {
-    seq = OptionalLong.empty();
-    onFailed();
-  }
-
   public void close() {
     generation++;
     live = false;

@@ -113,11 +113,6 @@ public final class Submission {
     send(server, this::record);
   }
 
-  /** Makes no further attempt. */
-  public void giveUp() {
-    end();
-  }
-
   /** Calls the listener once, when there is a final answer or the client gives up. */
   public Submission whenOver(Consumer<Submission> listener) {
     listeners = listeners.andThen(listener);

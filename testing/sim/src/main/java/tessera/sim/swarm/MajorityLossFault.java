@@ -40,16 +40,9 @@ final class MajorityLossFault {
     inject(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::loseDisks));
   }
 
-  /**
-   * Loses confirmed edits. A multi-board edit with a lost part may stay half applied, which no
-   * checker can verify.
-   */
+  /** Loses confirmed edits, and parts of multi-board edits. */
   static void injectWithLoss(FaultContext context, SimulatedServer victim) {
-    if (context.swarm.hasMoves()) {
-      inject(context, victim);
-    } else {
-      inject(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::cutOffSurvivors));
-    }
+    inject(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::cutOffSurvivors));
   }
 
   private static void inject(
@@ -107,6 +100,7 @@ final class MajorityLossFault {
     for (SimulatedBoard board : context.fleet.boards()) {
       for (int left = context.random.between(1, 8); left > 0; left--) {
         context.workload.editAt(context.random.pick(lost), board);
+        context.workload.moveAt(context.random.pick(lost));
       }
     }
     context.later(

@@ -11,11 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.group.api.GroupId;
-import tessera.sim.check.Call;
-import tessera.sim.check.Observer;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.SimulatedFleet;
@@ -27,7 +23,7 @@ import tessera.sim.fleet.Submission;
  * server, both kinds of read, history requests and watches. It is open loop, so a broken fleet
  * receives as much load as a healthy one.
  */
-final class Workload implements Observer {
+final class Workload {
   private static final int PLANNERS = 5;
 
   /** Beyond this many requests that are still being retried, new ones are tried only once. */
@@ -55,7 +51,6 @@ final class Workload implements Observer {
     fleet.planner(planner(1)).settling();
     fleet.planner(planner(2)).backdating(Duration.ofSeconds(random.oneIn(2) ? 299 : 0));
     fleet.planner(planner(3)).unstamped();
-    fleet.world().observe(this);
   }
 
   void start() {
@@ -69,27 +64,16 @@ final class Workload implements Observer {
     stopped = true;
   }
 
-  /** Clients that have seen lost edits restart from a snapshot, as the guide to fleets requires. */
-  @Override
-  public void onOrderDestroyed(GroupId group, long position, long seq) {
-    for (SimulatedBoard board : fleet.boards()) {
-      if (board.group().equals(Optional.of(group))) {
-        watches.stream().filter(watch -> watch.isOf(board)).forEach(SimulatedWatch::startAfresh);
-        for (Submission waiting : List.copyOf(unfinished)) {
-          if (Call.boardsOf(waiting.request()).contains(board.name())
-              && waiting.request() instanceof Request.Read read
-              && read.atLeast().orElse(0) > seq) {
-            waiting.giveUp();
-          }
-        }
-      }
-    }
-  }
-
   /** Sends several requests at nearly the same time. */
   void burst() {
     for (long count = random.scaled(2, 12); count > 0; count--) {
       fleet.world().after(random.below(1 * MILLIS), () -> request(random.pick(fleet.serverIds())));
+    }
+  }
+
+  void moveAt(ServerId server) {
+    if (!stopped && swarm.hasMoves() && moves.arePossible()) {
+      moves.request(server);
     }
   }
 

@@ -31,6 +31,9 @@ final class AppendHistory {
     }
   }
 
+  /** At an accepted loss {@code seq} jumps at least this far, and the list does not. */
+  private static final long FIRST_SEQ_AFTER_LOSS = 1L << 40;
+
   private final Promise promise;
   private final Findings findings;
   private final Map<Long, Edit> edits = new TreeMap<>();
@@ -144,6 +147,7 @@ final class AppendHistory {
             .mapToLong(Map.Entry::getValue)
             .min()
             .orElse(Long.MAX_VALUE);
+    long skipped = Json.number(lastRead.answer(), "seq") - listOf(lastRead).size();
     var lost = new TreeMap<Long, Edit>();
     for (var edit : edits.values()) {
       for (var outcome : edit.outcomes()) {
@@ -151,6 +155,7 @@ final class AppendHistory {
         if (seq == Json.ABSENT || outcome.got() > lastRead.sent()) {
           continue;
         }
+        seq -= seq >= FIRST_SEQ_AFTER_LOSS ? skipped : 0;
         boolean before = outcome.sent() < lostAt;
         long finalSeq = seqs.getOrDefault(edit.n, Json.ABSENT);
         boolean isInSurvivorsTail = finalSeq != seq && finalSeq > heldSeq && finalSeq < firstNewSeq;
