@@ -196,7 +196,7 @@ describe("resending", () => {
     south.jump(2 ** 40);
     if (later > 0) {
       const ops = [{ op: "equip", addBerths: ["B9"] }];
-      south.apply({ subject: "omar", client: "tab", n: 1, ops });
+      south.apply({ subject: "omar", client: "tab", n: 1, ops, board: "south", with: [] });
     }
     script();
     setAll("up");
