@@ -180,7 +180,7 @@ public final class FleetSurvey {
       if (silent.isEmpty() || leftMillis() < 2 * RETRY_MILLIS) {
         done.accept(new Report.Findings(vitals, replicas));
       } else {
-        silent.forEach(addresses.links()::hurry);
+        silent.forEach(addresses::hurry);
         deadlines.after(MILLISECONDS.toNanos(RETRY_MILLIS), () -> ask(silent));
       }
     }

@@ -38,4 +38,9 @@ public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links) {
       links.learn(site.server(), site.address());
     }
   }
+
+  /** Has the link to the server try its next handshake at once. */
+  public void hurry(ServerId server) {
+    links.hurry(server);
+  }
 }
