@@ -2,6 +2,7 @@ package tessera.server.auth;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSVerifier;
@@ -19,10 +20,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +40,24 @@ public final class PublicKeys implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 5_000;
   private static final int MAX_BYTES = 256 << 10;
   private static final int MIN_RSA_BITS = 2048;
+  private static final int MAX_WITHDRAWN_KEYS = 4;
+
+  /** A token that is forgotten to make room is only refused for longer before it is called bad. */
+  private static final int MAX_UNKNOWN_TOKENS = 4_096;
 
   private final URI url;
   private final Duration rest;
   private final ScheduledExecutorService fetcher =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("jwks", true));
-  private volatile @Nullable List<JWK> keys;
+  private volatile List<JWK> keys = List.of();
+
+  /** The latest keys that the provider has ceased to publish. Their tokens are bad at once. */
+  private volatile List<JWK> withdrawn = List.of();
 
   // Guarded by this.
+  private final Map<Long, Long> firstSeen = new LinkedHashMap<>();
+  private long fetchesBegun;
+  private long latestGoodFetch;
   private boolean fetching;
   private long restsUntilNanos = System.nanoTime();
 
@@ -78,28 +91,58 @@ public final class PublicKeys implements AutoCloseable {
    * header embeds or links to.
    */
   void verify(SignedJWT token) throws BadTokenException, JOSEException {
-    List<JWK> known = keys;
-    List<JWK> candidates =
-        new JWKSelector(JWKMatcher.forJWSHeader(token.getHeader()))
-            .select(new JWKSet(known == null ? List.of() : known));
-    for (JWK key : candidates) {
-      if (token.verify(verifierFor(key))) {
-        return;
-      }
+    long fetchOfKeys = latestGoodFetch(); // The keys that are read next are at least this new.
+    List<JWK> candidates = candidatesFor(token, keys);
+    if (isSignedByOneOf(candidates, token)) {
+      return;
     }
-    if (candidates.isEmpty() && (fetchSoon() || known == null || !known.equals(keys))) {
-      throw BadTokenException.forNow("this server is fetching the identity provider's keys");
+    // A token without a key's id may be of a new key, whichever others there are.
+    if (candidates.isEmpty() || token.getHeader().getKeyID() == null) {
+      long firstSeenAt = fetchesBegunWhenFirstSeen(token);
+      fetchSoon();
+      if (fetchOfKeys <= firstSeenAt && !isSignedByOneOf(candidatesFor(token, withdrawn), token)) {
+        throw BadTokenException.forNow("this server is fetching the identity provider's keys");
+      }
     }
     throw new BadTokenException("the token was not signed with a key of the identity provider's");
   }
 
-  /** Starts a fetch if the rate limit allows, and returns whether one is in progress. */
-  private synchronized boolean fetchSoon() {
+  private static List<JWK> candidatesFor(SignedJWT token, List<JWK> among) {
+    return new JWKSelector(JWKMatcher.forJWSHeader(token.getHeader())).select(new JWKSet(among));
+  }
+
+  private static boolean isSignedByOneOf(List<JWK> keys, SignedJWT token) throws JOSEException {
+    for (JWK key : keys) {
+      if (token.verify(verifierFor(key))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Only a later fetch can show that a token's key does not exist. This goes by the token and not
+   * by the key's id, which a forger could name before the provider has published it.
+   */
+  private synchronized long fetchesBegunWhenFirstSeen(SignedJWT token) {
+    if (firstSeen.size() >= MAX_UNKNOWN_TOKENS) {
+      firstSeen.remove(firstSeen.keySet().iterator().next());
+    }
+    long hash = Hashing.xxh3_64().hashCharsToLong(token.getParsedString());
+    return firstSeen.computeIfAbsent(hash, unused -> fetchesBegun);
+  }
+
+  private synchronized long latestGoodFetch() {
+    return latestGoodFetch;
+  }
+
+  /** Starts a fetch if the rate limit allows. */
+  private synchronized void fetchSoon() {
     if (!fetching && System.nanoTime() - restsUntilNanos >= 0) {
       fetching = true;
+      fetchesBegun++;
       fetcher.execute(this::fetch);
     }
-    return fetching;
   }
 
   private void fetch() {
@@ -110,7 +153,13 @@ public final class PublicKeys implements AutoCloseable {
               .toList();
       if (!fetched.equals(keys) || failing) {
         LOG.info("The identity provider has {} usable keys", fetched.size());
+        List<JWK> former = keys;
         keys = fetched;
+        withdrawn =
+            Stream.concat(former.stream(), withdrawn.stream())
+                .filter(key -> !fetched.contains(key))
+                .limit(MAX_WITHDRAWN_KEYS)
+                .toList();
         onChange.run();
       }
       failing = false;
@@ -120,11 +169,14 @@ public final class PublicKeys implements AutoCloseable {
       }
       failing = true;
     } finally {
-      onFetched();
+      onFetched(!failing);
     }
   }
 
-  private synchronized void onFetched() {
+  private synchronized void onFetched(boolean succeeded) {
+    if (succeeded) {
+      latestGoodFetch = fetchesBegun;
+    }
     fetching = false;
     restsUntilNanos = System.nanoTime() + rest.toNanos();
   }

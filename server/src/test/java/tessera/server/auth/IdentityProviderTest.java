@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.server.testing.Await;
@@ -128,7 +129,7 @@ final class IdentityProviderTest {
   void forgeriesProveNothing() throws Exception {
     RSAKey weak = new RSAKeyGenerator(1024, true).keyID("weak").generate();
     provider.published = List.of(key, weak);
-    trust("roles", LONG_REST);
+    trust("roles", Duration.ZERO);
     var admin = claims("tessera:admin").claim("admin", true);
     ECKey forgers = Provider.key("first");
 
@@ -152,8 +153,18 @@ final class IdentityProviderTest {
             bringsItsKey.serialize(),
             weaklySigned.serialize(),
             zeroSigned)) {
-      assertThat(verdictOn(forgery)).as(forgery).isEqualTo("bad");
+      assertThat(finalVerdictOn(forgery)).as(forgery).isEqualTo("bad");
     }
+  }
+
+  @Test
+  void aNewKeysTokenIsNotCalledBadWhileTheNextFetchMustWait() throws Exception {
+    trust("roles", Duration.ofSeconds(1));
+    assertThat(finalVerdictOn(sign(Provider.key("next"), claims()))).isEqualTo("bad");
+    ECKey next = Provider.key("next");
+    provider.published = List.of(key, next);
+
+    assertThat(finalVerdictOn(sign(next, claims()))).isEqualTo("good");
   }
 
   @Test
@@ -213,10 +224,14 @@ final class IdentityProviderTest {
   private void trust(String rolesClaim, Duration rest) throws Exception {
     start(rolesClaim, rest);
     awaitGood(sign(key, claims()));
-    if (!rest.isZero()) {
-      String unknown = sign(Provider.key("unknown"), claims());
-      Await.until("the fetch has ended", () -> verdictOn(unknown).equals("bad"));
-    }
+  }
+
+  /** Asks again for as long as the token is only refused, as a client would. */
+  private String finalVerdictOn(String token) throws Exception {
+    var verdict = new AtomicReference<String>("later");
+    Await.until(
+        "there is a verdict", () -> !verdict.updateAndGet(it -> verdictOn(token)).equals("later"));
+    return verdict.toString();
   }
 
   private void awaitGood(String token) throws Exception {
