@@ -115,7 +115,7 @@ final class EmbeddedGateway implements ServiceThread, AutoCloseable {
         new ConnectionInitializer(
             loop.eventLoop(),
             new SecurityConfig(service.tokens, tls, List.of()),
-            new OriginPolicy(List.of(), true),
+            new OriginPolicy(List.of(), true, tls != null),
             page,
             this,
             resources,

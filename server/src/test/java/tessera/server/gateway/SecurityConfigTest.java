@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
@@ -24,6 +25,7 @@ import tessera.server.gateway.http.HttpRoutes;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
+import tessera.server.testing.RawSocket;
 import tessera.server.testing.Socket;
 
 /** Attacks on a gateway by pages of other sites, and by bearers of small or spent tokens. */
@@ -59,6 +61,7 @@ final class SecurityConfigTest {
         "http://localhost.evil.example",
         "http://127.0.0.1.evil.example",
         "http://evil-tessera.example:7400",
+        "http://tessera.example:7400",
         "null"
       })
   void aForeignPageGetsNothingEvenWithAGoodToken(String origin) throws IOException {
@@ -73,12 +76,33 @@ final class SecurityConfigTest {
   @ValueSource(
       strings = {
         "https://plan.port.example",
-        "http://tessera.example:7400",
+        "https://tessera.example:7400",
         "http://localhost:5173"
       })
   void aNamedPageTheServersOwnAndALocalOneMayCall(String origin) throws IOException {
     assertThat(headOf(PREFLIGHT, origin)).contains("204", "allow-origin: " + origin);
     assertThat(headOf(UPGRADE, origin)).startsWith("HTTP/1.1 101");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rebound.example:7400, Accept-Language: en, 403",
+    "10.0.0.9:7400, Accept-Language: en, 200",
+    "10.0.0.9:7400, Origin: http://10.0.0.9:7400, 200",
+    "[fd00::9]:7400, Origin: http://[fd00::9]:7400, 200",
+    "balancer.example, User-Agent: curl, 200"
+  })
+  void aNameThatASitePointsAtTheServerDoesNotMakeItsPageTheServersOwn(
+      String host, String header, int status) throws IOException {
+    try (var socket = new RawSocket(server.port())) {
+      socket.send(
+          "GET /v1/cluster HTTP/1.1\r\nConnection: close\r\nHost: %s\r\n%s\r\n"
+                  .formatted(host, header)
+              + "Authorization: Bearer "
+              + planner.token()
+              + "\r\n\r\n");
+      socket.expect("HTTP/1.1 " + status);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
+import tessera.server.testing.RawSocket;
 
 final class DevTest {
   @Test
@@ -34,6 +35,13 @@ final class DevTest {
       String kill = "/dev/servers/s3/kill";
       assertThat(first.send("POST", kill, "").code()).as("a server has no controls").isEqualTo(404);
       assertThat(new Http(first.port() + 5, "").send("POST", kill, "").code()).isEqualTo(401);
+      try (var foreign = new RawSocket(first.port() + 5)) {
+        String head =
+            " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nOrigin: http://evil.example";
+        foreign.send(
+            "POST " + kill + head + "\r\nAuthorization: Bearer " + first.token() + "\r\n\r\n");
+        foreign.expect("HTTP/1.1 403");
+      }
 
       dev.signal("TERM");
       dev.exitCode();

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import tessera.server.auth.BadTokenException;
 import tessera.server.auth.Tokens;
+import tessera.server.gateway.http.OriginPolicy;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -46,13 +47,26 @@ final class DevControls {
   private void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
       var headers = exchange.getResponseHeaders();
-      headers.set("Access-Control-Allow-Origin", "*");
-      if (exchange.getRequestMethod().equals("OPTIONS")) {
+      String origin = exchange.getRequestHeaders().getFirst("Origin");
+      String host = exchange.getRequestHeaders().getFirst("Host");
+      // A site that points its own name at this machine sends no origin with a GET.
+      boolean isLocal =
+          (origin == null || OriginPolicy.isLoopback(origin))
+              && (host == null || OriginPolicy.isLoopback("http://" + host));
+      if (isLocal && origin != null) {
+        headers.set("Access-Control-Allow-Origin", origin);
+        headers.set("Vary", "Origin");
+      }
+      if (isLocal && exchange.getRequestMethod().equals("OPTIONS")) {
         headers.set("Access-Control-Allow-Headers", "authorization");
         exchange.sendResponseHeaders(204, -1);
         return;
       }
-      Response response = answer(exchange);
+      Response response =
+          isLocal
+              ? answer(exchange)
+              : Response.invalid(
+                  403, "forbidden", "only pages of this machine may use the controls");
       byte[] body = JsonMapper.shared().writeValueAsBytes(response.body());
       headers.set("Content-Type", "application/json");
       headers.set("Cache-Control", "no-store");

@@ -3,6 +3,7 @@ package tessera.server.gateway.connection;
 import io.netty.util.NetUtil;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.server.auth.Tokens;
@@ -19,6 +20,12 @@ public record SecurityConfig(
   /** Uses the system's clock. */
   public SecurityConfig(Tokens tokens, @Nullable Tls tls, List<String> origins) {
     this(tokens, tls, origins, InstantSource.system());
+  }
+
+  /** Returns settings that also let the pages of these servers call, before they are known. */
+  public SecurityConfig allowingPagesOf(Stream<Address> servers) {
+    List<String> all = Stream.concat(origins.stream(), servers.map(this::urlOf)).toList();
+    return new SecurityConfig(tokens, tls, all, clock);
   }
 
   /**

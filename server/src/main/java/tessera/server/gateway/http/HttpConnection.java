@@ -237,7 +237,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (request.denial != null) {
       respond(context, request, HttpResponses.of(request.denial));
     } else if (!origins.permit(request.head)) {
-      respond(context, request, HttpResponses.of(OriginPolicy.denial(request.head)));
+      respond(context, request, HttpResponses.of(origins.denial(request.head)));
     } else if (OriginPolicy.isPreflight(request.head)) {
       respond(context, request, OriginPolicy.preflight());
     } else if (leaving && HttpRoutes.asksReadiness(request.head)) {

@@ -1,16 +1,19 @@
 package tessera.server.gateway.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_LANGUAGE;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_MAX_AGE;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD;
+import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
 
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.server.auth.Globs;
 import tessera.server.gateway.json.RequestDeniedException;
@@ -38,6 +42,10 @@ public final class OriginPolicy {
   private static final Pattern LOOPBACK =
       Pattern.compile("https?://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
+  /** The hosts that no site can point elsewhere. */
+  private static final Pattern FIXED_HOST =
+      Pattern.compile("(localhost|\\d+(\\.\\d+){3}|\\[[0-9a-f:.]+])(:\\d+)?");
+
   /** No host's name is longer. A response repeats the origin, in memory that is not charged. */
   private static final int MAX_ORIGIN_CHARS = 300;
 
@@ -46,13 +54,15 @@ public final class OriginPolicy {
 
   private final List<String> named;
   private final boolean isLocal;
+  private final boolean hasTls;
   private volatile Set<String> servers = Set.of();
   private volatile boolean hasRefusedOrigin;
 
   /**
    * If {@code isLocal}, the server listens on loopback, and accepts pages from any loopback port.
    */
-  public OriginPolicy(List<String> named, boolean isLocal) {
+  public OriginPolicy(List<String> named, boolean isLocal, boolean hasTls) {
+    this.hasTls = hasTls;
     this.named = named.stream().map(OriginPolicy::normal).toList();
     this.isLocal = isLocal;
   }
@@ -74,32 +84,57 @@ public final class OriginPolicy {
     servers = urls.map(OriginPolicy::normal).collect(Collectors.toSet());
   }
 
-  /**
-   * Returns whether the request's origin is allowed. Only browsers send an origin, and a page
-   * cannot make them omit or change it.
-   */
+  /** Returns whether an origin is this machine's own. */
+  public static boolean isLoopback(String origin) {
+    return LOOPBACK.matcher(origin).matches();
+  }
+
+  /** Returns whether the request comes from a page that is allowed, or from no page. */
   boolean permit(HttpRequest request) {
-    String origin = request.headers().get(ORIGIN);
-    if (origin != null && origin.length() > MAX_ORIGIN_CHARS) {
-      return false;
-    }
+    String origin = originOf(request);
     boolean isPermitted =
         origin == null
-            || origin.endsWith("://" + request.headers().get(HOST, ""))
-            || servers.contains(origin)
-            || (isLocal && LOOPBACK.matcher(origin).matches())
-            || Globs.anyMatches(named, origin);
+            || (origin.length() <= MAX_ORIGIN_CHARS
+                && (isOwn(origin, request.headers().get(HOST, ""))
+                    || servers.contains(origin)
+                    || (isLocal && isLoopback(origin))
+                    || Globs.anyMatches(named, origin)));
     if (!isPermitted) {
       hasRefusedOrigin = true;
     }
     return isPermitted;
   }
 
-  static RequestDeniedException denial(HttpRequest request) {
+  /**
+   * Returns whether a page from the request's own host must have come from this server. Any site
+   * can point its name at this server's address (DNS rebinding), so a name needs a certificate.
+   */
+  private static boolean isOwn(String origin, String host) {
+    return origin.equals("https://" + host)
+        || (origin.equals("http://" + host) && FIXED_HOST.matcher(host).matches());
+  }
+
+  /**
+   * Only browsers send an origin, and a page cannot make them omit or change it, except in a GET to
+   * its own host. A browser always sends its language, and it sends {@code Sec-Fetch-Mode} unless
+   * the page is on plain HTTP. A page can change neither of those facts.
+   */
+  private @Nullable String originOf(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    boolean isOwnPagesCall =
+        !hasTls
+            && !headers.contains(ORIGIN)
+            && headers.contains(AUTHORIZATION)
+            && headers.contains(ACCEPT_LANGUAGE)
+            && !headers.contains("sec-fetch-mode");
+    return isOwnPagesCall ? "http://" + headers.get(HOST, "") : headers.get(ORIGIN);
+  }
+
+  RequestDeniedException denial(HttpRequest request) {
     return new RequestDeniedException(
         Answer.Invalid.Reason.FORBIDDEN,
         "pages of %s may not call this server, unless it is started with --allow-origin for them"
-            .formatted(RequestDeniedException.quote(request.headers().get(ORIGIN, ""))));
+            .formatted(RequestDeniedException.quote(String.valueOf(originOf(request)))));
   }
 
   static boolean isPreflight(HttpRequest request) {

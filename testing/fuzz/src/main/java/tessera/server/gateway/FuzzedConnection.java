@@ -38,7 +38,8 @@ import tessera.server.runtime.ServiceThread;
 final class FuzzedConnection {
   private static final Tokens TOKENS = new Tokens(new Secret(new byte[Secret.MIN_BYTES]));
   private static final SecurityConfig PERIMETER = new SecurityConfig(TOKENS, null, List.of());
-  private static final OriginPolicy ORIGINS = new OriginPolicy(List.of("https://*.example"), true);
+  private static final OriginPolicy ORIGINS =
+      new OriginPolicy(List.of("https://*.example"), true, false);
   private static final long YEAR_2100_MILLIS = 4_102_444_800_000L;
 
   static final String TOKEN =

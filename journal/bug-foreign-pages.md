@@ -1,0 +1,25 @@
+# Foreign pages got past the origin check
+
+## How it showed
+
+A site that pointed its own name at a server got 200, and any site could call the controls of `tessera dev`. Both still needed a token.
+
+## Cause
+
+`OriginPolicy` trusted any origin that matched the `Host` header, and `DevControls` checked none.
+
+## Fix
+
+A page counts as the server's own only over HTTPS, at an IP address or `localhost`, or at an advertised address. A browser's GET with a token and without an origin is judged by its `Host`. The controls accept only loopback origins and hosts.
+
+## Test
+
+`SecurityConfigTest.aNameThatASitePointsAtTheServerDoesNotMakeItsPageTheServersOwn`, `aForeignPageGetsNothingEvenWithAGoodToken` and `DevTest`.
+
+## Cost
+
+A page that is opened over plain HTTP, under a name that no server advertises, now needs `--allow-origin`.
+
+## What is left
+
+Such a site can still GET what needs no token: the page, `/healthz`, `/readyz` and the API's description.
