@@ -6,14 +6,17 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
-import tessera.app.State;
+import tessera.app.SizedState;
 import tessera.app.StateHash;
 
 /**
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan implements State {
+final class BerthPlan implements SizedState {
+  /** The heap that an empty plan takes. */
+  private static final int EMPTY_BYTES = 1 << 10;
+
   private final Calls calls = new Calls();
   private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls);
   private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls);
@@ -113,6 +116,29 @@ final class BerthPlan implements State {
   public byte[] toJson() {
     return PlanJson.write(
         berths.inOrder(), cranes.inOrder(), calls.inOrderOfId(), timeZone, jsonBytes);
+  }
+
+  /** A restored plan has a quarter to spare, and one that has shrunk may have more. */
+  @Override
+  public long memoryBytes() {
+    long arenas = (long) calls.arenaBytes() + berths.arenaBytes() + cranes.arenaBytes();
+    return EMPTY_BYTES
+        + Math.max(arenas, jsonBytes + jsonBytes / 4)
+        + (holds == null ? 0 : holds.memoryBytes());
+  }
+
+  /**
+   * A stored call takes less than three times the text that books it. Cancelling a call, or moving
+   * it in time, takes nothing.
+   */
+  @Override
+  public long growthBound(byte[] opsJson, long bytesBefore) {
+    for (Op op : Parser.ops(opsJson)) {
+      if (!(op instanceof Op.Cancel || (op instanceof Op.Amend amend && !amend.set().hasText()))) {
+        return 3L * opsJson.length;
+      }
+    }
+    return 0;
   }
 
   Calls calls() {

@@ -2,10 +2,12 @@ package tessera.berthplan;
 
 import static tessera.berthplan.Arena.NONE;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.RandomAccess;
 import tessera.app.StateHash;
 
 /**
@@ -54,6 +56,10 @@ final class Calls {
     return visits;
   }
 
+  int arenaBytes() {
+    return table.bytes().length;
+  }
+
   int prefetch() {
     return table.prefetch() + Prefetch.of(windows, 2 * size());
   }
@@ -87,13 +93,13 @@ final class Calls {
     Utf8Text vessel = nameAt(bytes, value + TEXTS);
     Utf8Text berth = nameAt(bytes, vessel.end());
     int craneCount = Bytes.getShort(bytes, value + CRANE_COUNT);
-    var cranes = new ArrayList<Utf8Text>(craneCount);
+    int[] craneOffsets = new int[craneCount];
     int at = berth.end();
     for (int i = 0; i < craneCount; i++) {
-      Utf8Text crane = nameAt(bytes, at);
-      cranes.add(crane);
-      at = crane.end();
+      craneOffsets[i] = at;
+      at = nameAt(bytes, at).end();
     }
+    var cranes = new PackedNames(bytes, craneOffsets);
     int fieldCount = bytes[value + FIELD_COUNT];
     List<CustomField> fields = fieldCount == 0 ? List.of() : new ArrayList<>(fieldCount);
     for (int i = 0; i < fieldCount; i++) {
@@ -195,5 +201,29 @@ final class Calls {
 
   private static Utf8Text nameAt(byte[] bytes, int at) {
     return new Utf8Text(bytes, at + 1, Byte.toUnsignedInt(bytes[at]));
+  }
+
+  /**
+   * Names that stay in their array. A plan's calls can name millions of cranes, and an object for
+   * each would take many times the plan's memory.
+   */
+  private static final class PackedNames extends AbstractList<Utf8Text> implements RandomAccess {
+    private final byte[] bytes;
+    private final int[] offsets;
+
+    PackedNames(byte[] bytes, int[] offsets) {
+      this.bytes = bytes;
+      this.offsets = offsets;
+    }
+
+    @Override
+    public Utf8Text get(int index) {
+      return nameAt(bytes, offsets[index]);
+    }
+
+    @Override
+    public int size() {
+      return offsets.length;
+    }
   }
 }

@@ -142,15 +142,19 @@ final class Draft {
     return new Change(slot, plan.calls().get(slot));
   }
 
+  /** An edit may amend one call thousands of times, so cranes that stay are not counted again. */
+  @SuppressWarnings("ReferenceEquality")
   private void write(Change change, @Nullable Call call) {
-    if (change.after != null) {
+    Call old = change.after;
+    boolean keepsCranes = old != null && call != null && old.cranes() == call.cranes();
+    if (old != null) {
       grownCalls--;
-      grownCallBytes -= PlanJson.bytesOf(change.after);
+      grownCallBytes -= keepsCranes ? PlanJson.bytesWithoutCranes(old) : PlanJson.bytesOf(old);
     }
     change.after = call;
     if (call != null) {
       grownCalls++;
-      grownCallBytes += PlanJson.bytesOf(call);
+      grownCallBytes += keepsCranes ? PlanJson.bytesWithoutCranes(call) : PlanJson.bytesOf(call);
     }
   }
 

@@ -51,6 +51,10 @@ final class Equipment {
     return new StateHash(hashHigh, hashLow);
   }
 
+  int arenaBytes() {
+    return pieces.bytes().length;
+  }
+
   int prefetch() {
     return pieces.prefetch();
   }

@@ -101,13 +101,16 @@ final class EquipmentDraft {
    * Checks that each call's equipment is free during its window, both in the draft and in the plan.
    */
   Optional<Rejection> checkOverlaps(List<Call> written, Calls calls, BitSet superseded) {
-    TimeReservations claims = written.size() > 1 ? new TimeReservations() : null;
+    TimeReservations<Utf8Text> claims = written.size() > 1 ? new TimeReservations<>() : null;
     for (Call call : written) {
       for (int i = 0; i < call.needs(equipment.kind()); i++) {
         Utf8Text name = call.piece(equipment.kind(), i);
-        Call other = claims == null ? null : claims.claim(name, call);
-        if (other != null) {
-          return Rejections.overlap(call, equipment.kind(), name, other);
+        if (claims != null) {
+          Call other = claims.overlapping(name, call);
+          if (other != null) {
+            return Rejections.overlap(call, equipment.kind(), name, other);
+          }
+          claims.add(name, call);
         }
         int holder = equipment.firstHolder(name, call.start(), call.end(), superseded);
         if (holder != NONE) {

@@ -1,12 +1,7 @@
 package tessera.berthplan;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -22,9 +17,20 @@ import tessera.app.Rejection;
  * board.
  */
 final class Holds {
+  /** The heap that a call takes in a footprint, beside its texts. */
+  private static final int CALL_BYTES = 320;
+
+  /** The same for each crane of a call. */
+  private static final int CRANE_BYTES = 12;
+
   private final Set<Utf8Text> ids = new HashSet<>();
   private final Set<EditFootprint.Piece> equipped = new HashSet<>();
-  private final Map<EditFootprint.Piece, List<Call>> windows = new HashMap<>();
+
+  // A part may want a window that it vacates, so the two kinds are kept apart.
+  private final TimeReservations<EditFootprint.Piece> vacated = new TimeReservations<>();
+  private final TimeReservations<EditFootprint.Piece> wanted = new TimeReservations<>();
+
+  private long footprintBytes;
   private SizeDelta reserved = SizeDelta.NONE;
   private boolean holdsTimeZone;
   private int count;
@@ -33,32 +39,31 @@ final class Holds {
     return count;
   }
 
+  /** Returns the heap that the footprints take, and that the parts will add to the plan. */
+  long memoryBytes() {
+    return footprintBytes + reserved.bytes();
+  }
+
   void add(EditFootprint part) {
     count++;
+    footprintBytes += memoryOf(part.before()) + memoryOf(part.after());
     holdsTimeZone |= part.setsTimeZone();
     reserved = reserved.plus(part.peak(), 1);
     ids.addAll(part.ids());
     equipped.addAll(part.equipped());
-    forEachWindow(
-        part,
-        (piece, call) -> windows.computeIfAbsent(piece, unused -> new ArrayList<>(2)).add(call));
+    forEachWindow(part.before(), vacated::add);
+    forEachWindow(part.after(), wanted::add);
   }
 
   void remove(EditFootprint part) {
     count--;
+    footprintBytes -= memoryOf(part.before()) + memoryOf(part.after());
     holdsTimeZone &= !part.setsTimeZone();
     reserved = reserved.plus(part.peak(), -1);
     part.ids().forEach(ids::remove);
     part.equipped().forEach(equipped::remove);
-    forEachWindow(
-        part,
-        (piece, call) -> {
-          List<Call> held = requireNonNull(windows.get(piece));
-          held.remove(call);
-          if (held.isEmpty()) {
-            windows.remove(piece);
-          }
-        });
+    forEachWindow(part.before(), vacated::remove);
+    forEachWindow(part.after(), wanted::remove);
   }
 
   Optional<Rejection> collision(EditFootprint edit, BerthPlan plan) {
@@ -68,7 +73,7 @@ final class Holds {
       }
     }
     for (EditFootprint.Piece piece : edit.equipped()) {
-      if (equipped.contains(piece) || windows.containsKey(piece)) {
+      if (equipped.contains(piece) || vacated.has(piece) || wanted.has(piece)) {
         return Rejections.held(piece.toString());
       }
     }
@@ -89,19 +94,24 @@ final class Holds {
   }
 
   private boolean isTaken(EditFootprint.Piece piece, Call call) {
-    for (Call held : windows.getOrDefault(piece, List.of())) {
-      if (held.overlaps(call)) {
-        return true;
-      }
-    }
-    return false;
+    return vacated.overlapping(piece, call) != null || wanted.overlapping(piece, call) != null;
   }
 
   private static void forEachWindow(
-      EditFootprint part, BiConsumer<EditFootprint.Piece, Call> action) {
-    for (List<Call> calls : List.of(part.before(), part.after())) {
-      calls.forEach(
-          call -> EditFootprint.Piece.neededBy(call).forEach(piece -> action.accept(piece, call)));
+      List<Call> calls, BiConsumer<EditFootprint.Piece, Call> action) {
+    for (Call call : calls) {
+      EditFootprint.Piece.neededBy(call).forEach(piece -> action.accept(piece, call));
     }
+  }
+
+  private static long memoryOf(List<Call> calls) {
+    long bytes = 0;
+    for (Call call : calls) {
+      bytes += CALL_BYTES + call.textBytes() + (long) CRANE_BYTES * call.cranes().size();
+      for (CustomField field : call.fields()) {
+        bytes += CALL_BYTES / 4 + field.textBytes();
+      }
+    }
+    return bytes;
   }
 }

@@ -53,6 +53,10 @@ sealed interface Op {
     /** This is outside the range of {@link Limits#MAX_INTEGER}, so no edit can give it. */
     static final long ABSENT = Long.MIN_VALUE;
 
+    boolean hasText() {
+      return vessel != null || berth != null || cranes != null || note != null || fields != null;
+    }
+
     Call over(Call call, long seq) {
       return new Call(
           call.id(),

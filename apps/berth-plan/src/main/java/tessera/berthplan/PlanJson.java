@@ -72,11 +72,19 @@ final class PlanJson {
   }
 
   static int bytesOf(Call call) {
-    int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
-    for (int i = 0; i < call.cranes().size(); i++) {
-      bytes += bytesOfEquipment(call.cranes().get(i));
+    return bytesWithoutCranes(call) + bytesOfCranes(call.cranes());
+  }
+
+  static int bytesOfCranes(List<Utf8Text> cranes) {
+    int bytes = cranes.isEmpty() ? 0 : -",".length();
+    for (int i = 0; i < cranes.size(); i++) {
+      bytes += bytesOfEquipment(cranes.get(i));
     }
-    bytes -= call.cranes().isEmpty() ? 0 : ",".length();
+    return bytes;
+  }
+
+  static int bytesWithoutCranes(Call call) {
+    int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
     bytes += JsonStrings.bytesOf(call.vessel()) + JsonStrings.bytesOf(call.berth());
     bytes += JsonStrings.bytesOf(call.note()) + bytesOf(call.fields());
     return bytes + bytesOf(call.start()) + bytesOf(call.end()) + bytesOf(call.version());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.app.BadInputException;
+import tessera.app.Hold;
 import tessera.app.Rejection;
 
 /** Tests the berth plan's rules with examples. JSON is written here with single quotes. */
@@ -258,6 +260,39 @@ class BerthPlanTest {
 
     assertThat(edit("{'op':'equip','timeZone':''}")).isEqualTo(Rejection.HELD);
     assertThat(edit("{'op':'equip','addBerths':['B3']}")).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void largePartsAreHeldBesideEachOtherInLittleTime() {
+    String cranes = many(40, i -> "'" + i + "'");
+    String call = "'%d':{'id':'%<d','berth':'B','cranes':[%s],'start':%d,'end':%d}";
+    String calls = many(10_000, i -> call.formatted(i, cranes, i, i + 1));
+    plan = create("{'berths':['B'],'cranes':[" + cranes + "],'calls':{" + calls + "}}");
+    var threads = ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadCpuTime();
+    var first = (Hold) plan.hold(json("[" + many(5_000, i -> amend("" + i, "")) + "]"));
+    long firstNanos = threads.getCurrentThreadCpuTime() - before;
+
+    var second = (Hold) plan.hold(json("[" + many(5_000, i -> amend("" + (5_000 + i), "")) + "]"));
+    long secondNanos = threads.getCurrentThreadCpuTime() - before - firstNanos;
+
+    assertThat(secondNanos).isLessThan(10 * firstNanos);
+    first.apply(1);
+    assertThat(edit(book("new", "B", 9_999, 10_001))).isEqualTo(Rejection.HELD);
+    second.release();
+  }
+
+  @Test
+  void anEditGrowsThePlanByNoMoreThanItsBound() {
+    byte[] ops = json("[" + many(1_000, i -> book("" + i, "B1", i, i + 1)) + "]");
+    long before = plan.memoryBytes();
+    long bound = plan.growthBound(ops, before);
+
+    plan.apply(ops, Limits.MAX_INTEGER);
+
+    assertThat(plan.memoryBytes() - before).isBetween((long) ops.length, bound);
+    assertThat(plan.growthBound(json("[" + cancel("1") + "," + amend("2", "'end':9") + "]"), 0))
+        .isZero();
   }
 
   private String edit(String... ops) {

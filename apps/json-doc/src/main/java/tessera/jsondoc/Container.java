@@ -49,6 +49,11 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
   }
 
   @Override
+  public int values() {
+    return 1 + entries.values;
+  }
+
+  @Override
   public int depth() {
     return 1 + entries.depth;
   }

@@ -5,7 +5,7 @@ import java.util.Optional;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
-import tessera.app.State;
+import tessera.app.SizedState;
 import tessera.app.StateHash;
 
 /**
@@ -13,11 +13,17 @@ import tessera.app.StateHash;
  * the values that it locks and on the space that is left. A hold therefore keeps the patch's locks
  * and reserves its peak growth.
  */
-final class Document implements State {
+final class Document implements SizedState {
   /** The largest document, in the units of {@link Value#size}. */
   static final int MAX_SIZE = 16 << 20;
 
   static final int MAX_DEPTH = 64;
+
+  /** The heap that a value's objects take, beyond what {@link Value#size} charges for it. */
+  private static final int OBJECT_BYTES = 200;
+
+  /** The most heap that a unit of {@link Value#size} stands for, as in an array of zeros. */
+  private static final int MAX_BYTES_PER_UNIT = 1 + OBJECT_BYTES / Value.OVERHEAD_BYTES;
 
   private final LockTable locks = new LockTable();
   private Value root;
@@ -40,10 +46,9 @@ final class Document implements State {
 
   @Override
   public HoldAttempt hold(byte[] opsJson) {
-    List<Op> ops = Parser.patch(opsJson);
-    var draft = new Draft(root, ops);
+    var draft = new Draft(root, Parser.patch(opsJson));
     Optional<Rejection> rejection = collision(draft).or(draft::rejection);
-    return rejection.isPresent() ? rejection.get() : new HeldPatch(ops, draft);
+    return rejection.isPresent() ? rejection.get() : new HeldPatch(opsJson.clone(), draft);
   }
 
   @Override
@@ -56,10 +61,48 @@ final class Document implements State {
     return root.toJson();
   }
 
+  /** A copy shares its original's memory only until the document is restored, so both count. */
+  @Override
+  public long memoryBytes() {
+    return memoryOf(root) + MAX_BYTES_PER_UNIT * heldGrowth;
+  }
+
+  @Override
+  public long growthBound(byte[] opsJson, long bytesBefore) {
+    long most = Math.max(bytesBefore, (long) MAX_BYTES_PER_UNIT * MAX_SIZE);
+    long bytes = bytesBefore;
+    long copies = 0;
+    for (Op op : Parser.patch(opsJson)) {
+      if (op instanceof Op.Add add) {
+        bytes += memoryOf(add.path()) + memoryOf(add.value());
+      } else if (op instanceof Op.Replace replace) {
+        bytes += memoryOf(replace.value());
+      } else if (op instanceof Op.Move move) {
+        bytes += memoryOf(move.path());
+      } else if (op instanceof Op.Copy copy) {
+        bytes += memoryOf(copy.path());
+        copies++;
+      }
+    }
+    // Each copy may double the document.
+    for (; copies > 0 && bytes < most; copies--) {
+      bytes = Math.min(most, 2 * bytes);
+    }
+    return bytes - bytesBefore;
+  }
+
+  private static long memoryOf(Value value) {
+    return value.size() + (long) OBJECT_BYTES * value.values();
+  }
+
+  private static long memoryOf(Pointer path) {
+    return Scalar.quote(path.text()).length;
+  }
+
   private Optional<Rejection> collision(Draft draft) {
     for (Lock lock : draft.locks()) {
       if (locks.collidesWith(lock)) {
-        return held(lock.place().toString());
+        return held(Pointer.quote(lock.place()));
       }
     }
     long peak = root.size() + draft.peakGrowth();
@@ -73,16 +116,16 @@ final class Document implements State {
 
   /**
    * A held patch. It does not keep its draft, which would retain a whole old version of the
-   * document.
+   * document. Nor does it keep its parsed operations, which can take a hundred times their text.
    */
   private final class HeldPatch implements Hold {
-    private final List<Op> ops;
+    private final byte[] opsJson;
     private final List<Lock> held;
     private final long growth;
     private final long shrinkage;
 
-    HeldPatch(List<Op> ops, Draft draft) {
-      this.ops = ops;
+    HeldPatch(byte[] opsJson, Draft draft) {
+      this.opsJson = opsJson;
       held = draft.locks();
       growth = draft.peakGrowth();
       shrinkage = Math.max(0, -draft.growth());
@@ -94,7 +137,7 @@ final class Document implements State {
     @Override
     public void apply(long seq) {
       release();
-      var draft = new Draft(root, ops);
+      var draft = new Draft(root, Parser.patch(opsJson));
       if (draft.rejection().isPresent()) {
         throw new IllegalStateException("a held patch does not apply: " + draft.rejection().get());
       }

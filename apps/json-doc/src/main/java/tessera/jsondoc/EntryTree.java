@@ -25,6 +25,7 @@ final class EntryTree {
   private final EntryTree right;
 
   final int count;
+  final int values;
   final int depth;
   final long size;
   final long high;
@@ -40,7 +41,7 @@ final class EntryTree {
   private EntryTree() {
     left = right = this;
     entry = Entry.element(Scalar.NULL);
-    count = depth = 0;
+    count = values = depth = 0;
     size = high = low = 0;
     power = 1;
   }
@@ -50,6 +51,7 @@ final class EntryTree {
     this.entry = entry;
     this.right = right;
     count = left.count + 1 + right.count;
+    values = left.values + entry.value().values() + right.values;
     depth = Math.max(entry.value().depth(), Math.max(left.depth, right.depth));
     size = left.size + entry.size() + right.size;
     StateHash term = entry.term();

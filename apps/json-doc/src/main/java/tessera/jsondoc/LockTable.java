@@ -25,13 +25,13 @@ final class LockTable {
   }
 
   boolean collidesWith(Lock lock) {
-    String place = lock.place().text();
+    String place = lock.place();
     return overlaps(written, place) || (lock.writes() && overlaps(read, place));
   }
 
   private void count(Lock lock, int change) {
     (lock.writes() ? written : read)
-        .merge(lock.place().text(), change, (old, more) -> old + more == 0 ? null : old + more);
+        .merge(lock.place(), change, (old, more) -> old + more == 0 ? null : old + more);
   }
 
   private static boolean overlaps(NavigableMap<String, Integer> places, String place) {

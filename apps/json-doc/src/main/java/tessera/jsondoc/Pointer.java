@@ -91,7 +91,7 @@ record Pointer(String text, List<String> tokens) {
    * Quotes a path for a message. A long one is truncated, because a rejection is remembered for
    * minutes.
    */
-  private static String quote(String text) {
+  static String quote(String text) {
     return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARS
         ? '"' + text + '"'
         : '"' + text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARS)) + "...\"";

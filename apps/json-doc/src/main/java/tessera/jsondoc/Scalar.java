@@ -47,6 +47,11 @@ record Scalar(byte[] text, StateHash hash) implements Value {
   }
 
   @Override
+  public int values() {
+    return 1;
+  }
+
+  @Override
   public int depth() {
     return 0;
   }

@@ -22,6 +22,9 @@ sealed interface Value permits Scalar, Container {
    */
   long size();
 
+  /** Counts this value and all values inside it. One that was copied counts at each place. */
+  int values();
+
   /** Returns how deeply containers are nested in this value. */
   int depth();
 

@@ -2,10 +2,13 @@ package tessera.jsondoc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.BadInputException;
 import tessera.app.Hold;
 import tessera.app.Rejection;
+import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.kit.AppCheck;
 
@@ -81,6 +86,43 @@ class JsonAppTest {
 
     assertThat(app.create(Arrays.toString(arrays[0]).getBytes(UTF_8)).hash())
         .isNotEqualTo(app.create(Arrays.toString(arrays[1]).getBytes(UTF_8)).hash());
+  }
+
+  @Test
+  void copiesCountAsTheMemoryThatTheyTakeAfterARestore() {
+    var state = (SizedState) app.create("{\"a\":[0,0,0,0]}".getBytes(UTF_8));
+    String copies =
+        IntStream.range(0, 12)
+            .mapToObj(i -> "{\"op\":\"copy\",\"from\":\"\",\"path\":\"/c" + i + "\"}")
+            .collect(joining(",", "[", "]"));
+    long before = state.memoryBytes();
+    long bound = state.growthBound(copies.getBytes(UTF_8), before);
+
+    assertThat(state.apply(copies.getBytes(UTF_8), 1)).isEmpty();
+
+    assertThat(state.memoryBytes())
+        .isBetween(before << 12, before + bound)
+        .isEqualTo(((SizedState) app.restore(state.toJson())).memoryBytes());
+  }
+
+  /** Parsed, these patches take over 300 MB. */
+  @Test
+  void aHeldPatchTakesLittleMoreMemoryThanItsText() {
+    String zeros = "[" + "0,".repeat(50_000) + "0]";
+    State state = app.create(zeros.getBytes(UTF_8));
+    byte[] patch = ("[{\"op\":\"test\",\"path\":\"\",\"value\":" + zeros + "}]").getBytes(UTF_8);
+    long before = liveBytes();
+
+    var holds = IntStream.range(0, 40).mapToObj(i -> (Hold) state.hold(patch)).toList();
+
+    assertThat(liveBytes() - before).isLessThan(100 << 20);
+    holds.forEach(hold -> hold.apply(1));
+  }
+
+  private static long liveBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   @Test
