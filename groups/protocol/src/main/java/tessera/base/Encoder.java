@@ -18,6 +18,8 @@ public final class Encoder {
   static final VarHandle FIXED64 =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
+
   private byte[] buffer;
   private int size;
 
@@ -102,8 +104,18 @@ public final class Encoder {
     if (buffer.length - size < bytes) {
       // The extra room avoids copying a large field, such as a board's state, a second time when
       // more fields follow it.
-      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + bytes / 8 + 16));
+      buffer = Arrays.copyOf(buffer, grownLength(buffer.length, size, bytes, bytes / 8 + 16));
     }
+  }
+
+  /**
+   * Returns the next length of an array that must take {@code bytes} more than its {@code size}.
+   * Doubling must not overflow, or each later write would copy the whole array.
+   */
+  public static int grownLength(int length, int size, int bytes, int spare) {
+    long needed = (long) size + bytes;
+    Invariants.invariant(needed <= MAX_ARRAY_BYTES, "what is encoded fits in an array");
+    return (int) Math.min(MAX_ARRAY_BYTES, Math.max(2L * length, needed + spare));
   }
 
   /**

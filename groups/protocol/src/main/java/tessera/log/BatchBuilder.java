@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 import tessera.log.LedgerOperation.Kind;
 
 /**
@@ -183,7 +184,7 @@ final class BatchBuilder {
 
   private void reserve(int bytes) {
     if (buffer.length - size < bytes) {
-      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes));
+      buffer = Arrays.copyOf(buffer, Encoder.grownLength(buffer.length, size, bytes, 0));
     }
   }
 
