@@ -31,7 +31,7 @@ final class BackupReader {
     } else {
       reads.whenCurrent(
           answer,
-          now -> now.accept(export instanceof BackupRequest.Copy ? board.show() : mark(board)));
+          export instanceof BackupRequest.Copy ? reads::show : now -> now.accept(mark(board)));
     }
   }
 

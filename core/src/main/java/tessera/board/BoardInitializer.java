@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.app.App;
+import tessera.app.SizedState;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.board.history.EditHistory;
@@ -31,6 +32,7 @@ final class BoardInitializer {
   private final ChangePublisher publisher;
   private final EditHistory history;
   private final CommitParticipant participant;
+  private final BoardAccount account;
   private final BoardResources resources;
   private final Runnable onBegun;
 
@@ -39,18 +41,23 @@ final class BoardInitializer {
 
   private boolean isMessageUnderWay;
 
+  /** The memory of the first state, or -1 until it is known. */
+  private long firstBytes = -1;
+
   /** The listener is called when the board has been created, or has begun to wait for an upload. */
   BoardInitializer(
       StateMachineHolder holder,
       ChangePublisher publisher,
       EditHistory history,
       CommitParticipant participant,
+      BoardAccount account,
       BoardResources resources,
       Runnable onBegun) {
     this.holder = holder;
     this.publisher = publisher;
     this.history = history;
     this.participant = participant;
+    this.account = account;
     this.resources = resources;
     this.onBegun = onBegun;
   }
@@ -60,9 +67,30 @@ final class BoardInitializer {
   }
 
   void create(BoardMessage.Create create, Group group) {
-    if (!isBegun() && !isMessageUnderWay) {
+    if (isBegun() || isMessageUnderWay) {
+      return;
+    }
+    boolean isFirstTry = firstBytes < 0;
+    firstBytes = isFirstTry ? bytesOf(create) : firstBytes;
+    if (firstBytes == 0 || account.reserveNew(firstBytes)) {
       isMessageUnderWay = true;
       group.multicast(create.toBytes());
+    } else if (isFirstTry) {
+      resources.counters().overloads().increment();
+      LOG.warn("board {} is not made until its servers have the memory for it", create.name());
+    }
+  }
+
+  /** A restore and the directory never wait, and an app's failure is reported on delivery. */
+  private long bytesOf(BoardMessage.Create create) {
+    try {
+      return RestoreUpload.awaitedBy(create) == null
+              && resources.apps().named(create.app()).create(create.initJson())
+                  instanceof SizedState state
+          ? BoardAccount.bytesOfNew(state)
+          : 0;
+    } catch (RuntimeException e) {
+      return 0;
     }
   }
 
@@ -76,7 +104,7 @@ final class BoardInitializer {
   }
 
   void onCreate(BoardMessage.Create create) {
-    isMessageUnderWay = false;
+    onGivenUp();
     if (isBegun()) {
       return;
     }
@@ -117,6 +145,7 @@ final class BoardInitializer {
 
   /** Allows the first message to be sent again, since it may now never be delivered. */
   void onGivenUp() {
+    account.release(isMessageUnderWay ? firstBytes : 0);
     isMessageUnderWay = false;
   }
 
@@ -129,6 +158,6 @@ final class BoardInitializer {
 
   void restore(Decoder in) {
     upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
-    isMessageUnderWay = false;
+    onGivenUp();
   }
 }

@@ -2,6 +2,7 @@ package tessera.board;
 
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
+import tessera.board.history.HistoryBudget;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.log.Log;
@@ -16,4 +17,6 @@ record BoardResources(
     MajorityClock majorityClock,
     StepSender stepSender,
     BoardCounters counters,
-    SerializedStateCache stateCache) {}
+    BoardMemory memory,
+    HistoryBudget historyBudget,
+    SnapshotPacer snapshots) {}

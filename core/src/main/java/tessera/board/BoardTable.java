@@ -14,6 +14,7 @@ import tessera.app.App;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
+import tessera.board.history.HistoryBudget;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.group.api.Group;
@@ -37,6 +38,7 @@ public final class BoardTable {
       Log log,
       Liveness liveness,
       StepSender stepSender,
+      long heapBytes,
       Clock clock,
       Metrics metrics) {
     this.statusCounts = new ReplicaStatusCounts(metrics);
@@ -49,7 +51,9 @@ public final class BoardTable {
             new MajorityClock(liveness, clock),
             stepSender,
             BoardCounters.in(metrics),
-            new SerializedStateCache());
+            new BoardMemory(heapBytes, liveness, clock, metrics, this::forgetOldOutcomes),
+            new HistoryBudget(heapBytes),
+            new SnapshotPacer(heapBytes, clock));
   }
 
   /** Creates the board for a group replica that has just been opened. */
@@ -98,6 +102,10 @@ public final class BoardTable {
   /** The listener is called after a board has left the table. */
   public void addCloseListener(Consumer<GroupId> listener) {
     closeListeners.add(listener);
+  }
+
+  private void forgetOldOutcomes() {
+    List.copyOf(byId.values()).forEach(Board::forgetOldOutcomes);
   }
 
   private void tellListeners(Board board) {

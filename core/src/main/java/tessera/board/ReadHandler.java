@@ -1,6 +1,9 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,35 +15,70 @@ import tessera.board.history.BoardCounters;
 import tessera.board.history.EditHistory;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.TimestampQueue;
+import tessera.runtime.Clock;
 
 /** Answers reads of a board's state and of its history. */
 final class ReadHandler {
   /** Beyond this many reads that wait for the group or the disk, new ones are refused. */
   static final int MAX_WAITING = 4_096;
 
+  /** A request that has waited this long for its turn to read the history is refused. */
+  private static final long HISTORY_PATIENCE_NANOS = SECONDS.toNanos(3);
+
   /** A read that waits for the holds that were made up to the given logical time. */
   private record BehindHolds(long id, long clock, Consumer<Consumer<Answer>> then) {}
 
   private final Board board;
   private final EditHistory history;
+  private final Clock clock;
   private final BoardCounters counters;
   private final Map<Long, Consumer<Answer>> waiting = new LinkedHashMap<>();
   private final ArrayDeque<BehindHolds> behindHolds = new ArrayDeque<>(0);
+  private List<Runnable> awaitingShow = List.of();
   private long lastId;
 
-  ReadHandler(Board board, EditHistory history, BoardCounters counters) {
+  ReadHandler(Board board, EditHistory history, Clock clock, BoardCounters counters) {
+    this.clock = clock;
     this.board = board;
     this.history = history;
     this.counters = counters;
   }
 
   void read(Request.Read read, Consumer<Answer> answer) {
-    if (read.atLeast().isPresent()) {
-      boolean farEnough = board.seq() >= read.atLeast().getAsLong();
-      answer.accept(farEnough ? board.show() : board.refusal());
-    } else {
-      whenCurrent(answer, current -> current.accept(board.show()));
+    if (read.atLeast().isEmpty()) {
+      whenCurrent(answer, this::show);
+    } else if (board.seq() < read.atLeast().getAsLong()) {
+      answer.accept(board.refusal());
+    } else if (board.mayShowNow()) {
+      answer.accept(board.show());
+    } else if (admit(answer)) {
+      long id = lastId;
+      show(result -> finish(id, result));
     }
+  }
+
+  /** Answers an admitted read with the present state or, if it must wait, with a later one. */
+  void show(Consumer<Answer> answer) {
+    if (board.mayShowNow()) {
+      answer.accept(board.show());
+      return;
+    }
+    long seq = board.seq();
+    if (awaitingShow.isEmpty()) {
+      awaitingShow = new ArrayList<>();
+    }
+    awaitingShow.add(
+        () ->
+            answer.accept(
+                board.canAnswer() && !board.isSealed() && board.seq() >= seq
+                    ? board.show()
+                    : board.refusal()));
+  }
+
+  void onTurnToShow() {
+    List<Runnable> due = awaitingShow;
+    awaitingShow = List.of();
+    due.forEach(Runnable::run);
   }
 
   /**
@@ -138,11 +176,20 @@ final class ReadHandler {
       finish(id, board.refusal());
     } else if (count <= 0) {
       finish(id, new Answer.Edits(List.of()));
+    } else if (history.isCrowded()) {
+      refusePage(id);
     } else {
+      long deadlineNanos = clock.nanos() + HISTORY_PATIENCE_NANOS;
       history.read(
           board.name(),
           after,
           count,
+          () -> {
+            if (clock.nanos() > deadlineNanos) {
+              refusePage(id);
+            }
+            return waiting.containsKey(id);
+          },
           events -> {
             if (!board.canAnswer()) {
               finish(id, board.refusal());
@@ -156,6 +203,11 @@ final class ReadHandler {
   /** Counts the edits that follow this {@code seq} without a gap. */
   private long editsAfter(long seq) {
     return Math.min(board.seq(), history.jumps().nextGapFrom(seq)) - seq;
+  }
+
+  private void refusePage(long id) {
+    counters.overloads().increment();
+    finish(id, BoardRefusals.overloaded("too many reads of history await this server"));
   }
 
   void close() {

@@ -10,10 +10,11 @@ import tessera.board.machine.BoardStateMachine;
 
 /**
  * Holds a board's {@link BoardStateMachine}, which a restore replaces, and keeps the server's
- * metrics in step with it.
+ * metrics and its account of memory in step with it.
  */
 final class StateMachineHolder {
   private final BoardCounters counters;
+  private final BoardAccount account;
   private @Nullable BoardStateMachine machine;
   private long deliveries;
 
@@ -21,7 +22,8 @@ final class StateMachineHolder {
   private int countedOutcomes;
   private int countedOpen;
 
-  StateMachineHolder(BoardCounters counters) {
+  StateMachineHolder(BoardCounters counters, BoardAccount account) {
+    this.account = account;
     this.counters = counters;
   }
 
@@ -35,6 +37,7 @@ final class StateMachineHolder {
 
   void replace(@Nullable BoardStateMachine next) {
     machine = next;
+    account.onReplaced(next);
     countOutcomes(next == null ? 0 : next.dedupTable().entries());
   }
 
@@ -47,6 +50,7 @@ final class StateMachineHolder {
     counters.rejected().add(answer instanceof Answer.Rejected ? 1 : 0);
     counters.forgotten().add(here.dedupTable().takeForgotten());
     countOutcomes(here.dedupTable().entries());
+    account.onChanged();
     return answer;
   }
 
@@ -60,6 +64,7 @@ final class StateMachineHolder {
   }
 
   void close() {
+    account.onReplaced(null);
     countOutcomes(0);
     countOpen(0);
   }

@@ -65,6 +65,14 @@ final class ReplayLog {
     return hash;
   }
 
+  int baseBytes() {
+    return baseJson.length;
+  }
+
+  long stepBytes() {
+    return stepBytes;
+  }
+
   boolean isLong() {
     return stepBytes >= budgetBytes();
   }

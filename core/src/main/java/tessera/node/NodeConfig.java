@@ -17,6 +17,7 @@ import tessera.log.LogSettings;
  *     include this one
  * @param secret the cluster's secret, from which the links derive their keys
  * @param apps the kinds of board that clients may create
+ * @param heapBytes the size of the heap, which limits what its boards may take
  */
 public record NodeConfig(
     ServerId name,
@@ -27,7 +28,11 @@ public record NodeConfig(
     List<App> apps,
     LogSettings log,
     GroupSettings groups,
-    FleetSettings fleet) {
+    FleetSettings fleet,
+    long heapBytes) {
+
+  /** The largest heap that a server takes unless it is told otherwise. */
+  private static final long DEFAULT_HEAP_BYTES = 4L << 30;
 
   public NodeConfig {
     seeds = seeds.stream().distinct().toList();
@@ -46,12 +51,30 @@ public record NodeConfig(
     this(name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT);
   }
 
+  public NodeConfig(
+      ServerId name,
+      Address advertised,
+      String zone,
+      List<Address> seeds,
+      byte[] secret,
+      List<App> apps,
+      LogSettings log,
+      GroupSettings groups,
+      FleetSettings fleet) {
+    this(name, advertised, zone, seeds, secret, apps, log, groups, fleet, DEFAULT_HEAP_BYTES);
+  }
+
   /** Returns the settings that the group layer needs. */
   public GroupNodeConfig forGroupNode() {
     return new GroupNodeConfig(name, advertised, secret, log, groups);
   }
 
   public NodeConfig with(FleetSettings other) {
-    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, other);
+    return new NodeConfig(
+        name, advertised, zone, seeds, secret, apps, log, groups, other, heapBytes);
+  }
+
+  public NodeConfig withHeap(long bytes) {
+    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, bytes);
   }
 }

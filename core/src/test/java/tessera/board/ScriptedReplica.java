@@ -46,11 +46,14 @@ final class ScriptedReplica implements Group {
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   final TreeMap<Long, byte[]> logged = new TreeMap<>();
+  Metrics metrics;
   BoardTable boards;
   Board board;
+  long heapBytes = 4L << 30;
   boolean hasRoom = true;
   Traffic traffic = Traffic.LIGHT;
 
+  private GroupId id = new GroupId(7);
   private Status status = Status.MEMBER;
   private View view = View.NONE;
   private Roster roster = new Roster(List.of(A, B, C));
@@ -73,17 +76,48 @@ final class ScriptedReplica implements Group {
     return replica;
   }
 
+  /** A board named north of the {@link BallastApp}, on a server with this heap. */
+  static ScriptedReplica ofBallast(long heapBytes) {
+    var replica = new ScriptedReplica();
+    replica.heapBytes = heapBytes;
+    replica.restart();
+    replica.installView();
+    replica.board.create("north", "ballast", "0".getBytes(UTF_8));
+    replica.deliverAll();
+    return replica;
+  }
+
+  /** Opens another group on the same server. Its board is not yet created. */
+  ScriptedReplica neighbour() {
+    var other = new ScriptedReplica();
+    other.id = new GroupId(id.number() + boards.all().size());
+    other.board = boards.open(other);
+    other.installView();
+    return other;
+  }
+
+  long metric(String name) {
+    return metrics.all().stream()
+        .filter(metric -> metric.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .value()
+        .getAsLong();
+  }
+
   /** Starts a blank board on the same disk. */
   void restart() {
+    metrics = new Metrics();
     boards =
         new BoardTable(
             A,
-            List.of(new TallyApp()),
+            List.of(new TallyApp(), new BallastApp()),
             notes,
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
+            heapBytes,
             clock,
-            new Metrics());
+            metrics);
     board = boards.open(this);
   }
 
@@ -230,7 +264,7 @@ final class ScriptedReplica implements Group {
 
   @Override
   public GroupId id() {
-    return new GroupId(7);
+    return id;
   }
 
   @Override

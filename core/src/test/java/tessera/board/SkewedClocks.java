@@ -14,6 +14,8 @@ import tessera.runtime.Clock;
  */
 final class SkewedClocks implements Liveness {
   final Map<ServerId, Long> skewMillis = new HashMap<>();
+  final Map<ServerId, Long> headrooms = new HashMap<>();
+  long announcedHeadroom;
   private final Clock clock;
 
   SkewedClocks(Clock clock) {
@@ -64,6 +66,16 @@ final class SkewedClocks implements Liveness {
   @Override
   public boolean isOverdue(ServerId server) {
     return false;
+  }
+
+  @Override
+  public void announceHeadroom(long headroom) {
+    announcedHeadroom = headroom;
+  }
+
+  @Override
+  public long headroom(ServerId server) {
+    return headrooms.getOrDefault(server, 0L);
   }
 
   @Override

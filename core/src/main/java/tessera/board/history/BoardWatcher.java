@@ -16,7 +16,8 @@ import tessera.group.api.Group;
  *
  * <p>A busy board advances during every read of its history, so a watcher that read until it had
  * caught up would never finish. Instead it reads only up to the {@code seq} at which it began, and
- * buffers later deliveries in a backlog.
+ * buffers later deliveries in a backlog. If the server has no room for that, it reads those from
+ * the history too.
  */
 public final class BoardWatcher {
   /** A watcher whose backlog outgrows this is given a snapshot instead. */
@@ -30,17 +31,22 @@ public final class BoardWatcher {
   private enum Simple implements Phase {
     /** The call that created the watcher has not yet returned. */
     NEW,
-    /** The replica may not answer, or is behind the watcher. */
+    /** The replica may not answer, is behind the watcher, or has to wait to make a snapshot. */
     WAITING,
     LIVE,
     ENDED
   }
 
   private static final class CatchUp implements Phase {
-    final long throughSeq;
+    long throughSeq;
     final ArrayDeque<Event.View> views;
-    final List<Event> backlog = new ArrayList<>();
+    List<Event> backlog = new ArrayList<>();
     long backlogBytes;
+
+    /** The size of all deliveries since the catch-up began, in the backlog or not. */
+    long deliveredBytes;
+
+    Runnable withdrawRead = () -> {};
 
     CatchUp(long throughSeq, List<Event.View> views) {
       this.throughSeq = throughSeq;
@@ -81,13 +87,13 @@ public final class BoardWatcher {
 
   void start() {
     if (phase == Simple.NEW) {
-      phase = Simple.WAITING;
+      enter(Simple.WAITING);
       reconsider();
     }
   }
 
   void end() {
-    phase = Simple.ENDED;
+    enter(Simple.ENDED);
   }
 
   /** Ends the stream, because the replica is gone. */
@@ -101,7 +107,7 @@ public final class BoardWatcher {
   void onStateReplaced() {
     needsSnapshot = true;
     if (isRunning()) {
-      phase = Simple.WAITING;
+      enter(Simple.WAITING);
       reconsider();
     }
   }
@@ -112,7 +118,7 @@ public final class BoardWatcher {
       return;
     }
     if (!board.canAnswer()) {
-      phase = Simple.WAITING;
+      enter(Simple.WAITING);
       return;
     }
     if (phase == Simple.WAITING && board.seq() >= seq) {
@@ -121,7 +127,7 @@ public final class BoardWatcher {
         sendSnapshot();
       } else {
         var catchUp = new CatchUp(board.seq(), recentViews);
-        phase = catchUp;
+        enter(catchUp);
         advance(catchUp);
       }
     }
@@ -149,21 +155,52 @@ public final class BoardWatcher {
     } else if (phase == Simple.LIVE) {
       send(event);
     } else if (phase instanceof CatchUp catchUp) {
+      int bytes = EVENT_BYTES + (event instanceof Event.Edit edit ? edit.opsJson().length : 0);
       catchUp.backlog.add(event);
-      catchUp.backlogBytes +=
-          EVENT_BYTES + (event instanceof Event.Edit edit ? edit.opsJson().length : 0);
-      if (catchUp.backlogBytes > MAX_BACKLOG_BYTES) {
+      catchUp.backlogBytes += bytes;
+      catchUp.deliveredBytes += bytes;
+      boolean fits = history.budget().addBacklog(bytes);
+      if (catchUp.deliveredBytes > MAX_BACKLOG_BYTES) {
         counters.backlogOverflows().increment();
         sendSnapshot();
+      } else if (!fits) {
+        leaveBacklogToHistory(catchUp);
       }
     }
   }
 
+  private void leaveBacklogToHistory(CatchUp catchUp) {
+    for (Event event : catchUp.backlog) {
+      if (event instanceof Event.Edit edit) {
+        catchUp.throughSeq = Math.max(catchUp.throughSeq, edit.seq());
+      } else {
+        catchUp.views.add((Event.View) event);
+      }
+    }
+    history.budget().addBacklog(-catchUp.backlogBytes);
+    catchUp.backlog = new ArrayList<>();
+    catchUp.backlogBytes = 0;
+  }
+
+  private void enter(Phase next) {
+    if (phase instanceof CatchUp catchUp) {
+      history.budget().addBacklog(-catchUp.backlogBytes);
+      catchUp.withdrawRead.run();
+    }
+    phase = next;
+  }
+
   private void advance(CatchUp catchUp) {
     if (seq < catchUp.throughSeq) {
-      history.read(board.name(), seq, catchUp.throughSeq - seq, page -> onPage(catchUp, page));
+      catchUp.withdrawRead =
+          history.read(
+              board.name(),
+              seq,
+              catchUp.throughSeq - seq,
+              () -> phase == catchUp,
+              page -> onPage(catchUp, page));
     } else {
-      phase = Simple.LIVE;
+      enter(Simple.LIVE);
       catchUp.views.forEach(this::send);
       catchUp.backlog.forEach(this::send);
       // The periodic check of holds stops with the last hold, which may have ended while this
@@ -195,11 +232,16 @@ public final class BoardWatcher {
   }
 
   private void sendSnapshot() {
+    if (!board.mayShowNow()) {
+      enter(Simple.WAITING);
+      needsSnapshot = true;
+      return;
+    }
     if (!(board.show() instanceof Answer.Found found)) {
       onAppFailed();
       return;
     }
-    phase = Simple.LIVE;
+    enter(Simple.LIVE);
     needsSnapshot = false;
     awaitsApp = false;
     Event.Snapshot snapshot = found.snapshot();
@@ -211,7 +253,7 @@ public final class BoardWatcher {
 
   /** Reports a stall, and retries after each later edit, since any of them may repair the state. */
   private void onAppFailed() {
-    phase = Simple.WAITING;
+    enter(Simple.WAITING);
     needsSnapshot = true;
     awaitsApp = true;
     if (!toldStalled) {

@@ -3,10 +3,11 @@ package tessera.board.history;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.Service;
@@ -34,11 +35,16 @@ public final class BoardWatchers {
   private final BoardCounters counters;
   private final List<Event.View> recentViews = new ArrayList<>(0);
 
+  private final Set<BoardWatcher> watchers = new LinkedHashSet<>(0);
+
   /**
-   * The list is copy-on-write, because a watcher may be added or removed while an event is being
-   * dispatched.
+   * A copy of {@link #watchers}, because one may be added or removed while an event is being
+   * dispatched. It is null from a change until the next event.
    */
-  private List<BoardWatcher> all = List.of();
+  private @Nullable List<BoardWatcher> copy = List.of();
+
+  /** New watchers start together, so that one snapshot serves them all. */
+  private List<BoardWatcher> starting = List.of();
 
   private List<Event.Edit> batch = List.of();
   private int batchBytes;
@@ -56,16 +62,35 @@ public final class BoardWatchers {
   public Service.Watch add(OptionalLong after, Consumer<Event> events) {
     flush();
     var watcher = new BoardWatcher(board, history, recentViews, counters, after, events);
-    all = Stream.concat(all.stream(), Stream.of(watcher)).toList();
-    clock.timer(watcher::start).setAfter(0);
+    watchers.add(watcher);
+    copy = null;
+    if (starting.isEmpty()) {
+      starting = new ArrayList<>();
+      clock.timer(this::startNew).setAfter(0);
+    }
+    starting.add(watcher);
     return () -> {
       watcher.end();
-      all = all.stream().filter(other -> other != watcher).toList();
+      watchers.remove(watcher);
+      copy = null;
     };
   }
 
+  private void startNew() {
+    List<BoardWatcher> due = starting;
+    starting = List.of();
+    due.forEach(BoardWatcher::start);
+  }
+
+  private List<BoardWatcher> all() {
+    if (copy == null) {
+      copy = List.copyOf(watchers);
+    }
+    return copy;
+  }
+
   public int size() {
-    return all.size();
+    return watchers.size();
   }
 
   public void onEdit(Event.Edit edit) {
@@ -98,13 +123,13 @@ public final class BoardWatchers {
       if (canAnswer) {
         due.forEach(this::publish);
       } else {
-        all.forEach(BoardWatcher::reconsider); // They will read these edits from the history.
+        all().forEach(BoardWatcher::reconsider); // They will read these edits from the history.
       }
     }
   }
 
   private void publish(Event.Edit edit) {
-    for (BoardWatcher watcher : all) {
+    for (BoardWatcher watcher : all()) {
       watcher.onDelivered(edit);
     }
   }
@@ -115,14 +140,14 @@ public final class BoardWatchers {
       recentViews.remove(0);
     }
     recentViews.add(view);
-    all.forEach(watcher -> watcher.onDelivered(view));
+    all().forEach(watcher -> watcher.onDelivered(view));
   }
 
   /** The state has changed in a way that no edit describes. */
   public void onStateReplaced() {
     flush();
     recentViews.clear();
-    all.forEach(BoardWatcher::onStateReplaced);
+    all().forEach(BoardWatcher::onStateReplaced);
   }
 
   public void onHoldsChecked(boolean isLingering) {
@@ -130,19 +155,20 @@ public final class BoardWatchers {
       flush();
     }
     wasLingering = isLingering;
-    List<Event.Held> pending = isLingering && !all.isEmpty() ? board.pending() : List.of();
-    all.forEach(watcher -> watcher.onHoldsChecked(isLingering, pending));
+    List<Event.Held> pending = isLingering && size() > 0 ? board.pending() : List.of();
+    all().forEach(watcher -> watcher.onHoldsChecked(isLingering, pending));
   }
 
   public void onStatusChanged() {
     flush();
-    all.forEach(BoardWatcher::reconsider);
+    all().forEach(BoardWatcher::reconsider);
   }
 
   public void close() {
     flush();
-    List<BoardWatcher> last = all;
-    all = List.of();
+    List<BoardWatcher> last = all();
+    watchers.clear();
+    copy = null;
     last.forEach(BoardWatcher::close);
   }
 }

@@ -1,6 +1,7 @@
 package tessera.board.history;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import tessera.api.Event;
@@ -25,6 +26,7 @@ public final class EditHistory {
 
   private final Group group;
   private final Log log;
+  private final HistoryBudget budget;
   private final BoardCounters counters;
   private Ledger batches;
 
@@ -37,7 +39,8 @@ public final class EditHistory {
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
-  public EditHistory(Group group, Log log, BoardCounters counters) {
+  public EditHistory(Group group, Log log, HistoryBudget budget, BoardCounters counters) {
+    this.budget = budget;
     this.group = group;
     this.log = log;
     this.counters = counters;
@@ -152,8 +155,16 @@ public final class EditHistory {
   /**
    * Reads a page of up to {@code count} edits from {@code after + 1} on, all of which must have
    * been applied. The callback runs later, with an empty list if the first edit is no longer kept.
+   *
+   * @param isWanted is asked when the read's turn comes. If it says no, the callback never runs
+   * @return what withdraws the read while it waits for its turn
    */
-  public void read(String board, long after, long count, Consumer<List<Event.Edit>> done) {
+  public Runnable read(
+      String board,
+      long after,
+      long count,
+      BooleanSupplier isWanted,
+      Consumer<List<Event.Edit>> done) {
     int asked = generation;
     Consumer<List<Event.Edit>> checked =
         events -> {
@@ -164,10 +175,31 @@ public final class EditHistory {
             done.accept(List.of());
           }
         };
-    var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
-    new HistoryPageReader(
-            group, batches, open, board, after, jumps.skippedUpTo(after), count, checked)
-        .read();
+    HistoryBudget.Read read =
+        () -> {
+          if (!isWanted.getAsBoolean()) {
+            return false;
+          }
+          if (asked != generation) {
+            checked.accept(List.of());
+            return false;
+          }
+          var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
+          Consumer<List<Event.Edit>> last = checked.andThen(unused -> budget.onPageRead());
+          new HistoryPageReader(group, batches, open, board, after, jumps.skippedUpTo(after), count, last).read();
+          return true;
+        };
+    budget.add(this, read);
+    return () -> budget.remove(this, read);
+  }
+
+  /** Returns whether so many reads wait on this server that a request should be refused. */
+  public boolean isCrowded() {
+    return budget.isCrowded(this);
+  }
+
+  HistoryBudget budget() {
+    return budget;
   }
 
   private boolean isEmpty() {

@@ -19,6 +19,12 @@ public interface WatchedBoard {
   /** Returns the multi-board edits that hold something on this board, oldest first. */
   List<Event.Held> pending();
 
+  /**
+   * Returns whether the server can afford to {@link #show} the board now. If not, the watchers are
+   * asked to reconsider when it can.
+   */
+  boolean mayShowNow();
+
   /** Returns a snapshot of the board, or an error if its application cannot write one. */
   Answer show();
 }

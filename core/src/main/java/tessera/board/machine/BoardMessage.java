@@ -20,7 +20,8 @@ public sealed interface BoardMessage {
     DECIDE,
     STEP,
     SEAL,
-    IMPORT;
+    IMPORT,
+    FORGET;
 
     private static final Kind[] ALL = values();
   }
@@ -32,7 +33,7 @@ public sealed interface BoardMessage {
     return switch (in.choice(Kind.ALL)) {
       case CREATE -> new Create(in.string(), in.string(), in.bytes());
       case SEAL -> new Seal();
-
+      case FORGET -> new Forget(Timestamps.read(in));
       case IMPORT -> Imported.read(in);
       case EDIT -> Edit.read(in);
       case DECIDE ->
@@ -64,6 +65,16 @@ public sealed interface BoardMessage {
     @Override
     public byte[] toBytes() {
       return new Encoder().choice(Kind.SEAL).toBytes();
+    }
+  }
+
+  /** Drops the outcomes that are old enough, on a board whose edits have not done so. */
+  record Forget(Timestamps timestamps) implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      var out = new Encoder().choice(Kind.FORGET);
+      timestamps.write(out);
+      return out.toBytes();
     }
   }
 

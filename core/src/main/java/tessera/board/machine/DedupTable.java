@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.DedupWatermarks;
@@ -34,10 +35,10 @@ public final class DedupTable {
   public static final long RESEND_WINDOW_MILLIS = 5 * 60_000;
 
   /**
-   * Outcomes and clients together; beyond it edits are refused. It takes about 14,000 edits a
-   * second to get there, from clients that never say what they have settled.
+   * One message advances {@link #agedTick} by at most this much beyond the oldest client, and so
+   * drops about this many clients at most.
    */
-  static final int MAX_ENTRIES = 1 << 23;
+  private static final int MAX_AGING_TICKS = 1 << 14;
 
   private final ClientIndex clients = new ClientIndex();
   private final ForgottenEdits forgottenEdits = new ForgottenEdits();
@@ -53,7 +54,11 @@ public final class DedupTable {
   private long format6FloorMillis;
 
   private int outcomes;
-  private int forgotten; // Not replicated.
+
+  // These are not replicated.
+  private int forgotten;
+  private long bytes;
+  private ObjLongConsumer<String> observer = (subject, grownBytes) -> {};
 
   @Nullable EditOutcome find(EditId id) {
     ClientOutcomes client = clients.find(id);
@@ -135,12 +140,42 @@ public final class DedupTable {
     return outcomes + clients.size();
   }
 
+  /** Estimates the memory of the clients and their outcomes, at the time of a snapshot. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Estimates the memory that stays when all outcomes have been forgotten. */
+  public long tombstoneBytes() {
+    return forgottenEdits.bytes();
+  }
+
+  /** Returns the least part of {@link #bytes} that this edit frees by what it settles. */
+  public long bytesSettledBy(BoardMessage.Edit edit) {
+    ClientOutcomes client = clients.find(edit.id());
+    return client == null ? 0 : client.bytesUpTo(edit.settled());
+  }
+
+  /** Tells the observer how each subject's part of {@link #bytes} changes, beginning from 0. */
+  public void observe(ObjLongConsumer<String> next) {
+    observer = next;
+    clients.all().forEach(client -> observer.accept(client.subject(), client.bytes()));
+  }
+
+  /** Takes back all that the observer was told. */
+  public void discard() {
+    clients.all().forEach(client -> observer.accept(client.subject(), -client.bytes()));
+    observer = (subject, grownBytes) -> {};
+  }
+
   /**
-   * Only edits make the table drop entries, so a full table must still admit an edit that will do
-   * so.
+   * Lowers the aged tick for a message, so that its delivery takes little time however many clients
+   * fell silent together. That only makes the board keep outcomes for a few more messages.
    */
-  public boolean hasRoom(Timestamps timestamps) {
-    return entries() < MAX_ENTRIES || clients.oldestTick() < timestamps.agedTick();
+  public long limitAging(long wantedTick) {
+    return wantedTick - agedTick <= MAX_AGING_TICKS
+        ? wantedTick
+        : Math.min(wantedTick - MAX_AGING_TICKS, clients.oldestTick()) + MAX_AGING_TICKS;
   }
 
   /** Advances the table's time to the time that an edit's sender has seen. */
@@ -157,14 +192,47 @@ public final class DedupTable {
       replaceFormat6Floor(floorMillis);
     }
     agedTick = Math.max(agedTick, Math.min(tick, timestamps.agedTick()));
+    List<Tombstone> tombstones = null;
     for (ClientOutcomes client; (client = clients.pollOlderThan(horizonTick())) != null; ) {
       outcomes -= client.size();
       forgotten += client.size();
+      count(client, -client.bytes());
       if (!isFormat6()) {
-        client.tombstones().forEach(forgottenEdits::add);
+        tombstones = tombstones == null ? new ArrayList<>() : tombstones;
+        tombstones.addAll(client.tombstones());
       }
     }
+    if (tombstones != null) {
+      forgottenEdits.addAll(tombstones);
+    }
     forgottenEdits.compact(floorMillis);
+  }
+
+  /** Advances the time, and drops the old outcomes of the clients that are still active too. */
+  void forget(Timestamps timestamps) {
+    advance(timestamps);
+    for (ClientOutcomes client : clients.all()) {
+      if (client.size() > 1) {
+        long bytesBefore = client.bytes();
+        outcomes -= client.size();
+        client.forgetBefore(agedTick);
+        outcomes += client.size();
+        count(client, client.bytes() - bytesBefore);
+      }
+    }
+  }
+
+  private void add(ClientOutcomes client) {
+    clients.add(client);
+    outcomes += client.size();
+    count(client, client.bytes());
+  }
+
+  private void count(ClientOutcomes client, long grownBytes) {
+    if (grownBytes != 0) {
+      bytes += grownBytes;
+      observer.accept(client.subject(), grownBytes);
+    }
   }
 
   /** Whether the next edit may replace the floor of format 6 with a lower one. */
@@ -219,6 +287,7 @@ public final class DedupTable {
     ClientOutcomes known = clients.find(id);
     ClientOutcomes client = known != null ? known : new ClientOutcomes(ClientOutcomes.nameIn(id));
 
+    long bytesBefore = known == null ? 0 : known.bytes();
     outcomes -= client.size();
     client.add(id.n(), outcome, atMillis, tick);
     if (isFormat6()) {
@@ -226,6 +295,7 @@ public final class DedupTable {
     }
     client.trim(settled, horizonTick());
     outcomes += client.size();
+    count(client, client.bytes() - bytesBefore);
     if (known == null) {
       clients.add(client);
     }
@@ -258,8 +328,8 @@ public final class DedupTable {
       client.trim(entry.n(), 0);
       client.assumeAttemptsUpTo(entry.latestAtMillis(), judged.floorMillis());
     }
-    byName.values().forEach(table.clients::add);
-    judged.tombstones().forEach(table.forgottenEdits::add);
+    byName.values().forEach(table::add);
+    table.forgottenEdits.addAll(judged.tombstones());
     return table;
   }
 
@@ -283,10 +353,7 @@ public final class DedupTable {
       clients = in.list(ClientOutcomes::read);
       table.forgottenEdits.read(in);
     }
-    for (ClientOutcomes client : clients) {
-      table.clients.add(client);
-      table.outcomes += client.size();
-    }
+    clients.forEach(table::add);
     return table;
   }
 }

@@ -1,6 +1,7 @@
 package tessera.board.machine;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import tessera.api.DedupWatermarks.Tombstone;
 import tessera.api.EditId;
@@ -30,8 +31,10 @@ public final class ForgottenEdits {
    */
   static final int MAX_NAMED = 1 << 16;
 
+  private static final int TOMBSTONE_BYTES = 56;
+
   /** In ascending order of {@code toMillis}. */
-  private final List<Tombstone> named = new ArrayList<>(0);
+  private final ArrayList<Tombstone> named = new ArrayList<>(0);
 
   private final IntervalSet anonymous = new IntervalSet();
 
@@ -56,6 +59,22 @@ public final class ForgottenEdits {
     }
   }
 
+  /** Has the effect of adding each in turn, in a time that does not depend on their order. */
+  void addAll(List<Tombstone> tombstones) {
+    for (Tombstone tombstone : tombstones) {
+      if (tombstone.client() == Tombstone.ANY_CLIENT) {
+        add(tombstone);
+      } else {
+        named.add(tombstone);
+      }
+    }
+    named.sort(Comparator.comparingLong(Tombstone::toMillis)); // The sort is stable.
+  }
+
+  long bytes() {
+    return (long) TOMBSTONE_BYTES * named.size();
+  }
+
   /** Removes the names from the earliest tombstones, if there are too many. */
   void compact(long floorMillis) {
     if (named.size() <= NAMED) {
@@ -64,7 +83,11 @@ public final class ForgottenEdits {
     int past = Math.min(named.size() - NAMED, firstEndingAfter(floorMillis - 1));
     List<Tombstone> earliest = named.subList(0, Math.max(past, named.size() - MAX_NAMED));
     earliest.forEach(it -> anonymous.add(it.fromMillis(), it.toMillis(), floorMillis));
+    boolean halves = earliest.size() > named.size() / 2;
     earliest.clear();
+    if (halves) {
+      named.trimToSize();
+    }
   }
 
   /** A new list, from which {@link #add} builds an equal summary. */

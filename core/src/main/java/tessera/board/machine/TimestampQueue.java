@@ -68,6 +68,11 @@ public final class TimestampQueue {
     return byVote.size();
   }
 
+  /** Returns the size of the open entries' operations. */
+  public int openBytes() {
+    return openBytes;
+  }
+
   /** From now on the board votes no. */
   void seal() {
     isSealed = true;

@@ -11,6 +11,7 @@ import tessera.base.Encoder;
  * @param hearsYou whether the sender has recently received any datagram from the recipient
  * @param complains whether the recipient has long been behind with the data that the sender has for
  *     it
+ * @param headroom see {@link Liveness#announceHeadroom}
  */
 record Heartbeat(
     Kind kind,
@@ -22,7 +23,8 @@ record Heartbeat(
     boolean hasRoom,
     long load,
     boolean isSlow,
-    boolean complains) {
+    boolean complains,
+    long headroom) {
 
   static final long NO_STAMP = -1;
 
@@ -50,7 +52,8 @@ record Heartbeat(
         in.flag(),
         in.number(),
         in.flag(),
-        in.flag());
+        in.flag(),
+        in.number());
   }
 
   byte[] toBytes() {
@@ -65,6 +68,7 @@ record Heartbeat(
         .number(load)
         .flag(isSlow)
         .flag(complains)
+        .number(headroom)
         .toBytes();
   }
 }

@@ -75,6 +75,17 @@ public interface Liveness {
   /** Returns the load that the server last reported, or 0 if it has not been heard. */
   long load(ServerId server);
 
+  /**
+   * Sets a number of up to 56 bits that this server's heartbeats report. The application uses it to
+   * say how much more it can hold, in units of its own.
+   */
+  default void announceHeadroom(long headroom) {}
+
+  /** Returns what a neighbour last announced, or 0 if it has not been heard or is gone. */
+  default long headroom(ServerId server) {
+    return 0;
+  }
+
   /** Returns false if the server last reported that its disk is full. */
   boolean hasRoom(ServerId server);
 

@@ -1,0 +1,160 @@
+package tessera.board;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.app.SizedState;
+import tessera.app.State;
+import tessera.board.history.BoardCounters;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.DedupTable;
+import tessera.group.api.EraAware;
+import tessera.group.api.Group;
+
+/** One replica's part of the {@link BoardMemory}. It decides whether an edit has room. */
+final class BoardAccount {
+  /** The heap that a replica takes in all layers, beside its state. */
+  private static final int REPLICA_BYTES = 16 << 10;
+
+  /** An edit in flight reserves this much for its outcome. */
+  private static final int OUTCOME_BYTES = 1 << 10;
+
+  /** The heap of an open multi-board entry, and of each byte of its operations once parsed. */
+  private static final int OPEN_ENTRY_BYTES = 1 << 10;
+
+  private static final int BYTES_PER_HELD_BYTE = 8;
+
+  /** A hold may keep a copy of what its operations name, which can be this much larger. */
+  private static final int NAMED_BYTES_PER_HELD_BYTE = 256;
+
+  /** However large the heap, one board's outcomes must fit in a snapshot, which is one array. */
+  private static final long MAX_TABLE_BYTES = 2L << 30;
+
+  private final Group group;
+  private final BoardMemory memory;
+  private final BoardCounters counters;
+  private @Nullable BoardStateMachine machine;
+  private long countedBytes;
+
+  /** The most that the edits in flight from here can add to the state. */
+  private long pendingGrowth;
+
+  BoardAccount(Group group, BoardMemory memory, BoardCounters counters) {
+    this.group = group;
+    this.memory = memory;
+    this.counters = counters;
+  }
+
+  void onReplaced(@Nullable BoardStateMachine next) {
+    if (machine != null) {
+      machine.dedupTable().discard();
+    }
+    machine = next;
+    if (next != null) {
+      next.dedupTable().observe(memory::addOutcomes);
+    }
+    onChanged();
+  }
+
+  void onChanged() {
+    long bytes =
+        machine == null
+            ? 0
+            : bytesOfNew(machine.content().state())
+                + openBytes(machine)
+                + machine.dedupTable().tombstoneBytes();
+    if (bytes != countedBytes) {
+      memory.states().add(bytes - countedBytes);
+      countedBytes = bytes;
+    }
+  }
+
+  /** Returns what a board with this state takes. */
+  static long bytesOfNew(State state) {
+    return REPLICA_BYTES + (state instanceof SizedState sized ? sized.memoryBytes() : 0);
+  }
+
+  /** Reserves room for a board's first state until {@link #release}, or returns false. */
+  boolean reserveNew(long bytes) {
+    boolean fits = bytes <= memory.states().roomOn(group.roster());
+    memory.states().reserve(fits ? bytes : 0);
+    return fits;
+  }
+
+  void release(long bytes) {
+    memory.states().reserve(-bytes);
+  }
+
+  /** Returns a refusal if there is no room for the outcome of an edit that this board decides. */
+  @Nullable Answer refusalOfOutcome(BoardStateMachine current, BoardMessage.Edit edit) {
+    DedupTable table = current.dedupTable();
+    long room = Math.min(memory.outcomes().roomOn(group.roster()), MAX_TABLE_BYTES - table.bytes());
+    long excess = memory.outcomeBytesOf(edit.id().subject()) - room;
+    if (excess <= 0 || isDirectory(current) || excess <= 2 * table.bytesSettledBy(edit)) {
+      return null;
+    }
+    memory.sweepSoon();
+    return refuse(
+        "the board's servers remember too many outcomes of this subject's edits; send 'settled', reuse clients, or wait ten minutes");
+  }
+
+  /**
+   * Runs the action with room reserved for these operations until it answers, or else refuses.
+   *
+   * @param isHeld whether they are a part of a multi-board edit
+   */
+  void withRoomFor(
+      BoardStateMachine current,
+      byte[] opsJson,
+      boolean isHeld,
+      Consumer<Answer> answer,
+      Consumer<Consumer<Answer>> action) {
+    long growth =
+        current.content().state() instanceof SizedState sized
+            ? sized.growthBound(opsJson, sized.memoryBytes() + pendingGrowth)
+            : 0;
+    long hold = isHeld ? holdBytes(opsJson.length) : 0;
+    long claim = growth > 0 ? countedBytes + growth + hold : isHeld ? openBytes(current) + hold : 0;
+    if (claim > 0 && claim > memory.states().roomOn(group.roster())) {
+      answer.accept(
+          refuse(
+              "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers"));
+      return;
+    }
+    reserve(growth, hold, 1);
+    action.accept(
+        given -> {
+          reserve(growth, hold, -1);
+          answer.accept(given);
+        });
+  }
+
+  private void reserve(long growth, long hold, int times) {
+    pendingGrowth += times * growth;
+    memory.states().reserve(times * (growth + hold));
+    memory.outcomes().reserve((long) times * OUTCOME_BYTES);
+  }
+
+  private long holdBytes(long opsBytes) {
+    return OPEN_ENTRY_BYTES
+        + BYTES_PER_HELD_BYTE * opsBytes
+        + Math.min(countedBytes, NAMED_BYTES_PER_HELD_BYTE * opsBytes);
+  }
+
+  private static long openBytes(BoardStateMachine of) {
+    return (long) OPEN_ENTRY_BYTES * (of.timestampQueue().size() + of.decisions().size())
+        + (long) BYTES_PER_HELD_BYTE * of.timestampQueue().openBytes();
+  }
+
+  /** The directory must always take changes, since deleting and moving boards makes room. */
+  private static boolean isDirectory(BoardStateMachine of) {
+    return of.content().state() instanceof EraAware;
+  }
+
+  private Answer refuse(String why) {
+    counters.overloads().increment();
+    return BoardRefusals.overloaded(why);
+  }
+}

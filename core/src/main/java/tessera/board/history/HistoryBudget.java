@@ -1,0 +1,102 @@
+package tessera.board.history;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Bounds the memory that readers of history take on one server, whether they are requests or
+ * watchers that catch up. Only so many pages are read at a time. The other reads wait, and their
+ * boards take turns.
+ */
+public final class HistoryBudget {
+  /** The most heap that a page takes while it is read: its operations, and an event for each. */
+  private static final int PAGE_BYTES = 3 * HistoryPageReader.MAX_BYTES;
+
+  /** With this many reads waiting, a board that has any of them refuses further requests. */
+  private static final int MAX_WAITING = 1 << 16;
+
+  /** A read that waits for its turn. */
+  interface Read {
+    /** Returns false if it is no longer wanted. Otherwise {@link #onPageRead} must follow. */
+    boolean start();
+  }
+
+  private final long maxPages;
+  private final long maxBacklogBytes;
+  private final Map<EditHistory, Set<Read>> waiting = new LinkedHashMap<>();
+  private int waitingCount;
+  private int pages;
+  private long backlogBytes;
+  private boolean isStarting;
+
+  public HistoryBudget(long heapBytes) {
+    this.maxPages = Math.max(2, heapBytes / 16 / PAGE_BYTES);
+    this.maxBacklogBytes = heapBytes / 32;
+  }
+
+  boolean isCrowded(EditHistory history) {
+    return waitingCount >= MAX_WAITING && waiting.containsKey(history);
+  }
+
+  void add(EditHistory history, Read read) {
+    waiting.computeIfAbsent(history, unused -> new LinkedHashSet<>()).add(read);
+    waitingCount++;
+    startSome();
+  }
+
+  /** Has no effect if the read has started. */
+  void remove(EditHistory history, Read read) {
+    Set<Read> reads = waiting.get(history);
+    if (reads != null && reads.remove(read)) {
+      waitingCount--;
+      if (reads.isEmpty()) {
+        waiting.remove(history);
+      }
+    }
+  }
+
+  void onPageRead() {
+    pages--;
+    startSome();
+  }
+
+  /** Counts the events that watchers keep while they catch up, and returns whether they fit. */
+  boolean addBacklog(long bytes) {
+    backlogBytes += bytes;
+    return backlogBytes <= maxBacklogBytes;
+  }
+
+  /** Starting a read may deliver messages, and so add or remove other reads. */
+  private void startSome() {
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    while (pages < maxPages && !waiting.isEmpty()) {
+      Read next = takeNext();
+      pages++;
+      if (!next.start()) {
+        pages--;
+      }
+    }
+    isStarting = false;
+  }
+
+  private Read takeNext() {
+    EditHistory history = waiting.keySet().iterator().next();
+    Set<Read> reads = requireNonNull(waiting.remove(history));
+    Iterator<Read> first = reads.iterator();
+    Read read = first.next();
+    first.remove();
+    waitingCount--;
+    if (!reads.isEmpty()) {
+      waiting.put(history, reads);
+    }
+    return read;
+  }
+}

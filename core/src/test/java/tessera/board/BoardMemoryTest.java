@@ -1,0 +1,273 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.api.Request;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.Timestamps;
+import tessera.group.api.Application;
+
+/** Tests the server's account of what its boards take, and what is refused when it is full. */
+class BoardMemoryTest {
+  private static final long HEAP = 40 << 20;
+  private static final String MEGABYTE = String.valueOf(1 << 20);
+
+  private final ScriptedReplica replica = ScriptedReplica.ofBallast(HEAP);
+
+  @Test
+  void aSubjectsRejectionsAreRefusedLongBeforeTheHeapIsFull() {
+    Answer first = replica.ask(edit("flood", "c", 1, 0, "-1"));
+
+    long taken = fill(replica, n -> edit("flood", "c", n + 1, 0, "-1"));
+
+    assertThat(taken).isGreaterThan(1_000);
+    assertThat((long) replica.board.snapshot().length).isLessThan(HEAP / 16);
+    assertThat(replica.ask(edit("flood", "c", 1, 0, "-1"))).isEqualTo(first);
+    assertThat(replica.ask(edit("other", "c", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aSubjectsClientsCountTogetherOnAllBoards() {
+    ScriptedReplica south = neighbour("0");
+
+    fill(replica, n -> edit("flood", "c" + n, 1, 0, "0"));
+
+    assertOverloaded(south.ask(edit("flood", "c", 1, 0, "0")));
+    assertThat(south.ask(edit("other", "c", 1, 0, "0"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aRefusedClientIsServedAgainWhenItSettles() {
+    long taken = fill(replica, n -> edit("flood", "c", n, 0, "0"));
+
+    assertThat(replica.ask(edit("flood", "c", taken + 1, taken, "0")))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(replica.metric("outcome_bytes")).isLessThan(1_000);
+  }
+
+  @Test
+  void aRestartedIdleBoardForgetsItsOutcomesButNotEarly() {
+    fill(replica, n -> edit("flood", "c", n, 0, "-1"));
+    long bytes = replica.metric("outcome_bytes");
+    var restarted = ScriptedReplica.ofBallast(HEAP);
+    restarted.installSnapshotOf(replica);
+
+    idle(restarted, ofMinutes(10));
+    assertThat(restarted.metric("outcome_bytes")).isEqualTo(bytes);
+    idle(restarted, ofMinutes(2));
+
+    assertThat(restarted.metric("outcome_bytes")).isLessThan(5_000);
+    assertThat(restarted.ask(edit("flood", "c", 1, 0, "1"))).isInstanceOf(Answer.Invalid.class);
+    assertThat(restarted.tally()).isZero();
+  }
+
+  @Test
+  void oldOutcomesBehindAYoungOneAreForgotten() {
+    fill(replica, n -> edit("flood", "c", 1_000_000 + n, 0, "0"));
+    idle(replica, ofMinutes(5));
+    Request.Edit young = edit("flood", "c", 1, 0, "0");
+    deliverFromElsewhere(replica, young);
+
+    idle(replica, ofMinutes(7));
+
+    assertThat(replica.board.rememberedEntries()).isLessThan(5);
+    assertThat(replica.ask(young)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void outcomesInAnyOrderAreFoundAlsoInASnapshot() {
+    var large = ScriptedReplica.ofBallast(4L << 30);
+    var order = new ArrayList<>(LongStream.rangeClosed(1, 20_000).boxed().toList());
+    Collections.shuffle(order, new Random(1));
+    var answers = new Answer[order.size() + 1];
+    for (long n : order) {
+      answers[(int) n] = large.ask(edit("s", "c", n, 0, n % 7 == 0 ? "-1" : "0"));
+    }
+    large.ask(edit("s", "c", 30_000, 5_000, "0"));
+    var peer = ScriptedReplica.ofBallast(4L << 30);
+    peer.installSnapshotOf(large);
+
+    assertThat(peer.board.rememberedEntries()).isEqualTo(15_002);
+    assertThat(peer.metric("outcome_bytes")).isEqualTo(large.metric("outcome_bytes"));
+    for (int n = 5_001; n <= 20_000; n++) {
+      assertThat(large.ask(edit("s", "c", n, 0, "1"))).isEqualTo(answers[n]);
+      assertThat(peer.ask(edit("s", "c", n, 0, "1"))).isEqualTo(answers[n]);
+    }
+  }
+
+  @Test
+  void oneEditForgetsOnlySoManyClients() {
+    var large = ScriptedReplica.ofBallast(4L << 30);
+    for (int client = 0; client < 50_000; client++) {
+      large.ask(edit("s", "c" + client, 1, 0, "0"));
+    }
+    large.pass(ofMinutes(1));
+    large.applyEdits(1, "0");
+    large.pass(ofMinutes(11));
+
+    large.applyEdits(1, "0");
+    assertThat(large.board.rememberedEntries()).isBetween(2 * 30_000, 2 * 40_000);
+    large.applyEdits(3, "0");
+    assertThat(large.board.rememberedEntries()).isEqualTo(2);
+  }
+
+  /** A client that counts downwards, and then the end of many whose times go backwards. */
+  @Test
+  void aLogInTheWorstOrderIsReplayedInLittleTime() {
+    long before = cpuSeconds();
+    long now = replica.clock.wallMillis();
+    int count = 400_000;
+    for (int i = 0; i < count; i++) {
+      replay(new EditId("s", "c" + i, 1), i < count / 2 ? now : now - 240_000, 0);
+      replay(new EditId("s", "down", count - i), now, 0);
+    }
+    replay(new EditId("s", "last", 1), now + 60_000, 2L * count + 1);
+
+    assertThat(replica.board.rememberedEntries()).isEqualTo(2);
+    assertThat(cpuSeconds() - before).isLessThan(20);
+  }
+
+  @Test
+  void boardsStopGrowingBeforeTheHeapIsFullAndSmallOnesGoOn() {
+    for (int board = 0; board < 5; board++) {
+      fill(neighbour("0"), n -> edit("s", "c", n, n - 1, MEGABYTE));
+    }
+
+    assertThat(replica.metric("board_state_bytes")).isBetween(HEAP / 3, HEAP / 5 * 2);
+    assertThat(replica.ask(edit("s", "c", 1, 0, "1000"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aBoardThatMayNotGrowMayShrinkAndItsDeletionMakesRoom() {
+    ScriptedReplica south = neighbour("0");
+    long taken = fill(south, n -> edit("s", "c", n, n - 1, MEGABYTE));
+    long ownTaken = fill(replica, n -> edit("s", "c", n, n - 1, MEGABYTE));
+
+    assertThat(south.ask(edit("s", "c", taken + 1, 0, "-1"))).isInstanceOf(Answer.Confirmed.class);
+    replica.boards.close(south.id());
+
+    assertThat(replica.ask(edit("s", "c", ownTaken + 1, ownTaken, MEGABYTE)))
+        .isInstanceOf(Answer.Confirmed.class);
+    replica.boards.close(replica.id());
+    assertThat(replica.metric("board_state_bytes")).isZero();
+    assertThat(replica.metric("outcome_bytes")).isZero();
+  }
+
+  @Test
+  void editsInFlightReserveWhatTheyMayTake() {
+    for (int n = 1; n <= 100; n++) {
+      replica.submit(edit("s", "c", n, 0, MEGABYTE));
+    }
+    replica.deliverAll();
+
+    assertThat(replica.tally()).isBetween(HEAP / 10, HEAP / 5 * 2);
+  }
+
+  @Test
+  void aPartOfAMultiBoardEditNeedsRoomToo() {
+    var id = new EditId("s", "c", 1);
+    byte[] ops = String.valueOf(HEAP / 2).getBytes(UTF_8);
+
+    assertOverloaded(
+        replica.ask(new MultiBoardStep.Ask("north", id, 0, List.of("a", "north"), 1, ops)));
+  }
+
+  @Test
+  void aNewBoardWaitsForRoom() {
+    ScriptedReplica first = neighbour(String.valueOf(HEAP / 4));
+    ScriptedReplica second = neighbour(String.valueOf(HEAP / 4));
+    assertThat(second.board.isCreated()).isFalse();
+
+    replica.boards.close(first.id());
+    second.board.create("north", "ballast", String.valueOf(HEAP / 4).getBytes(UTF_8));
+    second.deliverAll();
+
+    assertThat(second.board.isCreated()).isTrue();
+  }
+
+  @Test
+  void anEditNeedsRoomOnEveryMember() {
+    var roomy = ScriptedReplica.ofBallast(100 * HEAP);
+    roomy.clocks.headrooms.put(ScriptedReplica.C, replica.clocks.announcedHeadroom);
+
+    fill(roomy, n -> edit("s", "c", n, n - 1, MEGABYTE));
+    fill(roomy, n -> edit("flood", "c" + n, 1, 0, "0"));
+
+    assertThat(roomy.tally()).isLessThan(HEAP / 5 * 2);
+    assertThat(roomy.metric("outcome_bytes")).isLessThan(HEAP / 4);
+  }
+
+  /** Sends edits 1, 2, 3 and so on until one is refused, and returns how many were taken. */
+  private static long fill(ScriptedReplica target, LongFunction<Request.Edit> edits) {
+    long n = 0;
+    Answer answer;
+    do {
+      assertThat(n).as("edits taken").isLessThan(100_000);
+      answer = target.ask(edits.apply(++n));
+    } while (!(answer instanceof Answer.Refused));
+    assertOverloaded(answer);
+    return n - 1;
+  }
+
+  private static void assertOverloaded(Answer answer) {
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Answer.Refused.Reason.OVERLOADED));
+  }
+
+  private static void idle(ScriptedReplica target, Duration time) {
+    for (long second = 0; second < time.toSeconds(); second++) {
+      target.pass(ofSeconds(1));
+      target.settle();
+      target.deliverAll();
+    }
+  }
+
+  private ScriptedReplica neighbour(String init) {
+    ScriptedReplica other = replica.neighbour();
+    other.board.create("north", "ballast", init.getBytes(UTF_8));
+    other.deliverAll();
+    return other;
+  }
+
+  private Request.Edit edit(String subject, String client, long n, long settled, String ops) {
+    var part = new Request.Part("north", ops.getBytes(UTF_8));
+    return new Request.Edit(subject, client, n, replica.clock.wallMillis(), settled, List.of(part));
+  }
+
+  private static void deliverFromElsewhere(ScriptedReplica target, Request.Edit edit) {
+    var timestamps = new Timestamps(0, target.board.machine().dedupTable().tick(), 0);
+    var id = new EditId(edit.subject(), edit.client(), edit.n());
+    target.deliver(
+        new BoardMessage.Edit(id, edit.atMillis(), 0, timestamps, edit.parts().get(0).opsJson())
+            .toBytes(),
+        Application.NO_TICKET);
+  }
+
+  private void replay(EditId id, long atMillis, long agedTick) {
+    var timestamps = new Timestamps(0, agedTick, agedTick);
+    byte[] ops = {'0'};
+    replica.board.machine().deliver(new BoardMessage.Edit(id, atMillis, 0, timestamps, ops), 1);
+  }
+
+  private static long cpuSeconds() {
+    return Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime())
+        .toSeconds();
+  }
+}

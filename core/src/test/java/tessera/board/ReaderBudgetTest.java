@@ -1,0 +1,132 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Request;
+
+/** Tests the limits on the memory and the time that all of a server's readers take together. */
+class ReaderBudgetTest {
+  /** This has room for two pages of history, and for three cached states. */
+  private static final long HEAP = 100 << 20;
+
+  private final ScriptedReplica replica = ScriptedReplica.ofBallast(HEAP);
+
+  @Test
+  void requestsAndWatchersReadFewPagesAtATimeAndAllAreServed() {
+    replica.applyEdits(1, "1");
+    var answers = IntStream.range(0, 100).mapToObj(i -> replica.submit(history())).toList();
+    var seen = IntStream.range(0, 100).mapToObj(i -> replica.watch(OptionalLong.of(0))).toList();
+    replica.clock.runDueTimers();
+
+    while (!replica.diskReads.isEmpty()) {
+      assertThat(replica.diskReads).hasSizeLessThanOrEqualTo(2);
+      replica.diskReads.remove().run();
+    }
+
+    assertThat(answers).allMatch(given -> given.get(0) instanceof Answer.Edits);
+    assertThat(seen).containsOnly(List.of("edit 1"));
+  }
+
+  @Test
+  void aFloodOnOneBoardDelaysAnotherByOnePage() {
+    ScriptedReplica south = neighbour("0");
+    south.applyEdits(1, "1");
+    replica.applyEdits(1, "1");
+    IntStream.range(0, 100).forEach(i -> replica.submit(history()));
+    List<Answer> answers = south.submit(history());
+
+    replica.diskReads.remove().run();
+    replica.diskReads.remove().run();
+    south.settle();
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Edits.class);
+  }
+
+  @Test
+  void nothingIsReadForCancelledWatchesOrForRequestsThatHaveWaitedTooLong() {
+    replica.applyEdits(1, "1");
+    var answers = IntStream.range(0, 3).mapToObj(i -> replica.submit(history())).toList();
+    var watch = replica.board.watch(OptionalLong.of(0), event -> {});
+    replica.clock.runDueTimers();
+    watch.cancel();
+    replica.pass(ofSeconds(4));
+
+    replica.diskReads.remove().run();
+    replica.diskReads.remove().run();
+
+    assertThat(replica.diskReads).isEmpty();
+    assertThat(answers.get(2)).singleElement().isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void watchersWithoutRoomForABacklogReadItFromTheHistory() {
+    replica.applyEdits(1, "1");
+    var seen = IntStream.range(0, 20).mapToObj(i -> replica.watch(OptionalLong.of(0))).toList();
+    replica.clock.runDueTimers();
+    replica.applyEdits(4, "1" + " ".repeat(100_000));
+    replica.installView();
+    replica.applyEdits(4, "1" + " ".repeat(100_000));
+
+    int reads = 0;
+    for (; !replica.diskReads.isEmpty(); reads++) {
+      replica.diskReads.remove().run();
+    }
+
+    var expected =
+        new ArrayList<>(LongStream.rangeClosed(1, 9).mapToObj(i -> "edit " + i).toList());
+    expected.add(5, "view 2");
+    assertThat(seen).containsOnly(expected);
+    assertThat(reads).isGreaterThan(2 * seen.size());
+  }
+
+  @Test
+  void largeBoardsTakeTurnsAndEachIsSerializedOnceForAllWhoWait() {
+    var boards = IntStream.range(0, 5).mapToObj(i -> neighbour("7000000")).toList();
+    var seen = new ArrayList<List<String>>();
+    var answers = new ArrayList<List<Answer>>();
+    for (int i = 0; i < 100; i++) {
+      for (ScriptedReplica board : boards) {
+        seen.add(board.watch(OptionalLong.empty()));
+        answers.add(board.submit(new Request.Read("north", OptionalLong.of(0))));
+      }
+    }
+    replica.settle();
+    assertThat(boards.stream().mapToInt(ReaderBudgetTest::serializations).sum()).isLessThan(4);
+    assertThat(replica.ask(new Request.Read("north", OptionalLong.empty())))
+        .isInstanceOf(Answer.Found.class);
+
+    for (int turn = 0; turn < 20; turn++) {
+      replica.pass(ofMillis(10));
+      replica.settle();
+    }
+
+    assertThat(seen).containsOnly(List.of("snapshot 0"));
+    assertThat(answers).allMatch(given -> given.get(0) instanceof Answer.Found);
+    assertThat(boards).allMatch(board -> serializations(board) <= 2);
+  }
+
+  private ScriptedReplica neighbour(String init) {
+    ScriptedReplica other = replica.neighbour();
+    other.board.create("north", "ballast", init.getBytes(UTF_8));
+    other.deliverAll();
+    return other;
+  }
+
+  private static int serializations(ScriptedReplica of) {
+    return ((BallastApp.Ballast) of.board.state()).serializations;
+  }
+
+  private static Request.History history() {
+    return new Request.History("north", 0, 1);
+  }
+}
