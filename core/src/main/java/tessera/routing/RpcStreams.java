@@ -2,10 +2,13 @@ package tessera.routing;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -81,6 +84,13 @@ final class RpcStreams {
             && rpcStream.queuedBytes() >= SHARE_BYTES)) {
       return null;
     }
+    // Thousands of reads may be refused in one turn, and none should copy a board to find that out.
+    long leastBytes = leastBytesOf(message);
+    if (leastBytes > MAX_QUEUED_BYTES - SOFT_LIMIT_BYTES
+        ? outsizeBytes.value() > 0
+        : queued + leastBytes > MAX_QUEUED_BYTES) {
+      return null;
+    }
     byte[] bytes = encode(message);
     if (bytes.length > MAX_QUEUED_BYTES - SOFT_LIMIT_BYTES) {
       // This is the whole directory of a large fleet. It might never fit within the limit, so one
@@ -111,6 +121,28 @@ final class RpcStreams {
    */
   void send(ServerId peer, int stream, RpcMessage message) {
     streamTo(peer, stream).send(encode(message), false, queuedBytes);
+  }
+
+  private static long leastBytesOf(RpcMessage message) {
+    Event event = null;
+    if (message instanceof RpcMessage.Publish publish) {
+      event = publish.event();
+    } else if (message instanceof RpcMessage.Response response
+        && response.reply().answer() instanceof Answer.Found found) {
+      event = found.snapshot();
+    }
+    if (event instanceof Event.Snapshot snapshot) {
+      return snapshot.stateJson().length + bytesOf(snapshot.pending());
+    }
+    return event instanceof Event.Pending holds ? bytesOf(holds.pending()) : 0;
+  }
+
+  private static long bytesOf(List<Event.Held> pending) {
+    long bytes = 0;
+    for (Event.Held held : pending) {
+      bytes += held.opsJson().length;
+    }
+    return bytes;
   }
 
   private static byte[] encode(RpcMessage message) {

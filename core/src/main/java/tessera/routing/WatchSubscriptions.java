@@ -2,11 +2,12 @@ package tessera.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +154,7 @@ final class WatchSubscriptions {
     private final Function<Route, @Nullable Route> latest;
     private final WatchCursor cursor;
 
-    private final List<Watcher> watchers = new ArrayList<>(1);
+    private final Set<Watcher> watchers = new LinkedHashSet<>(2);
 
     private Route route;
     private Service.@Nullable Watch feed;
@@ -300,7 +301,7 @@ final class WatchSubscriptions {
       }
     }
 
-    /** Returns a copy of the list, since a watcher's callback may cancel any watch. */
+    /** Returns a copy, since a watcher's callback may cancel any watch. */
     private List<Watcher> everyWatcher() {
       return List.copyOf(watchers);
     }

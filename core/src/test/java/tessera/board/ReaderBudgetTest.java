@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 
 /** Tests the limits on the memory and the time that all of a server's readers take together. */
@@ -113,6 +115,20 @@ class ReaderBudgetTest {
     assertThat(seen).containsOnly(List.of("snapshot 0"));
     assertThat(answers).allMatch(given -> given.get(0) instanceof Answer.Found);
     assertThat(boards).allMatch(board -> serializations(board) <= 2);
+  }
+
+  @Test
+  void readersShareOneListOfThePendingEdits() {
+    List<String> boards = List.of("a", "north");
+    replica.ask(
+        new MultiBoardStep.Ask("north", new EditId("s", "c", 1), 0, boards, 1, new byte[] {'1'}));
+    var read = new Request.Read("north", OptionalLong.of(0));
+    var first = (Answer.Found) replica.ask(read);
+
+    replica.applyEdits(1, "1");
+    var second = (Answer.Found) replica.ask(read);
+
+    assertThat(second.snapshot().pending()).hasSize(1).isSameAs(first.snapshot().pending());
   }
 
   private ScriptedReplica neighbour(String init) {

@@ -2,6 +2,8 @@ package tessera.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Event;
@@ -36,6 +38,19 @@ class RpcStreamsTest {
 
     assertThat(server.metric("routing_queued_bytes"))
         .isLessThanOrEqualTo(RpcStreams.MAX_QUEUED_BYTES);
+  }
+
+  @Test
+  void aBoardForWhichThereIsNoRoomIsNotCopied() {
+    offer("slow", RpcStreams.BULK, 16 << 20);
+    var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[16 << 20], List.of());
+    var message = new RpcMessage.Publish(1, snapshot);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(rpcStreams.offer(new ServerId("other"), RpcStreams.BULK, message)).isNull();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
   }
 
   @Test

@@ -141,7 +141,7 @@ public final class BoardWatcher {
   void onHoldsChecked(boolean isLingering, List<Event.Held> pending) {
     if (phase == Simple.LIVE && board.canAnswer() && (isLingering || !toldPending.isEmpty())) {
       List<Event.Held> shown = isLingering ? pending : List.of();
-      if (!shown.equals(toldPending)) {
+      if (shown.size() != toldPending.size() || !shown.equals(toldPending)) {
         toldPending = shown;
         send(new Event.Pending(board.name(), shown));
       }

@@ -7,6 +7,7 @@ import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.sim.check.Tag;
@@ -51,7 +52,7 @@ public final class ObservedApp implements App {
   }
 
   /** One replica's state. */
-  static final class ObservedState implements State {
+  static final class ObservedState implements SizedState {
     private final State state;
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
@@ -121,6 +122,16 @@ public final class ObservedApp implements App {
     @Override
     public byte[] toJson() {
       return state.toJson();
+    }
+
+    @Override
+    public long memoryBytes() {
+      return state instanceof SizedState sized ? sized.memoryBytes() : 0;
+    }
+
+    @Override
+    public long growthBound(byte[] opsJson, long bytesBefore) {
+      return state instanceof SizedState sized ? sized.growthBound(opsJson, bytesBefore) : 0;
     }
 
     private void note(Optional<Tag> applied, long seq) {

@@ -26,7 +26,7 @@ import tessera.sim.check.HonestErrors;
 /** One simulated machine, which has a disk, a wall clock and at most one process at a time. */
 public final class SimulatedServer {
   private final World world;
-  private final NodeConfig config;
+  private NodeConfig config;
   private final Network network;
   private final SimulatedDisk disk;
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -52,6 +52,11 @@ public final class SimulatedServer {
 
   Address address() {
     return config.advertised();
+  }
+
+  /** Sets the size of the heap from the next start on. */
+  public void setHeap(long bytes) {
+    config = config.withHeap(bytes);
   }
 
   public SimulatedDisk disk() {
