@@ -29,6 +29,9 @@ final class BoardAccount {
   /** A hold may keep a copy of what its operations name, which can be this much larger. */
   private static final int NAMED_BYTES_PER_HELD_BYTE = 256;
 
+  /** A board may grow to this many times the room that it leaves for the others. */
+  private static final int SIZE_PER_FREE_BYTE = 8;
+
   /** However large the heap, one board's outcomes must fit in a snapshot, which is one array. */
   private static final long MAX_TABLE_BYTES = 2L << 30;
 
@@ -116,8 +119,10 @@ final class BoardAccount {
             ? sized.growthBound(opsJson, sized.memoryBytes() + pendingGrowth)
             : 0;
     long hold = isHeld ? holdBytes(opsJson.length) : 0;
-    long claim = growth > 0 ? countedBytes + growth + hold : isHeld ? openBytes(current) + hold : 0;
-    if (claim > 0 && claim > memory.states().roomOn(group.roster())) {
+    long own = growth > 0 ? countedBytes : openBytes(current);
+    long needed = growth + hold;
+    if (needed > 0
+        && needed + (own + needed) / SIZE_PER_FREE_BYTE > memory.states().roomOn(group.roster())) {
       answer.accept(
           refuse(
               "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers"));
