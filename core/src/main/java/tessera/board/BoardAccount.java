@@ -3,10 +3,10 @@ package tessera.board;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.board.history.BoardCounters;
-import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
@@ -90,12 +90,12 @@ final class BoardAccount {
     memory.states().reserve(-bytes);
   }
 
-  /** Returns a refusal if there is no room for the outcome of an edit that this board decides. */
-  @Nullable Answer refusalOfOutcome(BoardStateMachine current, BoardMessage.Edit edit) {
+  /** Returns a refusal if there is no room for the outcome of this edit, which settles so much. */
+  @Nullable Answer refusalOfOutcome(BoardStateMachine current, EditId id, long settled) {
     DedupTable table = current.dedupTable();
     long room = Math.min(memory.outcomes().roomOn(group.roster()), MAX_TABLE_BYTES - table.bytes());
-    long excess = memory.outcomeBytesOf(edit.id().subject()) - room;
-    if (excess <= 0 || isDirectory(current) || excess <= 2 * table.bytesSettledBy(edit)) {
+    long excess = memory.outcomeBytesOf(id.subject()) - room;
+    if (excess <= 0 || isDirectory(current) || excess <= 2 * table.bytesSettledBy(id, settled)) {
       return null;
     }
     memory.sweepSoon();

@@ -188,6 +188,16 @@ class BoardMemoryTest {
   }
 
   @Test
+  void aVoterNeedsRoomToRememberItsPart() {
+    fill(replica, n -> edit("flood", "c", n, 0, "-1"));
+    var id = new EditId("flood", "d", 1);
+
+    assertOverloaded(
+        replica.ask(
+            new MultiBoardStep.Ask("north", id, 0, List.of("a", "north"), 1, new byte[] {'0'})));
+  }
+
+  @Test
   void aNewBoardWaitsForRoom() {
     ScriptedReplica first = neighbour(String.valueOf(HEAP / 4));
     ScriptedReplica second = neighbour(String.valueOf(HEAP / 4));

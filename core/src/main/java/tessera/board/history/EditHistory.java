@@ -186,7 +186,9 @@ public final class EditHistory {
           }
           var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
           Consumer<List<Event.Edit>> last = checked.andThen(unused -> budget.onPageRead());
-          new HistoryPageReader(group, batches, open, board, after, jumps.skippedUpTo(after), count, last).read();
+          new HistoryPageReader(
+                  group, batches, open, board, after, jumps.skippedUpTo(after), count, last)
+              .read();
           return true;
         };
     budget.add(this, read);

@@ -50,6 +50,11 @@ public final class AppliedParts {
         : null;
   }
 
+  /** Returns the subject whose memory a name in the table takes. */
+  static String subjectIn(String name) {
+    return name.startsWith("\0") ? name.substring(1) : name;
+  }
+
   private static EditId nameOf(EditId id) {
     return new EditId("\0" + id.subject(), id.client(), id.n());
   }

@@ -151,9 +151,9 @@ public final class DedupTable {
   }
 
   /** Returns the least part of {@link #bytes} that this edit frees by what it settles. */
-  public long bytesSettledBy(BoardMessage.Edit edit) {
-    ClientOutcomes client = clients.find(edit.id());
-    return client == null ? 0 : client.bytesUpTo(edit.settled());
+  public long bytesSettledBy(EditId id, long settled) {
+    ClientOutcomes client = clients.find(id);
+    return client == null ? 0 : client.bytesUpTo(settled);
   }
 
   /** Tells the observer how each subject's part of {@link #bytes} changes, beginning from 0. */
