@@ -1,5 +1,6 @@
 package tessera.board.multiboard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -26,6 +27,9 @@ import tessera.runtime.Clock;
 public final class ReceiptCollector {
   private static final long PERIOD_NANOS = SECONDS.toNanos(5);
 
+  /** An operator waits for the deletion of a sealed board. */
+  private static final long SEALED_PERIOD_NANOS = MILLISECONDS.toNanos(500);
+
   private record Missing(CommitRecord commit, Vote vote) {}
 
   private final ParticipatingBoard board;
@@ -46,7 +50,7 @@ public final class ReceiptCollector {
   /** Is called when a commit's record may have been opened or closed. */
   public void onDecisionsChanged() {
     if (board.machine().decisions().size() > 0) {
-      timer.setWithin(PERIOD_NANOS);
+      timer.setWithin(board.isSealed() ? SEALED_PERIOD_NANOS : PERIOD_NANOS);
     } else {
       close();
     }
