@@ -59,6 +59,9 @@ public interface Service {
 
   ServerId name();
 
+  /** Returns the id of the cluster that this server has joined, or 0 if it has joined none. */
+  long cluster();
+
   /** Whether this server has joined the cluster and its replicas have caught up. */
   boolean isReady();
 

@@ -8,6 +8,8 @@ import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.board.RestoreUpload;
+import tessera.board.machine.WatermarkBudget;
 import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
 
@@ -32,6 +34,28 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     }
   }
 
+  /**
+   * Checks that the board is not too large to be restored. Without its app, its copy stands in for
+   * its state at the cut.
+   *
+   * @throws BackupException if it is, or if it cannot be rebuilt
+   */
+  public void requireRestorable(BackupManifest.Entry board) {
+    requireFits(board, hasAppOf(board) ? imageOf(board) : imageOfCopy(board));
+  }
+
+  static void requireFits(BackupManifest.Entry board, RestoreImage image) {
+    // The restore gives the board a longer seq.
+    if (image.toBytes().length + Long.BYTES > RestoreUpload.MAX_BYTES) {
+      throw new BackupException("board " + board.spec().name() + " is too large to be restored");
+    }
+  }
+
+  private RestoreImage imageOfCopy(BackupManifest.Entry board) {
+    ArchiveRecords.Copy copy = ArchiveRecords.copyIn(record(board, 0));
+    return new RestoreImage(copy.seq(), copy.hash(), copy.stateJson(), board.judged());
+  }
+
   private RestoreImage rollForward(BackupManifest.Entry board, App app) {
     ArchiveRecords.Copy copy = ArchiveRecords.copyIn(record(board, 0));
     State state =
@@ -52,7 +76,8 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
       throw new BackupException("it ends at seq " + seq + ", not at " + board.seq());
     }
     byte[] saved = state instanceof GuardedState guarded ? guarded.snapshot() : state.toJson();
-    return new RestoreImage(seq, state.hash(), saved, board.judged());
+    // An older backup may hold any number of watermarks.
+    return new RestoreImage(seq, state.hash(), saved, WatermarkBudget.fit(board.judged()));
   }
 
   /** Applies an edit. The caller detects any failure by checking the hash. */

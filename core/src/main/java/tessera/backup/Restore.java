@@ -13,7 +13,6 @@ import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
 import tessera.api.RestoreImage;
 import tessera.base.ServerId;
-import tessera.board.RestoreUpload;
 
 /**
  * Fills an empty cluster from a {@link BackupArchive}. It <b>loads</b> every board before it
@@ -86,9 +85,7 @@ public final class Restore {
   /** Rebuilds every board once, so that a flaw is found before any cluster is touched. */
   public static void rehearse(BackupArchive archive) {
     for (BackupManifest.Entry board : archive.manifest().boards()) {
-      if (archive.imageOf(board).toBytes().length > RestoreUpload.MAX_BYTES) {
-        throw new BackupException("board " + board.spec().name() + " is too large to be restored");
-      }
+      BackupArchive.requireFits(board, archive.imageOf(board));
     }
   }
 

@@ -183,6 +183,13 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   }
 
   private void step(BoardEntry board, Founding founding) {
+    if (board.isDisplaced()) {
+      // Its name happens to be one that marks this group as displaced, so it needs another group.
+      change(
+          founding,
+          new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
+      return;
+    }
     BoardEntry.Founding plan = requireNonNull(board.founding());
     long ageNanos = clock.nanos() - founding.sinceNanos;
     int rank = board.roster().rankOf(self.server());

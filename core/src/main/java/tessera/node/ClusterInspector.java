@@ -234,4 +234,8 @@ final class ClusterInspector {
   private static boolean isClients(Board replica) {
     return replica.isCreated() && !replica.group().id().equals(DirectoryApp.GROUP);
   }
+
+  long cluster() {
+    return mirror.directory().cluster();
+  }
 }

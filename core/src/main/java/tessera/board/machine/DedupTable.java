@@ -315,7 +315,7 @@ public final class DedupTable {
           new DedupWatermarks.Client(
               ClientOutcomes.nameIn(edit.id()), edit.id().n(), edit.atMillis()));
     }
-    return new DedupWatermarks(format6FloorMillis, recent, tombstones);
+    return WatermarkBudget.fit(new DedupWatermarks(format6FloorMillis, recent, tombstones));
   }
 
   public static DedupTable after(DedupWatermarks judged) {

@@ -35,7 +35,7 @@ import tessera.base.ServerId;
  * others if that fails. Callbacks run on the thread that calls {@link #await}.
  */
 public final class HttpCluster implements ClusterClient, AutoCloseable {
-  private static final String PATH = "/v1/archival?timeoutMs=3000";
+  private static final String PATH = "/v1/archival?timeoutMs=3000&cluster=";
   private static final int CONNECT_MILLIS = 2_000;
   private static final int READ_MILLIS = 5_000;
   private static final long FIRST_PAUSE_MILLIS = 10;
@@ -47,7 +47,11 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
    */
   private static final long AVOID_NANOS = SECONDS.toNanos(10);
 
+  /** So many of a board's own servers are tried before the entrance, which is known to answer. */
+  private static final int DIRECT_TRIES = 2;
+
   private final URI entrance;
+  private final String path;
   private final Map<ServerId, URI> urls;
   private final String token;
   private final Duration patience;
@@ -61,12 +65,19 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   /**
    * Only {@code entrance} needs to be reachable from the operator's machine.
    *
+   * @param id the cluster's id. A server of any other cluster refuses every request
    * @param patience how long one request is retried
    */
   public HttpCluster(
-      URI entrance, Map<ServerId, URI> urls, String token, int width, Duration patience) {
+      URI entrance,
+      String id,
+      Map<ServerId, URI> urls,
+      String token,
+      int width,
+      Duration patience) {
     System.setProperty("http.maxConnections", Integer.toString(width));
     this.entrance = entrance;
+    this.path = PATH + id;
     this.urls = urls;
     this.token = token;
     this.patience = patience;
@@ -115,7 +126,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     Collections.rotate(servers, roster != null ? first : request.board().hashCode());
     var choices =
         new ArrayList<>(servers.stream().map(urls::get).filter(Objects::nonNull).toList());
-    choices.add(entrance);
+    choices.add(request.board().isEmpty() ? 0 : Math.min(DIRECT_TRIES, choices.size()), entrance);
     return choices;
   }
 
@@ -124,12 +135,16 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     request.write(body);
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     long pauseMillis = FIRST_PAUSE_MILLIS;
+    boolean hasTriedEntrance = false;
     for (int attempt = 0; ; attempt++) {
-      List<URI> usable = choices.stream().filter(url -> !isAvoided(url)).toList();
-      List<URI> among = usable.isEmpty() ? choices : usable;
-      Answer answer = attempt(among.get(attempt % among.size()), body.toBytes());
+      URI url = choices.get(attempt % choices.size());
+      hasTriedEntrance |= url.equals(entrance);
+      if (isAvoided(url) && !choices.stream().allMatch(this::isAvoided)) {
+        continue;
+      }
+      Answer answer = attempt(url, body.toBytes());
       boolean mayPass = answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
-      if (!mayPass || System.nanoTime() - deadlineNanos > 0) {
+      if (!mayPass || (hasTriedEntrance && System.nanoTime() - deadlineNanos > 0)) {
         return answer;
       }
       try {
@@ -148,7 +163,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
 
   private Answer attempt(URI url, byte[] body) {
     try {
-      var http = (HttpURLConnection) url.resolve(PATH).toURL().openConnection(Proxy.NO_PROXY);
+      var http = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
       http.setRequestProperty("Authorization", "Bearer " + token);
       http.setRequestProperty("Content-Type", "application/octet-stream");
       http.setConnectTimeout(CONNECT_MILLIS);

@@ -24,8 +24,12 @@ final class ArchiveOptions {
   int waitSeconds = 120;
 
   static Map<ServerId, URI> urlsOf(RemoteOptions remote) throws InterruptedException {
+    return urlsIn(remote.get("/v1/cluster"), remote);
+  }
+
+  private static Map<ServerId, URI> urlsIn(JsonNode cluster, RemoteOptions remote) {
     var urls = new TreeMap<ServerId, URI>();
-    for (JsonNode server : remote.get("/v1/cluster").path("servers")) {
+    for (JsonNode server : cluster.path("servers")) {
       urls.put(new ServerId(server.path("name").asString()), remote.urlOf(server));
     }
     return urls;
@@ -39,6 +43,13 @@ final class ArchiveOptions {
     if (width < 1 || width > MAX_WIDTH) {
       throw new StartupException("--parallel must be from 1 to " + MAX_WIDTH);
     }
-    return new HttpCluster(remote.url(), urlsOf(remote), remote.token(), width, patience());
+    JsonNode cluster = remote.get("/v1/cluster");
+    return new HttpCluster(
+        remote.url(),
+        cluster.path("id").asString(),
+        urlsIn(cluster, remote),
+        remote.token(),
+        width,
+        patience());
   }
 }

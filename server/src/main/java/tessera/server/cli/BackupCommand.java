@@ -71,9 +71,8 @@ final class BackupCommand implements Callable<Integer> {
    */
   private static int rebuildAllKnown(BackupArchive archive) {
     List<BackupManifest.Entry> all = archive.manifest().boards();
-    List<BackupManifest.Entry> known = all.stream().filter(archive::hasAppOf).toList();
-    known.forEach(archive::imageOf);
-    return all.size() - known.size();
+    all.forEach(archive::requireRestorable);
+    return (int) all.stream().filter(board -> !archive.hasAppOf(board)).count();
   }
 
   private void report(int boards, int unchecked, long bytes) {

@@ -162,6 +162,11 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   }
 
   @Override
+  public long cluster() {
+    return 0xc1;
+  }
+
+  @Override
   public boolean isReady() {
     return ready;
   }

@@ -191,4 +191,14 @@ class BoardFoundingTest {
               assertThat(invalid.message()).contains(words);
             });
   }
+
+  @Test
+  void aBoardWhoseNameWouldMarkItsGroupAsDisplacedTakesEdits() {
+    var fleet = SimulatedFleet.withSeed(1);
+
+    var board = fleet.createBoard("recovered-1.north", A, B, C);
+    var edit = fleet.planner("ines").submit(board);
+
+    fleet.runUntil(edit::isConfirmed);
+  }
 }

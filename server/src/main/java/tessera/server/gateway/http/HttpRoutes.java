@@ -302,7 +302,33 @@ public final class HttpRoutes {
       if (!changesNothing) {
         bearer.requireAdmin("restore a backup");
       }
-      administer(bearer, request, fromUrl(), reply -> HttpResponses.encoded(reply.answer()));
+      ClientRequest message = fromUrl();
+      RequestValidator.timeoutMillis(message); // A callback must not throw this error.
+      Function<Reply, FullHttpResponse> show = reply -> HttpResponses.encoded(reply.answer());
+      List<String> wanted = query.get("cluster");
+      if (wanted == null) {
+        administer(bearer, request, message, show);
+        return;
+      }
+      // A listed address may by now be another cluster's, whose 404 would pass for a deletion.
+      charged(
+          charge ->
+              bridge.ask(
+                  Service::cluster,
+                  charge,
+                  own -> {
+                    if (wanted.equals(List.of(Long.toHexString(own)))) {
+                      administer(bearer, request, message, show);
+                    } else {
+                      respond(
+                          HttpResponses.encoded(
+                              new Answer.Refused(
+                                  Answer.Refused.Reason.CATCHING_UP,
+                                  "this server is not of that cluster",
+                                  100)));
+                    }
+                  },
+                  this::refuse));
     }
 
     void command(Function<Exchange, Command> reader) {
@@ -333,14 +359,20 @@ public final class HttpRoutes {
       bearer();
       charged(
           charge ->
-              bridge.<List<Service.ServerInfo>>inquire(
-                  Service::servers,
-                  ResponseJson::bytesOfServers,
+              bridge.<Map.Entry<Long, List<Service.ServerInfo>>>inquire(
+                  (service, found, failed) ->
+                      service.servers(
+                          servers -> found.accept(Map.entry(service.cluster(), servers)), failed),
+                  cluster -> ResponseJson.bytesOfServers(cluster.getValue()),
                   charge,
-                  servers ->
+                  cluster ->
                       respond(
                           HttpResponses.ok(
-                              json -> ResponseJson.servers(json, servers, securityConfig::urlOf))),
+                              json -> {
+                                json.field("id", Long.toHexString(cluster.getKey()));
+                                ResponseJson.servers(
+                                    json, cluster.getValue(), securityConfig::urlOf);
+                              })),
                   this::refuse));
     }
 

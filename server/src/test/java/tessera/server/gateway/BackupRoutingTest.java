@@ -1,0 +1,62 @@
+package tessera.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.base.ServerId;
+import tessera.server.auth.Rights;
+import tessera.server.backup.HttpCluster;
+
+/** Tests which servers a backup asks, and which it believes. */
+final class BackupRoutingTest {
+  @AutoClose private final FakeServer server = new FakeServer();
+
+  @Test
+  void aServerOfAnotherClusterServesNoRequest() throws Exception {
+    assertThat(ask("c2", Map.of(), new BackupRequest.Copy("north")))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(server.requests).isEmpty();
+
+    ask("c1", Map.of(), new BackupRequest.Copy("north"));
+    assertThat(server.requests).hasSize(1);
+  }
+
+  @Test
+  void theEntranceIsAskedHoweverManyServersAreOutOfReach() throws Exception {
+    var dead = new TreeMap<ServerId, URI>();
+    for (int i = 0; i < 20; i++) {
+      dead.put(new ServerId("a" + i), closedPort());
+    }
+
+    ask("c1", dead, new BackupRequest.ListBoards(""));
+    ask("c1", dead, new BackupRequest.Copy("north"));
+
+    assertThat(server.requests).hasSize(2);
+  }
+
+  private Answer ask(String id, Map<ServerId, URI> urls, BackupRequest request) throws Exception {
+    var entrance = URI.create("http://127.0.0.1:" + server.port());
+    String token =
+        server.tokens.issue(new Rights("root", true, List.of(), List.of(), Long.MAX_VALUE / 2));
+    try (var cluster = new HttpCluster(entrance, id, urls, token, 1, Duration.ZERO)) {
+      return cluster.await(done -> cluster.ask(request, done));
+    }
+  }
+
+  private static URI closedPort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return URI.create("http://127.0.0.1:" + socket.getLocalPort());
+    }
+  }
+}
