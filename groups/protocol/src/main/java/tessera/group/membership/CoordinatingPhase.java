@@ -13,6 +13,7 @@ import tessera.base.Member;
 import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
+import tessera.group.message.Admissions;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ViewChangeMessage;
@@ -23,6 +24,7 @@ import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.GroupLog;
+import tessera.group.store.HardState;
 
 /**
  * The phase of the replica that coordinates a view change. It proposes a view number, collects the
@@ -48,12 +50,14 @@ final class CoordinatingPhase implements MembershipPhase {
   private final boolean founding;
 
   private final GroupPeers peers;
+  private final HardState hardState;
   private final GroupLog groupLog;
   private final StateTransferReceiver transferReceiver;
   private final StepTrigger trigger;
   private final GroupCounters counters;
   private final ViewChangeReports reports;
   private final Map<GroupPeer, Member> invited = new LinkedHashMap<>();
+  private final Admissions proposed;
   private final long proposedNanos;
 
   private ViewChangeReports.@Nullable Cut cut;
@@ -69,16 +73,26 @@ final class CoordinatingPhase implements MembershipPhase {
     this.wanted = wanted;
     this.founding = founding;
     this.peers = components.peers();
+    this.hardState = components.hardState();
     this.groupLog = components.groupLog();
     this.transferReceiver = components.transferReceiver();
     this.trigger = components.trigger();
     this.counters = resources.counters();
     this.number = nextNumber(peers, components.hardState().promise());
-    this.reports = new ViewChangeReports(number, peers, founding, counters.rechecksRestarted);
+    this.reports =
+        new ViewChangeReports(number, peers, hardState, founding, counters.rechecksRestarted);
     this.proposedNanos = trigger.nowNanos();
 
     counters.viewsProposed.increment();
-    components.hardState().promise(number);
+    for (GroupPeer peer : servers) {
+      Member incarnation = peer.incarnation();
+      if (incarnation != null) {
+        invited.put(peer, incarnation);
+        hardState.adopt(
+            hardState.admissions().admit(incarnation, peer.memberStatus().voter(), number));
+      }
+    }
+    hardState.promise(number);
     var own = components.report(number);
     resources
         .log()
@@ -87,13 +101,9 @@ final class CoordinatingPhase implements MembershipPhase {
               reports.onReport(peers.self(), own);
               trigger.wake();
             });
-    for (GroupPeer peer : servers) {
-      Member incarnation = peer.incarnation();
-      if (incarnation != null) {
-        invited.put(peer, incarnation);
-        peer.send(new ViewChangeMessage.Propose(number));
-      }
-    }
+    this.proposed = hardState.admissions();
+    var proposal = new ViewChangeMessage.Propose(number, proposed);
+    invited.keySet().forEach(peer -> peer.send(proposal));
   }
 
   /**
@@ -157,6 +167,11 @@ final class CoordinatingPhase implements MembershipPhase {
         && (memberStatus.promise() < number || isWedged);
   }
 
+  /** A member that fails this test is left out, and a later proposal admits it. */
+  private boolean mayBeNamed(GroupPeer peer) {
+    return proposed.mayName(requireNonNull(invited.get(peer)), peers.voterOf(peer), number);
+  }
+
   private Optional<ViewChangeReports.Cut> decide() {
     if (!reports.isQuorum()) {
       return Optional.empty();
@@ -168,7 +183,7 @@ final class CoordinatingPhase implements MembershipPhase {
   }
 
   private MembershipPhase flushTo(ViewChangeReports.Cut decided, Next next) {
-    if (!isStillInvited(peers.self())) {
+    if (!isStillInvited(peers.self()) || !mayBeNamed(peers.self())) {
       return next.seek();
     }
     if (groupLog.logged().end().compareTo(decided.point()) >= 0) {
@@ -193,6 +208,7 @@ final class CoordinatingPhase implements MembershipPhase {
     List<Member> present =
         invited.keySet().stream()
             .filter(peer -> isStillInvited(peer) && (reports.has(peer) || !peer.isOverdue()))
+            .filter(this::mayBeNamed)
             .sorted(
                 Comparator.<GroupPeer, Boolean>comparing(peer -> !peer.equals(peers.self()))
                     .thenComparingInt(GroupPeer::rank))

@@ -35,9 +35,10 @@ final class FlushingPhase implements MembershipPhase {
 
   /**
    * Finds a view to flush into: one that a peer is working in, that names this incarnation, and
-   * whose number is not below this replica's promise.
+   * whose number is not below this replica's promise. The replica takes over that peer's
+   * admissions, because once it is flushed, quorums rely on it to know who has been replaced.
    */
-  static Optional<LogEntry.ViewStart> invitation(GroupPeers peers, HardState hardState) {
+  static Optional<LogEntry.ViewStart> acceptInvitation(GroupPeers peers, HardState hardState) {
     for (GroupPeer peer : peers.all()) {
       LogEntry.ViewStart start = peer.memberStatus().workingIn();
       if (start != null
@@ -45,6 +46,7 @@ final class FlushingPhase implements MembershipPhase {
           && !peer.isSuspected()
           && start.viewNumber() >= hardState.promise()
           && start.view().members().contains(peers.identity())) {
+        hardState.adopt(peer.memberStatus().admissions());
         return Optional.of(start);
       }
     }

@@ -6,10 +6,10 @@ import tessera.base.Member;
 import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
+import tessera.group.message.Admissions;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.PrefixSummary;
-import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
@@ -65,9 +65,11 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   }
 
   public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
-    if (message instanceof ViewChangeMessage.Propose
+    if (message instanceof ViewChangeMessage.Propose proposal
         && from.isOnRoster()
+        && from.memberStatus().roster().era() == peers.roster().era()
         && message.number() > hardState.promise()) {
+      hardState.adopt(proposal.admissions());
       enter(new WedgedPhase(message.number(), from, components, resources.log()));
     } else if (message.number() == hardState.promise()) {
       phase.onChangeMessage(from, message);
@@ -154,8 +156,9 @@ public final class MembershipProtocol implements MembershipPhase.Next {
             activity,
             start == null ? 0 : start.viewNumber(),
             start,
+            start == null ? Admissions.NONE : hardState.admissions(),
             logged.view().number(),
-            new QuorumRule.Voter(hardState.trust(), logged.hasMessages()),
+            hardState.asVoter(logged.hasMessages()),
             peers.reachability(),
             components.priority().isAwaited() && !(activity.isSatisfied() && isInstalled(start))));
   }

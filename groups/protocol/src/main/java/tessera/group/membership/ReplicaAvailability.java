@@ -124,7 +124,7 @@ public final class ReplicaAvailability {
         .filter(
             peer ->
                 !peer.isAlive()
-                    || (peer.isOnRoster() && peer.memberStatus().voter().trust() == LogTrust.NONE))
+                    || (peer.isOnRoster() && peers.voterOf(peer).trust() == LogTrust.NONE))
         .map(GroupPeer::server)
         .toList();
   }

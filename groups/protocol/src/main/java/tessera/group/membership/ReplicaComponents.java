@@ -1,7 +1,6 @@
 package tessera.group.membership;
 
 import tessera.group.api.GroupId;
-import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.message.Viewstamp;
 import tessera.group.order.OrderingComponents;
@@ -34,8 +33,9 @@ public record ReplicaComponents(
         number,
         last,
         groupLog.deliveredView().number() == last.view(),
-        new QuorumRule.Voter(hardState.trust(), groupLog.logged().hasMessages()),
-        hardState.roster().epoch());
+        hardState.asVoter(groupLog.logged().hasMessages()),
+        hardState.roster().epoch(),
+        hardState.admissions());
   }
 
   /** Returns the components that the ordering protocol of a view works on. */

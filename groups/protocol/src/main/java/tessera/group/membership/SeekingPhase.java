@@ -34,7 +34,7 @@ final class SeekingPhase implements MembershipPhase {
 
   @Override
   public MembershipPhase step(Next next) {
-    Optional<LogEntry.ViewStart> invitation = FlushingPhase.invitation(peers, hardState);
+    Optional<LogEntry.ViewStart> invitation = FlushingPhase.acceptInvitation(peers, hardState);
     if (invitation.isPresent()) {
       return next.flush(invitation.get());
     }

@@ -17,6 +17,7 @@ import tessera.group.message.ViewChangeMessage;
 import tessera.group.message.Viewstamp;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
+import tessera.group.store.HardState;
 
 /**
  * Collects the members' reports for one proposal, and runs the recheck round, which shows that all
@@ -39,6 +40,7 @@ final class ViewChangeReports {
 
   private final long number;
   private final GroupPeers peers;
+  private final HardState hardState;
   private final boolean founding;
   private final Counter restarts;
   private final Map<GroupPeer, ViewChangeMessage.Report> reports =
@@ -47,7 +49,9 @@ final class ViewChangeReports {
   private int round;
   private boolean isRechecking;
 
-  ViewChangeReports(long number, GroupPeers peers, boolean founding, Counter restarts) {
+  ViewChangeReports(
+      long number, GroupPeers peers, HardState hardState, boolean founding, Counter restarts) {
+    this.hardState = hardState;
     this.number = number;
     this.peers = peers;
     this.founding = founding;
@@ -60,6 +64,7 @@ final class ViewChangeReports {
     if (report.rosterEpoch() > peers.roster().epoch()) {
       return;
     }
+    hardState.adopt(report.admissions());
     reports.put(from, report);
     if (isRechecking) {
       restarts.increment();
@@ -134,7 +139,10 @@ final class ViewChangeReports {
 
   private Optional<QuorumRule> ruleMetBy(Collection<GroupPeer> servers) {
     var voters =
-        servers.stream().filter(GroupPeer::isOnRoster).map(peer -> reportOf(peer).voter()).toList();
+        servers.stream()
+            .filter(GroupPeer::isOnRoster)
+            .map(peer -> peers.judge(peer, reportOf(peer).voter()))
+            .toList();
     return QuorumRule.metBy(voters, peers.roster(), founding);
   }
 

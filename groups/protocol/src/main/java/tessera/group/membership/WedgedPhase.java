@@ -1,6 +1,9 @@
 package tessera.group.membership;
 
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ViewChangeMessage;
@@ -18,6 +21,7 @@ import tessera.log.Log;
 final class WedgedPhase implements MembershipPhase {
   private final long number;
   private final GroupPeer coordinator;
+  private final @Nullable Member proposer;
   private final GroupPeers peers;
   private final HardState hardState;
   private boolean isOver;
@@ -25,13 +29,14 @@ final class WedgedPhase implements MembershipPhase {
   WedgedPhase(long number, GroupPeer coordinator, ReplicaComponents components, Log log) {
     this.number = number;
     this.coordinator = coordinator;
+    this.proposer = coordinator.incarnation();
     this.peers = components.peers();
     this.hardState = components.hardState();
     hardState.promise(number);
     var report = components.report(number);
     log.afterSync(
         () -> {
-          if (!isOver) {
+          if (!isOver && isProposerCurrent()) {
             coordinator.send(report);
           }
         });
@@ -39,14 +44,16 @@ final class WedgedPhase implements MembershipPhase {
 
   @Override
   public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
-    if (message instanceof ViewChangeMessage.Recheck recheck && from.equals(coordinator)) {
+    if (message instanceof ViewChangeMessage.Recheck recheck
+        && from.equals(coordinator)
+        && isProposerCurrent()) {
       coordinator.send(new ViewChangeMessage.StillWedged(number, recheck.round()));
     }
   }
 
   @Override
   public MembershipPhase step(Next next) {
-    Optional<LogEntry.ViewStart> invitation = FlushingPhase.invitation(peers, hardState);
+    Optional<LogEntry.ViewStart> invitation = FlushingPhase.acceptInvitation(peers, hardState);
     if (invitation.isPresent()) {
       return next.flush(invitation.get());
     }
@@ -54,7 +61,7 @@ final class WedgedPhase implements MembershipPhase {
     boolean isUnderWay =
         memberStatus.promise() == number
             && memberStatus.activity() == MemberStatus.Activity.CHANGING;
-    return isUnderWay && !coordinator.isSuspected() ? this : next.seek();
+    return isUnderWay && isProposerCurrent() && !coordinator.isSuspected() ? this : next.seek();
   }
 
   @Override
@@ -65,5 +72,13 @@ final class WedgedPhase implements MembershipPhase {
   @Override
   public void close() {
     isOver = true;
+  }
+
+  /**
+   * Another process with the coordinator's name may have proposed the same number with other
+   * admissions, and must not take this replica's report for an answer.
+   */
+  private boolean isProposerCurrent() {
+    return Objects.equals(proposer, coordinator.incarnation());
   }
 }

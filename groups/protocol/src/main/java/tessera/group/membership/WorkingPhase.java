@@ -66,7 +66,7 @@ public final class WorkingPhase implements MembershipPhase {
     multicast.chargeTo(tokenPolicy);
     this.settledNanos = components.trigger().nowNanos() + SETTLE_NANOS;
     invariant(components.hardState().promise() <= start.viewNumber(), "a promise is kept");
-    components.hardState().onFlushed(start.viewNumber());
+    components.hardState().onFlushed(start.view());
   }
 
   LogEntry.ViewStart start() {

@@ -41,10 +41,16 @@ public sealed interface GroupMessage
           MemberStatus.read(in, tables != null ? tables : new MemberStatus.InternTables());
       case MemberStatus.Update.TAG -> MemberStatus.Update.read(in);
       case MemberStatus.Query.TAG -> new MemberStatus.Query();
-      case ViewChangeMessage.Propose.TAG -> new ViewChangeMessage.Propose(in.number());
+      case ViewChangeMessage.Propose.TAG ->
+          new ViewChangeMessage.Propose(in.number(), Admissions.read(in));
       case ViewChangeMessage.Report.TAG ->
           new ViewChangeMessage.Report(
-              in.number(), Viewstamp.read(in), in.flag(), QuorumRule.Voter.read(in), in.number());
+              in.number(),
+              Viewstamp.read(in),
+              in.flag(),
+              QuorumRule.Voter.read(in),
+              in.number(),
+              Admissions.read(in));
       case ViewChangeMessage.Recheck.TAG -> new ViewChangeMessage.Recheck(in.number(), in.int31());
       case ViewChangeMessage.StillWedged.TAG ->
           new ViewChangeMessage.StillWedged(in.number(), in.int31());

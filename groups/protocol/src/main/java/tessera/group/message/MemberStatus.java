@@ -17,6 +17,8 @@ import tessera.group.api.View;
  * @param configuration the roster, and the next roster that the replica has logged or plans
  * @param workingView the view that the replica has logged and is not wedged in, or 0
  * @param workingIn the first entry of that view, unless an {@link Update} omitted it
+ * @param admissions those that a member must take over to enter that view. They come with {@code
+ *     workingIn}
  * @param lastView the view of the replica's last entry
  * @param isHighPriority whether the replica needs a view with high priority, because a request is
  *     waiting for it
@@ -27,6 +29,7 @@ public record MemberStatus(
     Activity activity,
     long workingView,
     LogEntry.@Nullable ViewStart workingIn,
+    Admissions admissions,
     long lastView,
     QuorumRule.Voter voter,
     QuorumReachability reachability,
@@ -137,6 +140,7 @@ public record MemberStatus(
           activity,
           workingView,
           workingView == last.workingView() ? last.workingIn() : null,
+          workingView == last.workingView() ? last.admissions() : Admissions.NONE,
           lastView,
           voter,
           reachability,
@@ -165,6 +169,7 @@ public record MemberStatus(
         activity,
         start == null ? 0 : start.viewNumber(),
         start,
+        start == null ? Admissions.NONE : Admissions.read(in),
         in.number(),
         QuorumRule.Voter.read(in),
         in.choice(REACHABILITIES),
@@ -190,8 +195,9 @@ public record MemberStatus(
         activity,
         0,
         null,
+        Admissions.NONE,
         lastView,
-        new QuorumRule.Voter(LogTrust.NONE, true),
+        new QuorumRule.Voter(LogTrust.NONE, true, Standing.UNKNOWN),
         QuorumReachability.NO_MAJORITY,
         false);
   }
@@ -216,6 +222,7 @@ public record MemberStatus(
     out.number(promise).choice(activity).flag(workingIn != null);
     if (workingIn != null) {
       tables.write(workingIn, out);
+      admissions.write(out);
     }
     voter.write(out.number(lastView));
     out.choice(reachability).flag(isHighPriority);

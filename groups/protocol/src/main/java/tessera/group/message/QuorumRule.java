@@ -10,6 +10,10 @@ import tessera.group.api.Roster;
  * The conditions under which a set of view-change reports is certain to include, for each safe
  * entry, a member that still has it. The rules assume that at most one disk in a group is an old
  * copy, and that the old and lost disks together are a minority.
+ *
+ * <p>Each rule for recovery needs, beside any member that is not proven, reports from a majority of
+ * other servers, or else from all of them. {@link Admissions} relies on that, and judges each voter
+ * before these rules count it.
  */
 public enum QuorumRule {
   /**
@@ -36,15 +40,19 @@ public enum QuorumRule {
   FORCED_RECONFIGURATION("quorum_decree_total");
 
   /** The facts about one member that the rules depend on. */
-  public record Voter(LogTrust trust, boolean hasMessages) {
+  public record Voter(LogTrust trust, boolean hasMessages, Standing standing) {
     private static final LogTrust[] TRUSTS = LogTrust.values();
 
     static Voter read(Decoder in) {
-      return new Voter(in.choice(TRUSTS), in.flag());
+      return new Voter(in.choice(TRUSTS), in.flag(), Standing.read(in));
     }
 
     void write(Encoder out) {
-      out.choice(trust).flag(hasMessages);
+      standing.write(out.choice(trust).flag(hasMessages));
+    }
+
+    Voter withTrust(LogTrust other) {
+      return new Voter(other, hasMessages, standing);
     }
   }
 

@@ -6,13 +6,13 @@ import tessera.base.Encoder;
 public sealed interface ViewChangeMessage extends GroupMessage {
   long number();
 
-  /** Asks a member to wedge. */
-  record Propose(long number) implements ViewChangeMessage {
+  /** Asks a member to wedge, and to log these admissions with its promise. */
+  record Propose(long number, Admissions admissions) implements ViewChangeMessage {
     static final int TAG = 1;
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(number);
+      admissions.write(out.number(TAG).number(number));
     }
   }
 
@@ -21,9 +21,15 @@ public sealed interface ViewChangeMessage extends GroupMessage {
    *
    * @param installed whether the member knows that the view of {@code last} was installed
    * @param rosterEpoch the epoch of the latest roster that the member knows to be installed
+   * @param admissions all that the member has logged, including the proposal's
    */
   record Report(
-      long number, Viewstamp last, boolean installed, QuorumRule.Voter voter, long rosterEpoch)
+      long number,
+      Viewstamp last,
+      boolean installed,
+      QuorumRule.Voter voter,
+      long rosterEpoch,
+      Admissions admissions)
       implements ViewChangeMessage {
     static final int TAG = 2;
 
@@ -31,7 +37,7 @@ public sealed interface ViewChangeMessage extends GroupMessage {
     public void write(Encoder out) {
       last.write(out.number(TAG).number(number));
       voter.write(out.flag(installed));
-      out.number(rosterEpoch);
+      admissions.write(out.number(rosterEpoch));
     }
   }
 

@@ -7,7 +7,11 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.group.api.Roster;
+import tessera.group.api.View;
+import tessera.group.message.Admissions;
 import tessera.group.message.LogTrust;
+import tessera.group.message.QuorumRule;
+import tessera.group.message.Standing;
 import tessera.log.Ledger;
 
 /**
@@ -19,18 +23,28 @@ import tessera.log.Ledger;
  * it is not <em>intact</em>. Only a flush restores these properties.
  */
 public final class HardState {
+  /** The identity of every log that was created before disk format 8. */
+  private static final long UNNAMED_COPY = -1;
+
   private final Ledger ledger;
   private Roster roster;
   private long promise;
   private boolean intact;
   private boolean proven;
   private boolean isDeclaredLost;
+  private boolean isVouched;
+  private long copy;
+  private long flushedView;
+  private Admissions admissions = Admissions.NONE;
 
   /**
    * Loads the state from the ledger. The roster and the promise are never older than those in the
    * tombstone of an earlier replica on this server.
+   *
+   * @param incarnation this process's, which becomes the identity of a log that it creates
    */
-  public HardState(Ledger ledger, Tombstone earlier) {
+  public HardState(Ledger ledger, Tombstone earlier, long incarnation) {
+    this.copy = incarnation;
     this.ledger = ledger;
     this.roster = earlier.roster();
     byte[] state = ledger.state();
@@ -40,6 +54,12 @@ public final class HardState {
       promise = in.number();
       intact = in.flag() && !ledger.wasDamaged();
       isDeclaredLost = in.remaining() > 0 && in.flag(); // Disk format 6 lacks it.
+      copy = UNNAMED_COPY;
+      if (in.remaining() > 0) {
+        copy = in.fixed64();
+        flushedView = in.number();
+        admissions = Admissions.read(in);
+      }
     }
     observeView(earlier.promise());
     if (state == null || ledger.wasDamaged()) {
@@ -90,6 +110,7 @@ public final class HardState {
    */
   public void vouch() {
     proven |= intact;
+    isVouched = intact;
   }
 
   /** Returns the promise: this replica acknowledges nothing in a view with a lower number. */
@@ -99,6 +120,21 @@ public final class HardState {
 
   public LogTrust trust() {
     return proven ? LogTrust.PROVEN : intact ? LogTrust.INTACT : LogTrust.NONE;
+  }
+
+  /** Describes this replica to the quorum rules. */
+  public QuorumRule.Voter asVoter(boolean hasMessages) {
+    return new QuorumRule.Voter(trust(), hasMessages, new Standing(copy, flushedView, isVouched));
+  }
+
+  /** Returns the admissions that this replica knows of. None has a number above its promise. */
+  public Admissions admissions() {
+    return admissions;
+  }
+
+  /** Takes over another replica's admissions. They are logged with the next promise or flush. */
+  public void adopt(Admissions others) {
+    admissions = admissions.merge(others);
   }
 
   /** Logs a promise. Nobody may rely on it before it is synced. */
@@ -118,20 +154,24 @@ public final class HardState {
 
   /**
    * Records that this incarnation has logged a view that includes it, and every entry up to that
-   * view's cut.
+   * view's cut. A server outside the view's rosters can vote again only after a new admission, so
+   * its earlier ones are forgotten.
    */
-  public void onFlushed(long view) {
-    observeView(view);
+  public void onFlushed(View view) {
+    observeView(view.number());
     proven = true;
-    if (!intact) {
-      intact = true;
-      save();
-    }
+    intact = true;
+    isVouched = false;
+    flushedView = view.number();
+    admissions = admissions.retain(view.configuration()::includes);
+    save();
   }
 
   private void save() {
     var out = new Encoder();
     roster.write(out);
-    ledger.putState(out.number(promise).flag(intact).flag(isDeclaredLost).toBytes());
+    out.number(promise).flag(intact).flag(isDeclaredLost);
+    admissions.write(out.fixed64(copy).number(flushedView));
+    ledger.putState(out.toBytes());
   }
 }

@@ -25,7 +25,13 @@ final class GroupMessageTest {
       new Configuration(ROSTER, ROSTER.with(new ServerId("s9")));
   private static final LogEntry.ViewStart START =
       new LogEntry.ViewStart(300, 4, new View(9, List.of(new Member(SERVER, -5)), CHANGE));
-  private static final QuorumRule.Voter WITNESS = new QuorumRule.Voter(LogTrust.INTACT, true);
+  private static final QuorumRule.Voter WITNESS =
+      new QuorumRule.Voter(LogTrust.INTACT, true, new Standing(77, 9, true));
+  private static final Admissions ADMISSIONS =
+      Admissions.NONE.admit(
+          new Member(new ServerId("s1"), 5),
+          new QuorumRule.Voter(LogTrust.NONE, false, new Standing(5, 0, false)),
+          12);
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
           new MemberStatus.Query(),
@@ -35,14 +41,15 @@ final class GroupMessageTest {
               MemberStatus.Activity.CONTENT,
               START.viewNumber(),
               START,
+              ADMISSIONS,
               9,
               WITNESS,
               QuorumReachability.STARVED,
               true),
           new MemberStatus.Update(
               11, MemberStatus.Activity.CONTENT, 10, 9, WITNESS, QuorumReachability.STARVED, true),
-          new ViewChangeMessage.Propose(12),
-          new ViewChangeMessage.Report(12, new Viewstamp(9, 400), true, WITNESS, 3),
+          new ViewChangeMessage.Propose(12, ADMISSIONS),
+          new ViewChangeMessage.Report(12, new Viewstamp(9, 400), true, WITNESS, 3, ADMISSIONS),
           new ViewChangeMessage.Recheck(12, 2),
           new ViewChangeMessage.StillWedged(12, 2),
           new OrderingMessage.Data(9, 300, List.of(MULTICAST)),

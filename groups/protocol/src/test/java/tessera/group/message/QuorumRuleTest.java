@@ -63,7 +63,7 @@ final class QuorumRuleTest {
 
   @Test
   void blankDisksFoundAGroupOnlyUnanimouslyAndWhenAsked() {
-    var blank = new QuorumRule.Voter(LogTrust.NONE, false);
+    var blank = new QuorumRule.Voter(LogTrust.NONE, false, Standing.UNKNOWN);
     Roster roster = rosterOf(3);
 
     assertThat(QuorumRule.metBy(List.of(blank, blank, blank), roster, true))
@@ -75,7 +75,7 @@ final class QuorumRuleTest {
   }
 
   private static QuorumRule.Voter used(LogTrust trust) {
-    return new QuorumRule.Voter(trust, true);
+    return new QuorumRule.Voter(trust, true, Standing.UNKNOWN);
   }
 
   private static Roster rosterOf(int size) {

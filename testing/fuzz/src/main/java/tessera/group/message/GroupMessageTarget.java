@@ -36,7 +36,8 @@ public final class GroupMessageTarget implements Target {
     return Stream.<GroupMessage>of(
             memberStatus,
             memberStatus.asUpdate(),
-            new ViewChangeMessage.Report(3, new Viewstamp(2, 3), true, memberStatus.voter(), 0),
+            new ViewChangeMessage.Report(
+                3, new Viewstamp(2, 3), true, memberStatus.voter(), 0, memberStatus.admissions()),
             new OrderingMessage.Data(2, 1, List.of(MULTICAST)),
             new OrderingMessage.Order(
                 2,

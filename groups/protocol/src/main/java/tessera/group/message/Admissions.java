@@ -1,0 +1,179 @@
+package tessera.group.message;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Member;
+import tessera.base.ServerId;
+
+/**
+ * The processes and logs that a group's proposals have admitted under each server's name. They keep
+ * two live processes of one name from voting in two majorities.
+ *
+ * <p>A server that was given up for dead may only have been frozen, and still believes that it is
+ * proven. Its successor is not proven, so it enters a view only by a quorum that has a majority of
+ * <em>other</em> servers (see {@link QuorumRule}). Each of them logs the admission with its
+ * promise, repeats it in every later report, and hands it to each member that it flushes. Any later
+ * quorum that needs the predecessor therefore includes a report that shows it to be replaced.
+ *
+ * <p>Incarnations are random, so only the proposals' numbers order them. An admission need not have
+ * succeeded: one that failed makes a replica count for less until its next flush, and no more.
+ *
+ * @param entries at most one for each server, in the order of their names
+ */
+public record Admissions(List<Entry> entries) {
+  public static final Admissions NONE = new Admissions(List.of());
+
+  /** The admissions of one server's incarnations, and of its logs. */
+  public record Entry(ServerId server, Succession processes, Succession copies) {
+    private static Entry read(Decoder in) {
+      return new Entry(ServerId.read(in), Succession.read(in), Succession.read(in));
+    }
+
+    private void write(Encoder out) {
+      server.write(out);
+      processes.write(out);
+      copies.write(out);
+    }
+  }
+
+  /**
+   * The latest admission, and the number of the latest that admitted anyone else. The second is
+   * needed because a predecessor may be proposed again, and stays replaced until it is flushed.
+   */
+  public record Succession(long holder, long number, long rivalNumber) {
+    private static final Succession NONE = new Succession(0, 0, 0);
+
+    private static Succession read(Decoder in) {
+      long number = in.number();
+      return number == 0 ? NONE : new Succession(in.fixed64(), number, in.number());
+    }
+
+    private void write(Encoder out) {
+      out.number(number);
+      if (number != 0) {
+        out.fixed64(holder).number(rivalNumber);
+      }
+    }
+
+    /** Returns the number of the latest proposal that admitted anyone but this holder, or 0. */
+    private long latestRivalOf(long other) {
+      return other == holder ? rivalNumber : number;
+    }
+
+    private Succession merge(Succession other) {
+      Succession latest = other.number > number ? other : this;
+      long rival = Math.max(latestRivalOf(latest.holder), other.latestRivalOf(latest.holder));
+      return rival == latest.rivalNumber
+          ? latest
+          : new Succession(latest.holder, latest.number, rival);
+    }
+
+    private boolean admits(long candidate, long proposal) {
+      return holder == candidate && number == proposal;
+    }
+  }
+
+  public Admissions {
+    entries = List.copyOf(entries);
+  }
+
+  public static Admissions read(Decoder in) {
+    List<Entry> entries = in.list(Entry::read);
+    return entries.isEmpty() ? NONE : new Admissions(entries);
+  }
+
+  public void write(Encoder out) {
+    out.list(entries, Entry::write);
+  }
+
+  /**
+   * Returns the voter as the quorum rules must count it. If another log has been admitted in its
+   * name since its last flush, it counts like an empty disk. If only another process has, which
+   * then ran on a copy of its disk, it counts like any disk that may be old.
+   */
+  public QuorumRule.Voter judge(Member member, QuorumRule.Voter voter) {
+    Entry entry = entryOf(member.server());
+    Standing standing = voter.standing();
+    if (entry.copies.latestRivalOf(standing.copy()) > standing.flushedView()) {
+      return voter.withTrust(LogTrust.NONE);
+    }
+    boolean isReplaced =
+        voter.trust() == LogTrust.PROVEN
+            && !standing.isVouched()
+            && entry.processes.latestRivalOf(member.incarnation()) > standing.flushedView();
+    return isReplaced ? voter.withTrust(LogTrust.INTACT) : voter;
+  }
+
+  /** Adds what the proposal must record before its view may name this member. */
+  public Admissions admit(Member member, QuorumRule.Voter voter, long proposal) {
+    LogTrust trust = judge(member, voter).trust();
+    if (trust == LogTrust.PROVEN && !voter.standing().isVouched()) {
+      return this;
+    }
+    long copy = voter.standing().copy();
+    return with(
+        new Entry(
+            member.server(),
+            new Succession(member.incarnation(), proposal, 0),
+            trust == LogTrust.NONE && copy != Standing.UNKNOWN_COPY
+                ? new Succession(copy, proposal, 0)
+                : Succession.NONE));
+  }
+
+  /**
+   * Whether the proposal's view may name this member, and so make it proven. The voter must have
+   * been judged by all of the reports. It may not if the reports have shown the member to count for
+   * less than the proposal assumed, because the reporters have then not logged its admission.
+   */
+  public boolean mayName(Member member, QuorumRule.Voter voter, long proposal) {
+    Entry entry = entryOf(member.server());
+    return switch (voter.trust()) {
+      case PROVEN -> true;
+      case INTACT -> entry.processes.admits(member.incarnation(), proposal);
+      case NONE ->
+          entry.processes.admits(member.incarnation(), proposal)
+              && entry.copies.admits(voter.standing().copy(), proposal);
+    };
+  }
+
+  public Admissions merge(Admissions other) {
+    Admissions merged = this;
+    for (Entry entry : other.entries) {
+      merged = merged.with(entry);
+    }
+    return merged;
+  }
+
+  /** Returns the admissions of the servers that pass the test. */
+  public Admissions retain(Predicate<ServerId> test) {
+    List<Entry> kept = entries.stream().filter(entry -> test.test(entry.server)).toList();
+    return kept.size() == entries.size() ? this : new Admissions(kept);
+  }
+
+  private Admissions with(Entry added) {
+    Entry old = entryOf(added.server);
+    var merged =
+        new Entry(old.server, old.processes.merge(added.processes), old.copies.merge(added.copies));
+    if (merged.equals(old)) {
+      return this;
+    }
+    var changed = new ArrayList<>(entries);
+    changed.remove(old);
+    changed.add(merged);
+    changed.sort(Comparator.comparing(Entry::server));
+    return new Admissions(changed);
+  }
+
+  private Entry entryOf(ServerId server) {
+    for (Entry entry : entries) {
+      if (entry.server.equals(server)) {
+        return entry;
+      }
+    }
+    return new Entry(server, Succession.NONE, Succession.NONE);
+  }
+}

@@ -1,0 +1,26 @@
+package tessera.group.message;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * What a replica says about itself so that others can tell, from their {@link Admissions}, whether
+ * it has been replaced.
+ *
+ * @param copy identifies the replica's log from its creation to its erasure, across restarts. It is
+ *     {@link #UNKNOWN_COPY} for a server that has no replica, or has not been heard
+ * @param flushedView the latest view that this log was flushed into, or 0
+ * @param isVouched whether an operator has vouched for the log since then
+ */
+public record Standing(long copy, long flushedView, boolean isVouched) {
+  public static final long UNKNOWN_COPY = 0;
+  public static final Standing UNKNOWN = new Standing(UNKNOWN_COPY, 0, false);
+
+  static Standing read(Decoder in) {
+    return new Standing(in.fixed64(), in.number(), in.flag());
+  }
+
+  void write(Encoder out) {
+    out.fixed64(copy).number(flushedView).flag(isVouched);
+  }
+}
