@@ -1,6 +1,7 @@
 package tessera.discovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +19,16 @@ import tessera.directory.FleetPosition;
 import tessera.directory.ServerEntry;
 import tessera.group.ServerIdentity;
 import tessera.link.DatagramLinks;
+import tessera.link.NameRegistry;
 import tessera.runtime.Clock;
 
 /**
  * Registers this server with the directory at each start, and lets the links look up addresses in
- * the mirror.
+ * the mirror. It stops the server if another process has its name.
  */
-public final class ServerRegistration implements DirectoryMirror.Listener {
+public final class ServerRegistration implements DirectoryMirror.Listener, NameRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
+  private static final long WARNING_INTERVAL_NANOS = MINUTES.toNanos(1);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ServerEntry self;
@@ -36,6 +39,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
   private final DirectoryClient directory;
   private final Consumer<String> fatal;
   private final Clock.Timer poller;
+  private final Clock clock;
+  private @Nullable NameClaim claim;
+  private long nextWarningNanos;
   private boolean registering;
   private boolean joined;
 
@@ -55,12 +61,14 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
     this.mirror = mirror;
     this.directory = directory;
     this.fatal = fatal;
+    this.clock = clock;
     this.poller = clock.timer(this::poll);
     mirror.addListener(this);
     if (identity.cluster() != 0) {
       links.setCluster(identity.cluster());
     }
     links.useAddressBook(this::addressOf);
+    links.useRegistry(this);
     poller.setAfter(0);
   }
 
@@ -94,6 +102,39 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
   @Override
   public void onEraBegun(Directory former) {
     joined = false;
+    claim = null;
+    links.forgetNameTaken();
+  }
+
+  @Override
+  public Holder holderOf(ServerId name) {
+    ServerEntry entry = recorded(name);
+    return entry == null || mirror.needsSnapshot()
+        ? Holder.UNKNOWN
+        : new Holder(entry.member().incarnation(), mirror.directory().eraNumber(), mirror.seq());
+  }
+
+  /**
+   * A replaced process may have no session left through which its own mirror could tell it. A
+   * peer's mirror proves the replacement if it is ahead of ours, which lists this process. A later
+   * era proves nothing by itself, since it may merely have lost this process's registration.
+   */
+  @Override
+  public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {
+    if (!hasJoined()) {
+      return;
+    }
+    if (holder.incarnation() != self.member().incarnation()
+        && holder.seq() > mirror.seq()
+        && (isShutOut || holder.era() == mirror.directory().eraNumber())) {
+      fatal.accept("another server has taken the name " + self.id() + ", says " + peer);
+    } else if (isShutOut && clock.nanos() >= nextWarningNanos) {
+      nextWarningNanos = clock.nanos() + WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "{} has met a second server named {} and refuses this one; if that lasts, stop the second and restart this one",
+          peer,
+          self.id());
+    }
   }
 
   @Override
@@ -148,7 +189,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
       // If this server registered again, the two would take the name from each other for ever.
       fatal.accept(
           "another server, at " + recorded.address() + ", has taken the name " + self.id());
-    } else if (links.isNameTaken()) {
+    } else if (links.isNameTaken() || (claim != null && claim.isRefuted())) {
       fatal.accept(
           "another server named " + self.id() + " is running: stop it, or choose another name");
     } else if (seeds.belongToAnotherCluster()) {
@@ -157,11 +198,23 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
               + seeds.foreign()
               + " do");
     } else {
-      if (mirror.directory().cluster() != 0 && !registering) {
+      if (mirror.directory().cluster() != 0 && !registering && mayReplace(recorded)) {
         register(recorded);
       }
       poller.setWithin(POLL_NANOS);
     }
+  }
+
+  /** Two processes cannot listen at one address, so a restart in place need not ask. */
+  private boolean mayReplace(@Nullable ServerEntry recorded) {
+    if (recorded == null || recorded.address().equals(self.address())) {
+      return true;
+    }
+    if (claim == null || !claim.incumbent().equals(recorded.member())) {
+      claim = new NameClaim(recorded.member(), directory, clock);
+    }
+    claim.step();
+    return claim.isGranted();
   }
 
   private void register(@Nullable ServerEntry recorded) {

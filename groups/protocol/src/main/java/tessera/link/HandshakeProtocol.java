@@ -12,6 +12,8 @@ import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.link.Hello.Echo;
+import tessera.link.Hello.Refusal;
+import tessera.link.NameRegistry.Holder;
 import tessera.runtime.Clock;
 
 /**
@@ -38,6 +40,7 @@ final class HandshakeProtocol {
   private final SeedProber seeds;
   private final Clock clock;
   private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
+  private NameRegistry names = NameRegistry.NONE;
   private boolean nameTaken;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
@@ -68,8 +71,16 @@ final class HandshakeProtocol {
     return seeds;
   }
 
+  void useRegistry(NameRegistry registry) {
+    names = registry;
+  }
+
   boolean isNameTaken() {
     return nameTaken;
+  }
+
+  void forgetNameTaken() {
+    nameTaken = false;
   }
 
   void onHello(Address from, byte[] datagram) {
@@ -126,13 +137,29 @@ final class HandshakeProtocol {
       onIncompatibleHello(hello);
     } else if (endpoint.isForeign(hello.cluster())) {
       onForeignHello(hello, link);
-    } else if (hello.sender().server().equals(endpoint.self.server())
-        || (link != null && link.hasRetired(hello.sender()))) {
+    } else if (hello.sender().server().equals(endpoint.self.server())) {
       endpoint.metrics.count(DropReason.SUPERSEDED);
+    } else {
+      if (answersUs(hello) && hello.cluster() == endpoint.cluster()) {
+        names.onOwnNameListed(
+            hello.sender().server(),
+            hello.holder(),
+            hello.refusal() == Refusal.NAME_TAKEN || hello.refusal() == Refusal.RETIRED);
+      }
+      onClustersHello(hello, link);
+    }
+  }
+
+  private void onClustersHello(Hello hello, @Nullable Link link) {
+    if (hello.refusal() != Refusal.NONE) {
+      // A refusal is never answered, or two servers could refuse each other for ever.
+      nameTaken |= hello.refusal() == Refusal.NAME_TAKEN && answersUs(hello);
+    } else if (link != null && link.hasRetired(hello.sender())) {
+      endpoint.metrics.count(DropReason.SUPERSEDED);
+      boolean isTaken = judgeRival(hello, link) == DuplicateNameDetector.Decision.NAME_TAKEN;
+      refuse(hello, isTaken ? Refusal.NAME_TAKEN : Refusal.RETIRED);
     } else if (link == null && linkTable.isFull()) {
       endpoint.metrics.count(DropReason.TOO_MANY_PEERS);
-    } else if (hello.nameTaken()) {
-      nameTaken |= answersUs(hello);
     } else if (isClusterAcceptable(hello) && (link == null || mayHaveName(hello, link))) {
       onPeersHello(hello, link);
     }
@@ -156,26 +183,35 @@ final class HandshakeProtocol {
    * Returns false if the sender's name is, or may be, in use by a server that is running elsewhere.
    */
   private boolean mayHaveName(Hello hello, Link link) {
-    LinkSession session = link.session();
     if (link.isInSessionWith(hello.sender())) {
       duplicateNames.onIncumbentHello(hello);
       return true;
-    } else if (session == null || link.isExpectedAt(hello.advertised())) {
-      return true;
+    }
+    DuplicateNameDetector.Decision decision = judgeRival(hello, link);
+    if (decision != DuplicateNameDetector.Decision.ADMITTED) {
+      // Even while that is undecided, the answer lets a replaced process stop before it displaces
+      // a successor that is merely out of reach.
+      refuse(
+          hello,
+          decision == DuplicateNameDetector.Decision.NAME_TAKEN
+              ? Refusal.NAME_TAKEN
+              : Refusal.UNDECIDED);
+    }
+    return decision == DuplicateNameDetector.Decision.ADMITTED;
+  }
+
+  /** Asks the incarnation that is in session whether it still runs, unless that is decided. */
+  private DuplicateNameDetector.Decision judgeRival(Hello hello, Link link) {
+    LinkSession session = link.session();
+    if (session == null || link.isExpectedAt(hello.advertised())) {
+      return DuplicateNameDetector.Decision.ADMITTED;
     }
     DuplicateNameDetector.Decision decision =
         duplicateNames.onRivalHello(hello.sender(), clock.nanos());
     if (decision == DuplicateNameDetector.Decision.UNDECIDED) {
-      send(
-          session.address(),
-          DuplicateNameDetector.challengeAbout(hello.sender()),
-          0,
-          Echo.NONE,
-          false);
-    } else if (decision == DuplicateNameDetector.Decision.NAME_TAKEN) {
-      send(hello.advertised(), hello(0, 0, hello.toEcho(), false, true));
+      ask(session.address(), DuplicateNameDetector.challengeAbout(hello.sender()), 0);
     }
-    return decision == DuplicateNameDetector.Decision.ADMITTED;
+    return decision;
   }
 
   private void onPeersHello(Hello hello, @Nullable Link link) {
@@ -187,7 +223,7 @@ final class HandshakeProtocol {
       seeds.onAnswer(hello, hello.echo().greeting());
     }
     if (!(inSession && answersUs(hello) && hello.inSession())) {
-      send(hello.advertised(), challenge, 0, hello.toEcho(), inSession);
+      answer(hello, challenge, inSession, Refusal.NONE);
     }
     if (begins) {
       begin(hello);
@@ -203,7 +239,7 @@ final class HandshakeProtocol {
       seeds.onAnswer(hello, hello.echo().greeting());
     } else {
       // Answer once, so that the sender can tell its operator what is wrong.
-      send(hello.advertised(), 0, 0, hello.toEcho(), false);
+      answer(hello, 0, false, Refusal.NONE);
     }
   }
 
@@ -222,7 +258,7 @@ final class HandshakeProtocol {
           Formats.WIRE);
     }
     if (!answersUs(hello)) {
-      send(hello.advertised(), 0, 0, hello.toEcho(), false);
+      answer(hello, 0, false, Refusal.NONE);
     }
   }
 
@@ -269,22 +305,32 @@ final class HandshakeProtocol {
   }
 
   private void open(Link link, Address address) {
-    send(address, link.challenge(), 0, Echo.NONE, false);
+    ask(address, link.challenge(), 0);
   }
 
   private void greet(Address seed, int greeting) {
-    send(seed, linkTable.firstChallenge(), greeting, Echo.NONE, false);
+    ask(seed, linkTable.firstChallenge(), greeting);
   }
 
-  private void send(Address to, long challenge, int greeting, Echo echo, boolean inSession) {
-    send(to, hello(challenge, greeting, echo, inSession, false));
+  private void ask(Address to, long challenge, int greeting) {
+    send(to, hello(challenge, greeting, Echo.NONE, false, Refusal.NONE, Holder.UNKNOWN));
+  }
+
+  private void refuse(Hello hello, Refusal refusal) {
+    answer(hello, 0, false, refusal);
+  }
+
+  private void answer(Hello hello, long challenge, boolean inSession, Refusal refusal) {
+    Holder holder = names.holderOf(hello.sender().server());
+    send(hello.advertised(), hello(challenge, 0, hello.toEcho(), inSession, refusal, holder));
   }
 
   private void send(Address to, Hello hello) {
     endpoint.send(to, keys.sign(hello.toDatagram()));
   }
 
-  private Hello hello(long challenge, int greeting, Echo echo, boolean inSession, boolean taken) {
+  private Hello hello(
+      long challenge, int greeting, Echo echo, boolean inSession, Refusal refusal, Holder holder) {
     return new Hello(
         Formats.WIRE,
         endpoint.self,
@@ -294,6 +340,7 @@ final class HandshakeProtocol {
         greeting,
         echo,
         inSession,
-        taken);
+        refusal,
+        holder);
   }
 }

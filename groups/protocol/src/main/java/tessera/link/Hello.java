@@ -20,8 +20,8 @@ import tessera.base.Member;
  *     zero
  * @param echo fields repeated from the hello that this one answers
  * @param inSession whether the sender has a session with the incarnation that it echoes
- * @param nameTaken whether the sender rejects that incarnation because another with the same name
- *     is running
+ * @param refusal why the sender will not begin one
+ * @param holder whom the sender lists under that incarnation's name
  */
 record Hello(
     Formats.Range versions,
@@ -32,13 +32,24 @@ record Hello(
     int greeting,
     Echo echo,
     boolean inSession,
-    boolean nameTaken) {
+    Refusal refusal,
+    NameRegistry.Holder holder) {
 
   /**
    * Every hello is padded to this size, so a replayed hello cannot be used for an amplification
    * attack.
    */
   static final int DATAGRAM_BYTES = 448;
+
+  enum Refusal {
+    NONE,
+    /** Another process with the same name is running. */
+    NAME_TAKEN,
+    /** Another process with the same name is in session, and has been asked whether it runs. */
+    UNDECIDED,
+    /** The incarnation's session has ended, and cannot begin again. */
+    RETIRED
+  }
 
   /** The parts of a hello that its answer repeats. */
   record Echo(long incarnation, long challenge, int greeting) {
@@ -57,7 +68,8 @@ record Hello(
         in.int31(),
         new Echo(in.fixed64(), in.fixed64(), in.int31()),
         in.flag(),
-        in.flag());
+        in.choice(Refusal.values()),
+        NameRegistry.Holder.read(in));
   }
 
   /** Returns the newest wire version that both the sender and this server support. */
@@ -78,7 +90,7 @@ record Hello(
     advertised.write(out);
     out.fixed64(cluster).fixed64(challenge).number(greeting);
     out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
-    out.flag(inSession).flag(nameTaken);
+    holder.write(out.flag(inSession).choice(refusal));
     invariant(
         out.size() + DatagramHeader.TAG_BYTES <= DATAGRAM_BYTES,
         "a name and address fit in a hello");

@@ -361,7 +361,18 @@ final class HandshakeTest {
     a.paused = true;
     Hello.Echo echo = Hello.Echo.NONE;
     for (int step = 0; ; step++) {
-      var hello = new Hello(versions, a.member, a.address, 0, 7, 0, echo, false, false);
+      var hello =
+          new Hello(
+              versions,
+              a.member,
+              a.address,
+              0,
+              7,
+              0,
+              echo,
+              false,
+              Hello.Refusal.NONE,
+              NameRegistry.Holder.UNKNOWN);
       b.links.onDatagram(a.address, new KeyDerivation(SECRET).sign(hello.toDatagram()));
       Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());
       if (step == 1) {

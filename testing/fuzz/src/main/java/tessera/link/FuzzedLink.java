@@ -58,7 +58,17 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
   }
 
   private static byte[] hello(Hello.Echo echo) {
-    return new Hello(Formats.WIRE, PEER, PEER_ADDRESS, CLUSTER, 4, 0, echo, false, false)
+    return new Hello(
+            Formats.WIRE,
+            PEER,
+            PEER_ADDRESS,
+            CLUSTER,
+            4,
+            0,
+            echo,
+            false,
+            Hello.Refusal.NONE,
+            NameRegistry.Holder.UNKNOWN)
         .toDatagram();
   }
 

@@ -1,0 +1,50 @@
+package tessera.link;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+
+/**
+ * An ordered record of which process holds each name, if the program keeps one. Every answer to a
+ * hello says what the answering server's copy has for the sender's name. A process that was
+ * replaced while it was frozen or cut off thus hears of it from the first server that it greets,
+ * even from one that will have no session with it.
+ */
+public interface NameRegistry {
+  /** The registry of a program that keeps none. */
+  NameRegistry NONE =
+      new NameRegistry() {
+        @Override
+        public Holder holderOf(ServerId name) {
+          return Holder.UNKNOWN;
+        }
+
+        @Override
+        public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {}
+      };
+
+  /**
+   * The incarnation that held a name at one point in the registry's history. The statement stays
+   * true however late it arrives, and however often.
+   */
+  record Holder(long incarnation, int era, long seq) {
+    public static final Holder UNKNOWN = new Holder(0, 0, 0);
+
+    static Holder read(Decoder in) {
+      return new Holder(in.fixed64(), in.int31(), in.number());
+    }
+
+    void write(Encoder out) {
+      out.fixed64(incarnation).number(era).number(seq);
+    }
+  }
+
+  Holder holderOf(ServerId name);
+
+  /**
+   * Is told whom a peer lists under this server's name.
+   *
+   * @param isShutOut whether the peer has given its session with this name to another process
+   */
+  void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut);
+}
