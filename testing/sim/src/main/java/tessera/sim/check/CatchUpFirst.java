@@ -20,6 +20,7 @@ final class CatchUpFirst implements Observer {
   private final Map<GroupId, Long> furthestSeq = new HashMap<>();
   private final Map<String, GroupId> groups = new HashMap<>();
   private final Map<ServerId, Map<GroupId, Long>> furthestSeqAtStart = new HashMap<>();
+  private final Map<ServerId, Integer> replaced = new HashMap<>();
 
   @Override
   public void onApplied(ReplicaId copy, String board, long seq, Tag edit) {
@@ -33,6 +34,11 @@ final class CatchUpFirst implements Observer {
   }
 
   @Override
+  public void onReplaced(ServerId server, int incarnation) {
+    replaced.put(server, incarnation);
+  }
+
+  @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     Stream.concat(Stream.of(furthestSeq), furthestSeqAtStart.values().stream())
         .forEach(
@@ -42,6 +48,9 @@ final class CatchUpFirst implements Observer {
 
   @Override
   public void onServing(ReplicaId copy, long seq) {
+    if (copy.incarnation() <= replaced.getOrDefault(copy.server(), 0)) {
+      return; // It started before the process whose start is on record, and has no clients.
+    }
     long requiredSeq = requiredSeq(copy.server(), copy.group());
     require(
         seq >= requiredSeq,

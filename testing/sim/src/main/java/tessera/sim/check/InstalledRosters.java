@@ -89,6 +89,7 @@ final class InstalledRosters implements Observer {
    */
   private final Map<Holder, Integer> declaredLostIn = new HashMap<>();
 
+  private final Map<ServerId, Integer> replaced = new HashMap<>();
   private final ReferenceHistory reference;
 
   InstalledRosters(ReferenceHistory reference) {
@@ -116,6 +117,16 @@ final class InstalledRosters implements Observer {
     rememberedEpochs.keySet().removeIf(holder -> holder.server().equals(server));
     forcedRosters.forEach(
         (group, made) -> forcedBeforeSpoiling.put(new Holder(group, server), Set.copyOf(made)));
+  }
+
+  @Override
+  public void onReplaced(ServerId server, int incarnation) {
+    replaced.put(server, incarnation);
+  }
+
+  /** What a replaced machine remembers or erases says nothing about its successor's disk. */
+  private boolean isReplaced(ReplicaId copy) {
+    return copy.incarnation() <= replaced.getOrDefault(copy.server(), 0);
   }
 
   @Override
@@ -201,7 +212,9 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onRemembers(ReplicaId copy, long epoch) {
-    rememberedEpochs.put(new Holder(copy.group(), copy.server()), epoch);
+    if (!isReplaced(copy)) {
+      rememberedEpochs.put(new Holder(copy.group(), copy.server()), epoch);
+    }
   }
 
   @Override
@@ -209,7 +222,10 @@ final class InstalledRosters implements Observer {
     long remembered = rememberedEpochs.getOrDefault(new Holder(copy.group(), copy.server()), 0L);
     boolean isGivenUp = remembered == Long.MAX_VALUE;
     require(
-        copy.roster().epoch() >= remembered || isGivenUp || deleted.contains(copy.group()),
+        copy.roster().epoch() >= remembered
+            || isReplaced(copy)
+            || isGivenUp
+            || deleted.contains(copy.group()),
         REMEMBERED,
         "%s goes by %s, though it knew of epoch %d",
         copy,
@@ -219,6 +235,9 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onRetired(ReplicaId copy, Roster installed) {
+    if (isReplaced(copy)) {
+      return;
+    }
     var holder = new Holder(copy.group(), copy.server());
     int writesBefore = writesOf(copy.server()).size();
     erased.computeIfAbsent(holder, unused -> new TreeSet<>()).add(writesBefore);

@@ -114,6 +114,9 @@ public interface Observer {
 
   default void onCrashed(ServerId server) {}
 
+  /** The process that has just been reported as crashed runs on, on a machine that was replaced. */
+  default void onReplaced(ServerId server, int incarnation) {}
+
   default void onPaused(ServerId server) {}
 
   default void onResumed(ServerId server) {}

@@ -131,6 +131,9 @@ final class DiskAssumption implements Observer {
   /** Servers that an operator has vouched for, or that were once a roster's sole survivor. */
   private final Set<ServerId> neverOld = new HashSet<>();
 
+  /** Servers of which a second process may be running, so that no flush makes their disk good. */
+  private final Set<ServerId> held = new HashSet<>();
+
   private final Set<ServerId> soundSeeds;
   private final List<ServerId> seeds;
   private final Predicate<GroupId> matters;
@@ -227,6 +230,20 @@ final class DiskAssumption implements Observer {
     return isAllowed;
   }
 
+  /** Keeps a bad disk bad until {@link #release}, and until a process that starts after that. */
+  void hold(ServerId server) {
+    held.add(server);
+  }
+
+  boolean isHeld(ServerId server) {
+    return held.contains(server);
+  }
+
+  void release(ServerId server) {
+    held.remove(server);
+    damage(server);
+  }
+
   /** Returns whether the disk may be emptied or damaged now, and counts nothing. */
   boolean canLose(ServerId server) {
     return bears(server, false);
@@ -319,7 +336,7 @@ final class DiskAssumption implements Observer {
     for (RosterHistory history : histories.values()) {
       DiskState disk = history.disk(victim);
       disk.isSpoiled = true;
-      disk.isOld = isOld.test(disk);
+      disk.isOld = isOld.test(disk) || (disk.isOld && held.contains(victim));
       disk.epoch = 0;
       history.wasHalfEmpty |=
           history.rosters.stream()
@@ -334,7 +351,8 @@ final class DiskAssumption implements Observer {
   }
 
   private boolean isTrusted(ReplicaId copy) {
-    return copy.incarnation() > spoiledInIncarnation.getOrDefault(copy.server(), 0);
+    return !held.contains(copy.server())
+        && copy.incarnation() > spoiledInIncarnation.getOrDefault(copy.server(), 0);
   }
 
   private DiskState stakeOf(ReplicaId copy) {

@@ -52,7 +52,9 @@ enum Fault {
   MAJORITY_LOSS(MajorityLossFault::inject),
   REAL_LOSS(MajorityLossFault::injectWithLoss),
   MISTAKEN_LOSS(MistakenLoss::inject),
-  HALF_INSTALLED_ROSTER(HalfInstalledRosterFault::inject);
+  HALF_INSTALLED_ROSTER(HalfInstalledRosterFault::inject),
+  REPLACEMENT(Replacements::replace),
+  WAKING(Replacements::wake);
 
   /** The operator's commands, weighted towards those that change a roster. */
   static final List<Fault> ORDERS =

@@ -29,6 +29,7 @@ final class FaultContext {
   final Workload workload;
   final DiskAssumption disks;
   final Deletions deletions;
+  final Replacements replacements = new Replacements(this);
 
   /** The one server whose clock may be wrong by days. */
   final ServerId wildClock;
@@ -115,6 +116,7 @@ final class FaultContext {
 
   private void callOffFaults(long durationNanos) {
     era++;
+    replacements.endAwake();
     truceEndNanos = fleet.world().nanos() + durationNanos;
   }
 
@@ -137,6 +139,7 @@ final class FaultContext {
    */
   void close() {
     isOver = true;
+    replacements.endAll();
     callOffFaults(Long.MAX_VALUE / 2);
     fleet.heal();
     Terminations.awaitExits(fleet);

@@ -167,6 +167,38 @@ record Swarm(
         blackout);
   }
 
+  /**
+   * Returns the same swarm with servers that are replaced while they still run, unless it is meant
+   * for one intricate fault. No loss is accepted in it, since the lost side would then rightly work
+   * on. Moving to another machine takes seconds, so the run is longer.
+   */
+  Swarm withReplacements() {
+    if (faults.stream()
+        .anyMatch(each -> Fault.INTRICATE.contains(each) || Fault.TAMPERING.contains(each))) {
+      return this;
+    }
+    var all = new ArrayList<>(faults);
+    all.removeAll(List.of(Fault.MAJORITY_LOSS, Fault.REAL_LOSS, Fault.MISTAKEN_LOSS));
+    int count = 1 + all.size() / 2;
+    all.addAll(Collections.nCopies(count, Fault.REPLACEMENT));
+    all.addAll(Collections.nCopies(count, Fault.WAKING));
+    long stretch = durationNanos < LONG_RUN_NANOS ? 4 : 1;
+    return new Swarm(
+        layout,
+        replicas,
+        roughStart,
+        lateBoards,
+        stretch * durationNanos,
+        stretch * requestGapNanos,
+        movePercent,
+        conditions,
+        all,
+        triggerPoints,
+        Math.min(2, stretch) * faultGapNanos,
+        longestOutageNanos,
+        blackout);
+  }
+
   boolean hasMoves() {
     return movePercent > 0;
   }

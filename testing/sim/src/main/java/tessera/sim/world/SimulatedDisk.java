@@ -346,7 +346,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Whether any damage is still there. */
-  boolean isDamaged() {
+  public boolean isDamaged() {
     return !damaged.isEmpty();
   }
 

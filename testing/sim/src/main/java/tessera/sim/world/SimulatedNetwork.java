@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.EventQueue.SECONDS;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -42,6 +44,10 @@ public final class SimulatedNetwork {
       this.from = from;
       this.to = to;
     }
+
+    boolean isNamed() {
+      return !from.isReplaced() && !to.isReplaced();
+    }
   }
 
   /** Drops what comes faster than a rate, as a firewall's limit does. */
@@ -70,6 +76,8 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final List<Wire> wires = new ArrayList<>();
+  private final Map<List<SimulatedServer>, Wire> byEnds = new HashMap<>();
+  private final Map<Address, SimulatedServer> byAddress = new HashMap<>();
   private NetworkConditions conditions = NetworkConditions.CALM;
 
   public SimulatedNetwork(World world) {
@@ -160,17 +168,52 @@ public final class SimulatedNetwork {
                 wire -> wire.cut || wire.holding || wire.delayNanos > 0 || wire.policer != null);
   }
 
-  /** Connects a server to all others, and returns the interface through which it sends. */
-  Network connect(SimulatedServer server) {
-    for (SimulatedServer other : servers) {
-      wires.add(new Wire(server, other));
-      wires.add(new Wire(other, server));
+  /**
+   * Lets a replaced machine reach these servers and no other machine. The methods that take names
+   * leave its wires alone.
+   */
+  public void confine(SimulatedServer former, List<ServerId> side) {
+    world.fault("confine " + former.label() + " to " + side);
+    for (Wire wire : wires) {
+      if (wire.from.equals(former) != wire.to.equals(former)) {
+        SimulatedServer other = wire.from.equals(former) ? wire.to : wire.from;
+        wire.cut = other.isReplaced() || !side.contains(other.id());
+      }
     }
-    wires.add(new Wire(server, server));
+  }
+
+  /** Mends the wires among these machines. */
+  public void join(List<SimulatedServer> machines) {
+    wires.stream()
+        .filter(wire -> machines.contains(wire.from) && machines.contains(wire.to))
+        .forEach(this::repair);
+  }
+
+  /** Connects a machine to all others, and gives it its address. */
+  void connect(SimulatedServer server) {
+    for (SimulatedServer other : servers) {
+      addWire(server, other);
+      addWire(other, server);
+    }
+    addWire(server, server);
     servers.add(server);
-    var outgoing = new HashMap<Address, Wire>();
+    onMoved(server);
+  }
+
+  void onMoved(SimulatedServer server) {
+    byAddress.put(server.address(), server);
+  }
+
+  /** Returns the interface through which a process sends from this address. */
+  Network at(Address from) {
     return (to, datagram) ->
-        send(outgoing.computeIfAbsent(to, unused -> wire(server.id(), at(to))), datagram);
+        send(requireNonNull(byEnds.get(List.of(machineAt(from), machineAt(to)))), datagram);
+  }
+
+  private void addWire(SimulatedServer from, SimulatedServer to) {
+    var wire = new Wire(from, to);
+    wires.add(wire);
+    byEnds.put(List.of(from, to), wire);
   }
 
   private void send(Wire wire, byte[] datagram) {
@@ -236,20 +279,18 @@ public final class SimulatedNetwork {
   }
 
   private static boolean crosses(Wire wire, List<ServerId> side) {
-    return side.contains(wire.from.id()) != side.contains(wire.to.id());
+    return wire.isNamed() && side.contains(wire.from.id()) != side.contains(wire.to.id());
   }
 
-  private ServerId at(Address address) {
-    return servers.stream()
-        .filter(server -> server.address().equals(address))
-        .findFirst()
-        .orElseThrow()
-        .id();
+  /** Once a replaced machine is off, its address leads to its successor, as a seed's name would. */
+  private SimulatedServer machineAt(Address address) {
+    SimulatedServer machine = requireNonNull(byAddress.get(address));
+    return machine.isReplaced() && !machine.isUp() ? wire(machine.id(), machine.id()).to : machine;
   }
 
   private Wire wire(ServerId from, ServerId to) {
     return wires.stream()
-        .filter(wire -> wire.from.id().equals(from) && wire.to.id().equals(to))
+        .filter(wire -> wire.isNamed() && wire.from.id().equals(from) && wire.to.id().equals(to))
         .findFirst()
         .orElseThrow();
   }

@@ -48,7 +48,6 @@ final class SimulatedProcess {
   private static final int MAX_WAITING_DATAGRAMS = 512;
 
   private final World world;
-  private final SimulatedServer server;
   private final int number;
   private final RandomGenerator random;
   private final ObservedDisk disk;
@@ -64,6 +63,7 @@ final class SimulatedProcess {
   private final Node node;
   private final StallDetector stalls;
   private final BatchingPolicy batching;
+  private SimulatedServer server;
   private long startNanos;
   private long busyUntilNanos;
   private long timerNanos;
@@ -191,6 +191,11 @@ final class SimulatedProcess {
     post(() -> {});
   }
 
+  /** Hands the process to the object that stands for its machine once its server is replaced. */
+  void leaveBehindOn(SimulatedServer former) {
+    server = former;
+  }
+
   void end() {
     ended = true;
   }
@@ -249,6 +254,9 @@ final class SimulatedProcess {
     if (replicas.values().stream().anyMatch(ObservedReplica::isDiverged)) {
       long outvoted = server.count(RarePath.REPLICAS_DIVERGED);
       world.tell(observer -> observer.onOutvoted(server.id(), outvoted));
+    }
+    if (server.isReplaced()) {
+      outbox.clear(); // Its clients have given it up too.
     }
     drain(outbox);
     world.tell(observer -> observer.onTurnEnded(server.id()));
@@ -340,6 +348,9 @@ final class SimulatedProcess {
   }
 
   private void onFatal(String line) {
-    throw new Violation("no simulated fault is fatal", server.id() + " gave up: " + line);
+    if (!line.startsWith("another server") || !server.mayHaveRival()) {
+      throw new Violation("no simulated fault is fatal", server.id() + " gave up: " + line);
+    }
+    world.after(0, () -> server.onNameLost(this, line));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
 import tessera.base.Address;
@@ -18,24 +19,32 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.group.api.GroupId;
+import tessera.link.NameRegistry;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
-import tessera.runtime.Network;
 import tessera.sim.check.HonestErrors;
+import tessera.sim.check.Observer;
 
-/** One simulated machine, which has a disk, a wall clock and at most one process at a time. */
+/**
+ * One simulated machine, which has a disk, a wall clock and at most one process at a time. If it is
+ * {@link #replace replaced}, this object stands for the new machine, and another for the old one.
+ */
 public final class SimulatedServer {
   private final World world;
-  private NodeConfig config;
-  private final Network network;
-  private final SimulatedDisk disk;
+  private final SimulatedNetwork network;
+  private final boolean isReplaced;
+  private final List<SimulatedServer> formerMachines = new ArrayList<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Long> countsOfPastProcesses = new TreeMap<>();
+  private NodeConfig config;
+  private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private @Nullable SimulatedShutdown stop;
   private int incarnations;
   private long clockOffsetMillis;
   private boolean diskStalled;
+  private boolean hasHadRival;
+  private @Nullable String lastWords;
 
   @SuppressWarnings(
       "NullAway") // The network stores the reference, and does not use it until a datagram is sent.
@@ -43,7 +52,91 @@ public final class SimulatedServer {
     this.world = world;
     this.config = config;
     this.disk = new SimulatedDisk(world.newRandom(), world::after, config.log());
-    this.network = network.connect(this);
+    this.network = network;
+    this.isReplaced = false;
+    network.connect(this);
+  }
+
+  private SimulatedServer(SimulatedServer replaced) {
+    this.world = replaced.world;
+    this.config = replaced.config;
+    this.disk = replaced.disk;
+    this.network = replaced.network;
+    this.process = replaced.process;
+    this.clockOffsetMillis = replaced.clockOffsetMillis;
+    this.isReplaced = true;
+  }
+
+  /**
+   * Gives the server a new machine at another address, which has yet to be started. Its clients
+   * lose their connections, but its process runs on.
+   *
+   * @param copiesDisk whether the new disk is a copy of the old one, or else empty
+   * @return the old machine, which can be paused, resumed and crashed
+   */
+  public SimulatedServer replace(boolean copiesDisk) {
+    var former = new SimulatedServer(this);
+    requireNonNull(process, "the server is down").leaveBehindOn(former);
+    formerMachines.add(former);
+    world.fault("replace " + id() + (copiesDisk ? " by a copy" : " by an empty machine"));
+    stallDisk(false);
+    process = null;
+    disk = new SimulatedDisk(world.newRandom(), world::after, config.log());
+    if (copiesDisk) {
+      disk.restore(former.disk.image());
+    }
+    config = movedTo(new Address(address().host(), address().port() + 1));
+    network.connect(former);
+    network.onMoved(this);
+    world.tell(observer -> observer.onCrashed(id()));
+    world.tell(observer -> observer.onReplaced(id(), incarnations));
+    world.tell(observer -> observer.onDiskSpoiled(id()));
+    List.copyOf(connections).forEach(Connection::onServerCrashed);
+    return former;
+  }
+
+  private NodeConfig movedTo(Address address) {
+    return new NodeConfig(
+        config.name(),
+        address,
+        config.zone(),
+        config.seeds(),
+        config.secret(),
+        config.apps(),
+        config.log(),
+        config.groups(),
+        config.fleet(),
+        config.heapBytes());
+  }
+
+  boolean isReplaced() {
+    return isReplaced;
+  }
+
+  /** Keeps peers' hellos from stopping the process, so that only the quorum rules restrain it. */
+  public void ignoreNotices() {
+    node().stack().links().useRegistry(NameRegistry.NONE);
+  }
+
+  /** Returns why a process last stopped itself, having found another with its name. */
+  public Optional<String> lastWords() {
+    return Optional.ofNullable(lastWords);
+  }
+
+  /** Whether another process with this name has run during the current one. */
+  boolean mayHaveRival() {
+    return isReplaced || hasHadRival;
+  }
+
+  /** The process exits. Unless the machine was replaced, a supervisor starts another. */
+  void onNameLost(SimulatedProcess loser, String why) {
+    if (loser.equals(process)) {
+      lastWords = why;
+      crash();
+      if (!isReplaced) {
+        start();
+      }
+    }
   }
 
   public ServerId id() {
@@ -76,6 +169,7 @@ public final class SimulatedServer {
   public void start() {
     if (process == null) {
       incarnations++;
+      hasHadRival = formerMachines.stream().anyMatch(SimulatedServer::isUp);
       if (disk.isDamaged()) {
         world.tell(observer -> observer.onDiskSpoiled(id()));
         world.tell(observer -> observer.onDiskDamaged(id()));
@@ -83,7 +177,9 @@ public final class SimulatedServer {
       world.fault("start " + id());
       world.tell(observer -> observer.onStarted(id(), incarnations));
       TraceLogging.during(
-          () -> process = new SimulatedProcess(world, this, incarnations, config, network),
+          () ->
+              process =
+                  new SimulatedProcess(world, this, incarnations, config, network.at(address())),
           line -> world.trace().note(() -> id() + " logs " + line));
     }
   }
@@ -93,13 +189,13 @@ public final class SimulatedServer {
     if (process == null) {
       return;
     }
-    world.fault("crash " + id());
+    world.fault("crash " + label());
     addCounts(process, countsOfPastProcesses);
     process.end();
     process = null;
     stop = null;
     disk.crash();
-    world.tell(observer -> observer.onCrashed(id()));
+    tell(observer -> observer.onCrashed(id()));
     List.copyOf(connections).forEach(Connection::onServerCrashed);
   }
 
@@ -132,9 +228,9 @@ public final class SimulatedServer {
 
   public void pause() {
     if (process != null && !process.isPaused()) {
-      world.fault("pause " + id());
+      world.fault("pause " + label());
       process.pause();
-      world.tell(observer -> observer.onPaused(id()));
+      tell(observer -> observer.onPaused(id()));
     }
   }
 
@@ -149,8 +245,8 @@ public final class SimulatedServer {
 
   public void resume() {
     if (process != null && process.isPaused()) {
-      world.fault("resume " + id());
-      world.tell(observer -> observer.onResumed(id()));
+      world.fault("resume " + label());
+      tell(observer -> observer.onResumed(id()));
       process.resume();
     }
   }
@@ -265,6 +361,7 @@ public final class SimulatedServer {
 
   /** Adds every counter, summed over all of the server's processes, to the totals. */
   public void addCountsTo(Map<String, Long> totals) {
+    formerMachines.forEach(former -> former.addCountsTo(totals));
     countsOfPastProcesses.forEach((name, count) -> totals.merge(name, count, Long::sum));
     if (process != null) {
       addCounts(process, totals);
@@ -280,6 +377,17 @@ public final class SimulatedServer {
   /** Returns this server's copy of the directory. */
   public Directory directory() {
     return node().directory();
+  }
+
+  String label() {
+    return isReplaced ? "the former " + id() + " at " + address() : id().toString();
+  }
+
+  /** The observers know a server by its name, which stands for its newest machine. */
+  private void tell(Consumer<Observer> event) {
+    if (!isReplaced) {
+      world.tell(event);
+    }
   }
 
   private Node node() {

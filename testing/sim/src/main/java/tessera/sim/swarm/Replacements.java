@@ -1,0 +1,160 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.base.ServerId;
+import tessera.sim.world.SimulatedServer;
+
+/**
+ * Gives a server up for dead while it is only frozen or cut off, starts it again on another
+ * machine, and later lets the first process meet some of the others.
+ *
+ * <p>A group may rightly take the first process back, and then depends on a disk that is about to
+ * be thrown away. So the server's disk counts as bad for as long as that is possible.
+ */
+final class Replacements {
+  private static final int MOST_ASLEEP = 3;
+
+  private final FaultContext context;
+
+  /** Frozen machines, whose servers do not count as bad once their successors have caught up. */
+  private final List<SimulatedServer> asleep = new ArrayList<>();
+
+  /** The machines whose servers count as bad until they end. */
+  private final List<SimulatedServer> counted = new ArrayList<>();
+
+  /** The machines that are awake in an {@link #ambush}. */
+  private final List<SimulatedServer> ambushing = new ArrayList<>();
+
+  Replacements(FaultContext context) {
+    this.context = context;
+  }
+
+  static void replace(FaultContext context, SimulatedServer victim) {
+    context.replacements.replace(victim);
+  }
+
+  static void wake(FaultContext context, SimulatedServer victim) {
+    context.replacements.wake(victim);
+  }
+
+  /** Switches off the machines that are awake, since all wires are about to be mended. */
+  void endAwake() {
+    List.copyOf(counted).forEach(this::end);
+    ambushing.forEach(SimulatedServer::crash);
+    ambushing.clear();
+  }
+
+  void endAll() {
+    endAwake();
+    asleep.forEach(SimulatedServer::crash);
+    asleep.clear();
+  }
+
+  private void replace(SimulatedServer victim) {
+    boolean copiesDisk = context.random.oneIn(5);
+    if (!victim.isUp()
+        || victim.isTerminating()
+        || victim.disk().isDamaged()
+        || context.isFounding()
+        || asleep.size() >= MOST_ASLEEP
+        || context.disks.isHeld(victim.id())
+        || !(copiesDisk
+            ? context.disks.allowsAgeing(victim.id())
+            : context.disks.allowsLosing(victim.id()))) {
+      return;
+    }
+    SimulatedServer former = victim.replace(copiesDisk);
+    if (!context.random.oneIn(3)) {
+      former.ignoreNotices();
+    }
+    if (copiesDisk || context.random.oneIn(3)) {
+      count(former);
+      context.network().confine(former, someOthers(former));
+      context.later(context.random.below(3 * SECONDS), () -> letLoose(former));
+    } else {
+      former.pause();
+      asleep.add(former);
+    }
+    context.later(context.random.scaled(1 * MILLIS, 300 * MILLIS), victim::start);
+  }
+
+  private void wake(SimulatedServer victim) {
+    if (asleep.isEmpty()) {
+      return;
+    }
+    SimulatedServer former = context.random.pick(asleep);
+    if (isEverythingSound() && !context.random.oneIn(4)) {
+      ambush(victim.id());
+    } else if (context.random.oneIn(3)
+        && !context.disks.isHeld(former.id())
+        && context.disks.allowsDamaging(former.id())) {
+      asleep.remove(former);
+      count(former);
+      letLoose(former);
+    }
+  }
+
+  /** Puts the machine on one side of a partition and its successor on the other, or heals it. */
+  private void letLoose(SimulatedServer former) {
+    long outageNanos = 1_500 * MILLIS + context.outage();
+    if (context.random.oneIn(4)) {
+      context.network().confine(former, context.fleet.serverIds());
+    } else {
+      List<ServerId> side = someOthers(former);
+      context.network().confine(former, side);
+      context.network().partition(side);
+      context.later(outageNanos, () -> context.network().rejoin(side));
+    }
+    former.resume();
+    context.later(outageNanos, () -> end(former));
+  }
+
+  /**
+   * Wakes all frozen machines beside one server that is cut off from the rest, and that has
+   * restarted, so that its links have forgotten them. They are too few to be taken back.
+   */
+  private void ambush(ServerId witness) {
+    context.runExclusively(4 * SECONDS);
+    context.fleet.restart(witness);
+    context.later(
+        1 * SECONDS,
+        () -> {
+          context.network().partition(List.of(witness));
+          ambushing.addAll(asleep);
+          asleep.clear();
+          ambushing.forEach(former -> context.network().confine(former, List.of(witness)));
+          context.network().join(ambushing);
+          ambushing.forEach(SimulatedServer::resume);
+        });
+    context.later(3 * SECONDS, () -> context.workload.askAt(witness));
+  }
+
+  private boolean isEverythingSound() {
+    return counted.isEmpty()
+        && context.groups().stream()
+            .allMatch(board -> board.group().filter(context.disks::isSound).isPresent());
+  }
+
+  private List<ServerId> someOthers(SimulatedServer former) {
+    List<ServerId> others = context.others(former);
+    return context.random.some(context.random.between(0, others.size() / 2), others);
+  }
+
+  private void count(SimulatedServer former) {
+    counted.add(former);
+    context.disks.hold(former.id());
+  }
+
+  /** The successor restarts, because a disk counts as good again only in a later process. */
+  private void end(SimulatedServer former) {
+    if (counted.remove(former)) {
+      former.crash();
+      context.disks.release(former.id());
+      context.fleet.restart(former.id());
+    }
+  }
+}

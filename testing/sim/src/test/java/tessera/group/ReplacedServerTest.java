@@ -1,0 +1,166 @@
+package tessera.group;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.base.ServerId;
+import tessera.sim.world.SimulatedServer;
+
+/** A server is started again on another machine, while its first process is only frozen. */
+class ReplacedServerTest extends GroupScenario {
+  @Test
+  void theFirstProcessMakesNoMajorityWithAPeerThatHasRestartedSince() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer first = replace(F, false);
+    restart(E);
+
+    wakeBeside(List.of(E), first);
+
+    assertOnlyOneSideWorks(D, E, first);
+  }
+
+  @Test
+  void norDoesItIfItsSuccessorRunsOnACopyOfItsDisk() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer first = replace(F, true);
+    restart(E);
+
+    wakeBeside(List.of(E), first);
+
+    assertOnlyOneSideWorks(D, E, first);
+  }
+
+  @Test
+  void aPeerThatNeverHeardOfTheSuccessorLearnsOfItFromTheReports() {
+    begin(FIVE);
+    confirmVia(D);
+    network.partition(List.of(G));
+    SimulatedServer first = fleet.server(H).replace(false);
+    network.confine(first, List.of(G));
+    fleet.restart(H);
+    fleet.runUntil(() -> fleet.server(H).service().isReady());
+    confirmVia(H);
+
+    network.heal();
+    wakeBeside(List.of(F, G), first);
+
+    assertOnlyOneSideWorks(D, G, first);
+  }
+
+  @Test
+  void twoFirstProcessesMakeNoMajorityTogether() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer firstE = replace(E, false);
+    restart(F);
+    SimulatedServer firstF = replace(F, false);
+    restart(D);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
+  void theFirstProcessStopsOnceItReachesAnyPeerAndItsSuccessorGoesOn() {
+    begin(THREE);
+    SimulatedServer first = fleet.server(F).replace(false);
+    first.pause();
+    network.confine(first, List.of());
+    restart(F);
+
+    network.confine(first, List.of(E));
+    first.resume();
+    fleet.runFor(ofSeconds(3));
+
+    assertThat(first.lastWords()).get().asString().contains("has taken the name F");
+    assertThat(fleet.server(F).lastWords()).isEmpty();
+    recover();
+  }
+
+  @Test
+  void theFirstProcessDoesNotDisplaceASuccessorThatIsOutOfReach() {
+    begin(THREE);
+    SimulatedServer first = fleet.server(F).replace(false);
+    first.pause();
+    restart(F);
+    restart(E);
+
+    network.partition(List.of(E));
+    network.confine(first, List.of(E));
+    first.resume();
+    fleet.runFor(ofSeconds(3));
+    assertThat(first.isUp()).isFalse();
+
+    network.heal();
+    fleet.crash(D);
+    confirmVia(E);
+  }
+
+  @Test
+  void aSecondServerThatReachesOnlyASeedWhichNeverMetTheFirstIsTurnedAway() {
+    begin(THREE);
+    SimulatedServer first = fleet.server(F).replace(false);
+    List<ServerId> allButA = fleet.serverIds().stream().filter(id -> !id.equals(A)).toList();
+    network.confine(first, allButA.stream().filter(id -> !id.equals(F)).toList());
+    allButA.stream().filter(id -> !id.equals(F)).forEach(id -> network.cut(F, id));
+    fleet.restart(A);
+    fleet.runFor(AGES);
+
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.server(F).lastWords().isPresent() || !first.isUp());
+
+    assertThat(first.lastWords()).isEmpty();
+    assertThat(fleet.server(F).lastWords()).get().asString().contains("named F is running");
+  }
+
+  /** Returns the frozen machine, which will not listen when it is told to stop. */
+  private SimulatedServer replace(ServerId server, boolean copiesDisk) {
+    SimulatedServer first = fleet.server(server).replace(copiesDisk);
+    first.ignoreNotices();
+    first.pause();
+    network.confine(first, List.of());
+    restart(server);
+    return first;
+  }
+
+  private void restart(ServerId server) {
+    fleet.restart(server);
+    fleet.runUntil(() -> fleet.server(server).service().isReady());
+    confirmVia(server);
+    fleet.runFor(ofSeconds(2));
+  }
+
+  private void wakeBeside(List<ServerId> side, SimulatedServer... machines) {
+    network.partition(side);
+    for (SimulatedServer machine : machines) {
+      machine.ignoreNotices();
+      network.confine(machine, side);
+      machine.resume();
+    }
+    network.join(List.of(machines));
+  }
+
+  private void assertOnlyOneSideWorks(
+      ServerId working, ServerId stalled, SimulatedServer... machines) {
+    confirmVia(working);
+    fleet.runFor(AGES);
+    assertThat(answerTo(attemptVia(stalled))).isInstanceOf(Answer.Refused.class);
+
+    List.of(machines).forEach(SimulatedServer::crash);
+    fleet.restart(stalled);
+    network.heal();
+    confirmVia(stalled);
+  }
+}
