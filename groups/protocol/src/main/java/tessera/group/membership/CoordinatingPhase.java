@@ -88,8 +88,9 @@ final class CoordinatingPhase implements MembershipPhase {
       Member incarnation = peer.incarnation();
       if (incarnation != null) {
         invited.put(peer, incarnation);
+        MemberStatus status = peer.memberStatus();
         hardState.adopt(
-            hardState.admissions().admit(incarnation, peer.memberStatus().voter(), number));
+            hardState.admissions().admit(incarnation, status.voter(), status.promise(), number));
       }
     }
     hardState.promise(number);

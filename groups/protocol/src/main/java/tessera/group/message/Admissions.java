@@ -108,10 +108,16 @@ public record Admissions(List<Entry> entries) {
     return isReplaced ? voter.withTrust(LogTrust.INTACT) : voter;
   }
 
-  /** Adds what the proposal must record before its view may name this member. */
-  public Admissions admit(Member member, QuorumRule.Voter voter, long proposal) {
+  /**
+   * Adds what the proposal must record before its view may name this member. A member whose promise
+   * is below a rival's admission is not admitted yet. It may be dead without the coordinator having
+   * noticed, and admitting it would discount its successor. If it lives, the proposal raises its
+   * promise, and the next one admits it.
+   */
+  public Admissions admit(Member member, QuorumRule.Voter voter, long promise, long proposal) {
     LogTrust trust = judge(member, voter).trust();
-    if (trust == LogTrust.PROVEN && !voter.standing().isVouched()) {
+    if ((trust == LogTrust.PROVEN && !voter.standing().isVouched())
+        || promise < entryOf(member.server()).processes.latestRivalOf(member.incarnation())) {
       return this;
     }
     long copy = voter.standing().copy();

@@ -16,7 +16,7 @@ class AdmissionsTest {
   private static final long OLD_LOG = 1;
   private static final long NEW_LOG = 2;
   private static final Admissions REPLACED =
-      Admissions.NONE.admit(SECOND, voter(NONE, NEW_LOG, 0), 8);
+      Admissions.NONE.admit(SECOND, voter(NONE, NEW_LOG, 0), 0, 8);
 
   @Test
   void aReplacedLogCountsForNothingEvenAfterARestart() {
@@ -27,14 +27,14 @@ class AdmissionsTest {
 
   @Test
   void aProcessWhoseDiskWasCopiedIsNoLongerProven() {
-    Admissions copied = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 8);
+    Admissions copied = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 5, 8);
 
     assertThat(copied.judge(FIRST, voter(PROVEN, OLD_LOG, 5)).trust()).isEqualTo(INTACT);
   }
 
   @Test
   void aRestartThatWasAdmittedButNeverFlushedCostsTheNextNothing() {
-    Admissions restarted = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 8);
+    Admissions restarted = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 5, 8);
     var vouched = new QuorumRule.Voter(PROVEN, true, new Standing(OLD_LOG, 5, true));
 
     assertThat(restarted.judge(THIRD, voter(INTACT, OLD_LOG, 5)).trust()).isEqualTo(INTACT);
@@ -43,12 +43,17 @@ class AdmissionsTest {
 
   @Test
   void aPredecessorThatIsProposedAgainStaysReplacedUntilItIsFlushed() {
-    Admissions again = REPLACED.admit(FIRST, voter(PROVEN, OLD_LOG, 5), 12);
+    Admissions again = REPLACED.admit(FIRST, voter(PROVEN, OLD_LOG, 5), 8, 12);
 
     assertThat(again.judge(FIRST, voter(PROVEN, OLD_LOG, 5)).trust()).isEqualTo(NONE);
     assertThat(again.judge(FIRST, voter(PROVEN, OLD_LOG, 12)).trust()).isEqualTo(PROVEN);
     assertThat(again.judge(SECOND, voter(PROVEN, NEW_LOG, 8)).trust()).isEqualTo(NONE);
     assertThat(REPLACED.merge(again)).isEqualTo(again.merge(REPLACED)).isEqualTo(again);
+  }
+
+  @Test
+  void aPredecessorThatMayBeDeadIsNotProposedAgain() {
+    assertThat(REPLACED.admit(FIRST, voter(PROVEN, OLD_LOG, 5), 5, 12)).isEqualTo(REPLACED);
   }
 
   @Test

@@ -31,6 +31,7 @@ final class GroupMessageTest {
       Admissions.NONE.admit(
           new Member(new ServerId("s1"), 5),
           new QuorumRule.Voter(LogTrust.NONE, false, new Standing(5, 0, false)),
+          0,
           12);
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
