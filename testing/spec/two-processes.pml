@@ -1,0 +1,361 @@
+/*
+ * One group in which servers have two live processes each, while views and the roster change.
+ *
+ * Process m < SERVERS is the first of server m, and process SERVERS + m is its second. A second
+ * process has an empty disk or, with -DCOPIED_DISK, a copy of the first one's from any moment. No
+ * process ever stops, and no link or directory keeps any of them out.
+ *
+ * As in roster-change.pml, a change of view is one step, views are numbered in the order of their
+ * cuts, and a log is a set of bits.
+ *
+ * README.md gives the bounds, the abstractions and the broken variants.
+ */
+
+#ifndef SERVERS
+#define SERVERS 3
+#endif
+#ifndef FOUNDERS
+#define FOUNDERS SERVERS /* the size of the first roster, which changes only if SERVERS is 4 */
+#endif
+#ifndef TWINS
+#define TWINS 1          /* servers with a second process, 1 or 2 */
+#endif
+#ifndef VIEWS
+#define VIEWS 3          /* view changes, up to 4 */
+#endif
+#ifndef EDITS
+#define EDITS 1          /* edits multicast, over all views */
+#endif
+
+#define PROCESSES (SERVERS + TWINS)
+
+#define only(m) (1 << (m))
+#define has(set, m) (((set) >> (m)) & 1)
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+#define majority(roster) (size(roster) / 2 + 1)
+#define nameOf(p) ((p) % SERVERS)
+#define twinOf(p) (p < SERVERS -> p + SERVERS : p - SERVERS)
+#define hasTwin(p) (nameOf(p) < TWINS)
+#define namesOf(set) (((set) | ((set) >> SERVERS)) & (only(SERVERS) - 1))
+#define isMajority(set, roster) (size(namesOf(set) & (roster)) >= majority(roster))
+
+#define editOf(n) (1 << (2 * (n)))
+#define recordOf(n) (editOf(n) >> 1) /* The founding view's precedes the log, and has no bit. */
+#define isPrefix(log, of) (((log) & ~(of)) == 0)
+#define lastViewOf(log) ((log >= recordOf(1)) + (log >= recordOf(2)) + (log >= recordOf(3)) + (log >= recordOf(4)))
+
+/* Admissions are a set of bits too: one for each view that admitted a process of server 0 or 1. */
+#define shiftOf(p) (4 * (2 * nameOf(p) + (p >= SERVERS)))
+#define admission(p, n) (1 << (shiftOf(p) + n - 1))
+#define admissionsOf(p, known) (((known) >> shiftOf(p)) & 15)
+
+typedef Process {
+  unsigned log : 9;
+  unsigned promise : 3;
+  unsigned flushedView : 3;
+  unsigned knows : 3;      /* the epoch of the latest roster that it knows to be installed */
+  unsigned admissions : 16
+}
+
+typedef View {
+  unsigned log : 9;        /* all that its sequencers have sent, after the history that it inherited */
+  unsigned named : 7;
+  unsigned ackedRecord : 7;
+  unsigned ackedEdit : 7;
+  unsigned admissions : 16;
+  unsigned roster : 5;
+  unsigned former : 5;     /* another roster if the view is joint, or else the same */
+  unsigned epoch : 3;
+  unsigned base : 3        /* the installed epoch that its coordinator knew */
+}
+
+Process process[PROCESSES];
+View view[VIEWS + 1];
+byte rosterAt[VIEWS + 1];  /* by epoch, the rosters that are installed */
+unsigned safe : 9;         /* all that anyone may have delivered or confirmed */
+unsigned installed : 3;
+unsigned views : 3;
+unsigned edits : 3;
+byte running, intact, proven; /* sets of processes, as each sees itself */
+
+hidden byte i, judgedIntact, judgedProven, set;
+hidden int cut, known;
+
+#define my process[me]
+
+/* ---- What is checked ------------------------------------------------------------------------- */
+
+hidden byte oneOrder, readIsFresh, numbersRise, witnessed;
+
+/* A broken variant must break a promise, not merely a lemma. */
+#ifdef BROKEN
+#define lemma(claim) skip
+#else
+#define lemma(claim) assert(claim)
+#endif
+
+/* With -DWITNESS=X, the search fails on reaching X, which shows that X can be reached. */
+#define SECOND_CONFIRMS 1
+#define FIRST_RETURNS 2
+#ifndef WITNESS
+#define WITNESS 0
+#endif
+
+inline witness(what, condition) {
+  witnessed = (WITNESS == what && (condition));
+  assert(!witnessed)
+}
+
+inline findFollowers(n) {
+  set = 0;
+  for (cut : 0 .. PROCESSES - 1) { set = set | ((process[cut].promise <= n) << cut) }
+  set = set & view[n].named
+}
+
+inline becomeSafe(n, upTo) {
+  printf("log %d of view %d is safe\n", upTo, n);
+  oneOrder = (isPrefix(safe, upTo) || isPrefix(upTo, safe));
+  assert(oneOrder);
+  for (i : 0 .. VIEWS) {
+    if
+    :: upTo & ~safe & recordOf(i) -> installed = view[i].epoch; rosterAt[installed] = view[i].roster
+    :: else
+    fi
+  }
+  safe = safe | upTo;
+
+  /* No earlier view can still finish a read round. */
+  for (i : 0 .. VIEWS) {
+    findFollowers(i);
+    readIsFresh = i >= n || !isMajority(set, view[i].roster);
+    lemma(readIsFresh)
+  }
+}
+
+/* Clears what can make no further difference, so that states which differ only there are one. */
+inline tidy() {
+  for (i : 0 .. views) {
+    findFollowers(i);
+    view[i].named = set;
+    view[i].ackedRecord = (set == 0 || isPrefix(recordOf(i), safe) -> 0 : view[i].ackedRecord);
+    view[i].ackedEdit = (set == 0 || isPrefix(editOf(i), safe) -> 0 : view[i].ackedEdit);
+    view[i].admissions = (set == 0 -> 0 : view[i].admissions)
+  }
+  skip
+}
+
+/* ---- Working in a view ----------------------------------------------------------------------- */
+
+inline acknowledge(n) {
+  view[n].ackedRecord = view[n].ackedRecord | only(me);
+  view[n].ackedEdit = view[n].ackedEdit | (isPrefix(editOf(n), my.log) << me);
+  if
+  :: n > 0 && isMajority(view[n].ackedRecord, view[n].roster) && isMajority(view[n].ackedRecord, view[n].former) ->
+    becomeSafe(n, (view[n].log & ~editOf(n)))
+  :: else
+  fi;
+  if
+  :: isPrefix(recordOf(n), safe) && isMajority(view[n].ackedEdit, view[n].roster) ->
+    witness(SECOND_CONFIRMS, me == SERVERS);
+    becomeSafe(n, view[n].log)
+  :: else
+  fi
+}
+
+inline flush(n) {
+  printf("process %d is flushed into view %d\n", me, n);
+  witness(FIRST_RETURNS, me == 0 && process[SERVERS].flushedView > 0 && process[SERVERS].flushedView < n);
+  my.log = view[n].log & ~editOf(n);
+  my.promise = n;
+  my.flushedView = n;
+  my.knows = (view[n].base > my.knows -> view[n].base : my.knows);
+#ifndef FLUSH_TEACHES_NOTHING
+  my.admissions = my.admissions | view[n].admissions;
+#endif
+  for (i : 0 .. TWINS - 1) {
+    my.admissions = (has(view[n].roster | view[n].former, i) -> my.admissions : my.admissions & ~(255 << shiftOf(i)))
+  }
+  intact = intact | only(me);
+  proven = proven | only(me)
+}
+
+inline work(n) {
+  d_step {
+    has(view[n].named, me) && (my.flushedView < n || my.log != view[n].log || (edits < EDITS && !isPrefix(editOf(n), my.log))) ->
+    if
+    :: my.flushedView < n -> flush(n)
+    :: else ->
+      edits = edits + !isPrefix(editOf(n), view[n].log);
+      view[n].log = view[n].log | editOf(n);
+      my.log = view[n].log
+    fi;
+    acknowledge(n);
+    tidy()
+  }
+}
+
+/* ---- Changing the view ----------------------------------------------------------------------- */
+
+#define isReplaced(p) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> process[p].flushedView) != 0)
+
+inline judge() {
+  cut = 0; known = 0;
+  for (i : 0 .. PROCESSES - 1) {
+    if
+    :: has(reporters, i) ->
+      known = known | process[i].admissions;
+      cut = (process[i].log > cut -> process[i].log : cut)
+    :: else
+    fi
+  }
+  set = 0;
+#ifndef TRUST_REPLACED
+  for (i : 0 .. PROCESSES - 1) { set = set | (isReplaced(i) << i) }
+#endif
+  judgedProven = proven & ~set;
+#if defined(COPIED_DISK) || defined(REPLACED_IS_INTACT)
+  judgedIntact = intact
+#else
+  judgedIntact = intact & ~set
+#endif
+}
+
+#define isQuorum(roster) \
+  (isMajority(reporters & judgedProven, roster) || \
+   size(namesOf(reporters & judgedIntact) & roster) > majority(roster) || \
+   (isPrefix(roster, namesOf(reporters)) && isMajority(reporters & judgedIntact, roster)))
+
+#define next view[views]
+#define cutView view[lastViewOf(cut)]
+
+inline startView() {
+  set = 0;
+  for (i : 0 .. PROCESSES - 1) { set = set | ((process[i].promise == views) << i) }
+  numbersRise = (reporters & set) != 0;
+  lemma(numbersRise);
+  views++;
+  printf("processes %d report for view %d, which names %d\n", reporters, views, named);
+
+  next.base = base;
+  next.former = rosterAt[base];
+  if
+  :: cutView.epoch > base -> next.epoch = cutView.epoch; next.roster = cutView.roster
+  :: else -> next.epoch = base + (toggled != 0); next.roster = rosterAt[base] ^ toggled
+  fi;
+  next.log = cut | recordOf(views);
+  next.named = named;
+
+  next.admissions = known;
+  for (i : 0 .. PROCESSES - 1) {
+    if
+#ifdef NAME_UNADMITTED
+    :: hasTwin(i) && has(named & ~proven, i) ->
+#else
+    :: hasTwin(i) && has(named & ~judgedProven, i) ->
+#endif
+      next.admissions = next.admissions | admission(i, views)
+    :: else
+    fi
+  }
+  for (i : 0 .. PROCESSES - 1) {
+    if
+    :: has(reporters, i) ->
+      process[i].promise = views;
+      process[i].knows = base; /* The coordinator's status comes before its proposal. */
+#ifndef LOG_ONLY_WITH_VIEW
+      /* What only another reporter knew reaches this one no sooner than the view. */
+      process[i].admissions = process[i].admissions | (next.admissions & ~known)
+#endif
+    :: else
+    fi
+  }
+  tidy()
+}
+
+/*
+ * Any running processes of different names may report, unless they know of a later roster than the
+ * coordinator. The view names one process of every server, whether or not it has reported, or none
+ * of a server that has two.
+ */
+proctype Coordinator() {
+  byte m, base, reporters, named, toggled;
+  do
+  :: atomic {
+    views < VIEWS ->
+    select (base : 0 .. installed);
+    do
+    :: m == SERVERS -> break
+    :: m < SERVERS && m < TWINS -> m++
+    :: m < SERVERS -> named = named | only(m); m++
+    :: m < SERVERS && process[m].knows <= base -> named = named | only(m); reporters = reporters | only(m); m++
+    :: m < TWINS && has(running, SERVERS + m) ->
+      named = named | only(SERVERS + m);
+      if
+      :: process[SERVERS + m].knows <= base -> reporters = reporters | only(SERVERS + m)
+      :: skip
+      fi;
+      m++
+    od;
+#if SERVERS == 4
+    if
+    :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
+    :: skip
+    fi;
+#endif
+    d_step {
+      judge();
+      if
+      :: isQuorum(rosterAt[base]) && cutView.base <= base -> startView()
+      :: else
+      fi;
+      m = 0; base = 0; reporters = 0; named = 0; toggled = 0
+    }
+  }
+  od
+}
+
+/* ---- The processes --------------------------------------------------------------------------- */
+
+proctype Server(byte me) {
+  do
+  :: work(0)
+  :: work(1)
+#if VIEWS >= 2
+  :: work(2)
+#endif
+#if VIEWS >= 3
+  :: work(3)
+#endif
+#if VIEWS >= 4
+  :: work(4)
+#endif
+#ifdef COPIED_DISK
+  :: d_step {
+    !has(running, me) ->
+    my.log = process[nameOf(me)].log;
+    my.promise = process[nameOf(me)].promise;
+    my.flushedView = process[nameOf(me)].flushedView;
+    my.knows = process[nameOf(me)].knows;
+    my.admissions = process[nameOf(me)].admissions;
+    intact = intact | (has(intact, nameOf(me)) << me);
+    running = running | only(me)
+  }
+#endif
+  od
+}
+
+init {
+  byte p;
+  atomic {
+    rosterAt[0] = only(FOUNDERS) - 1;
+    view[0].roster = rosterAt[0]; view[0].former = rosterAt[0]; view[0].named = rosterAt[0];
+    intact = rosterAt[0]; proven = rosterAt[0];
+#ifdef COPIED_DISK
+    running = only(SERVERS) - 1;
+#else
+    running = only(PROCESSES) - 1;
+#endif
+    for (p : 0 .. PROCESSES - 1) { run Server(p) }
+    run Coordinator()
+  }
+}
