@@ -1,7 +1,6 @@
 package tessera.discovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,6 @@ import tessera.runtime.Clock;
  */
 public final class ServerRegistration implements DirectoryMirror.Listener, NameRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
-  private static final long WARNING_INTERVAL_NANOS = MINUTES.toNanos(1);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ServerEntry self;
@@ -41,7 +39,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private final Clock.Timer poller;
   private final Clock clock;
   private @Nullable NameClaim claim;
-  private long nextWarningNanos;
   private boolean registering;
   private boolean joined;
 
@@ -121,19 +118,11 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    */
   @Override
   public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {
-    if (!hasJoined()) {
-      return;
-    }
-    if (holder.incarnation() != self.member().incarnation()
+    if (hasJoined()
+        && holder.incarnation() != self.member().incarnation()
         && holder.seq() > mirror.seq()
         && (isShutOut || holder.era() == mirror.directory().eraNumber())) {
       fatal.accept("another server has taken the name " + self.id() + ", says " + peer);
-    } else if (isShutOut && clock.nanos() >= nextWarningNanos) {
-      nextWarningNanos = clock.nanos() + WARNING_INTERVAL_NANOS;
-      LOG.warn(
-          "{} has met a second server named {} and refuses this one; if that lasts, stop the second and restart this one",
-          peer,
-          self.id());
     }
   }
 

@@ -11,8 +11,10 @@ import tessera.base.Address;
 import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.Member;
+import tessera.base.ServerId;
 import tessera.link.Hello.Echo;
 import tessera.link.Hello.Refusal;
+import tessera.link.IdleSession.Renewals;
 import tessera.link.NameRegistry.Holder;
 import tessera.runtime.Clock;
 
@@ -154,7 +156,13 @@ final class HandshakeProtocol {
     if (hello.refusal() != Refusal.NONE) {
       // A refusal is never answered, or two servers could refuse each other for ever.
       nameTaken |= hello.refusal() == Refusal.NAME_TAKEN && answersUs(hello);
-    } else if (link != null && link.hasRetired(hello.sender())) {
+      if (link != null
+          && (link.session() == null || link.isInSessionWith(hello.alias()))
+          && isWronglyRetiredBy(hello)) {
+        end(link);
+        link.renew(hello.alias(), hello.advertised());
+      }
+    } else if (link != null && link.hasRetired(hello.alias())) {
       endpoint.metrics.count(DropReason.SUPERSEDED);
       boolean isTaken = judgeRival(hello, link) == DuplicateNameDetector.Decision.NAME_TAKEN;
       refuse(hello, isTaken ? Refusal.NAME_TAKEN : Refusal.RETIRED);
@@ -163,6 +171,16 @@ final class HandshakeProtocol {
     } else if (isClusterAcceptable(hello) && (link == null || mayHaveName(hello, link))) {
       onPeersHello(hello, link);
     }
+  }
+
+  /**
+   * Whether the peer gave this process's session to another with its name, as it may when this one
+   * is out of reach for a second, although it lists this one as the name's holder.
+   */
+  private boolean isWronglyRetiredBy(Hello hello) {
+    return hello.refusal() == Refusal.RETIRED
+        && answersUs(hello)
+        && hello.holder().incarnation() == endpoint.self.incarnation();
   }
 
   /**
@@ -183,7 +201,7 @@ final class HandshakeProtocol {
    * Returns false if the sender's name is, or may be, in use by a server that is running elsewhere.
    */
   private boolean mayHaveName(Hello hello, Link link) {
-    if (link.isInSessionWith(hello.sender())) {
+    if (link.isInSessionWith(hello.alias())) {
       duplicateNames.onIncumbentHello(hello);
       return true;
     }
@@ -209,14 +227,18 @@ final class HandshakeProtocol {
     DuplicateNameDetector.Decision decision =
         duplicateNames.onRivalHello(hello.sender(), clock.nanos());
     if (decision == DuplicateNameDetector.Decision.UNDECIDED) {
-      ask(session.address(), DuplicateNameDetector.challengeAbout(hello.sender()), 0);
+      ask(
+          session.address(),
+          DuplicateNameDetector.challengeAbout(hello.sender()),
+          0,
+          link.renewals().own());
     }
     return decision;
   }
 
   private void onPeersHello(Hello hello, @Nullable Link link) {
     long challenge = link == null ? linkTable.firstChallenge() : link.challenge();
-    boolean wasInSession = link != null && link.isInSessionWith(hello.sender());
+    boolean wasInSession = link != null && link.isInSessionWith(hello.alias());
     boolean begins = !wasInSession && answersUs(hello) && hello.echo().challenge() == challenge;
     boolean inSession = wasInSession || begins;
     if (answersUs(hello)) {
@@ -232,7 +254,7 @@ final class HandshakeProtocol {
 
   private void onForeignHello(Hello hello, @Nullable Link link) {
     endpoint.metrics.count(DropReason.FOREIGN);
-    if (link != null && link.isInSessionWith(hello.sender())) {
+    if (link != null && link.isInSessionWith(hello.alias())) {
       end(link);
     }
     if (answersUs(hello)) {
@@ -264,29 +286,42 @@ final class HandshakeProtocol {
 
   private void begin(Hello hello) {
     Link link = linkTable.linkTo(hello.sender().server());
+    var renewals = new Renewals(link.renewals().own(), hello.renewals());
     LinkSession session =
         sessionWith(
             hello.sender(),
+            renewals,
             hello.advertised(),
             hello.sharedVersion().orElseThrow(),
             hello.cluster(),
             IdleSession.SequenceNumbers.START,
             link.scheduler());
-    linkTable.begin(link, session, random.nextLong());
+    linkTable.begin(link, session, renewals, random.nextLong());
     endpoint.metrics.sessions.increment();
     listeners.onSession(hello.sender());
   }
 
   private LinkSession sessionWith(
       Member peer,
+      Renewals renewals,
       Address address,
       int version,
       long cluster,
       IdleSession.SequenceNumbers from,
       DeficitRoundRobin scheduler) {
-    List<SessionCipher> ciphers = keys.ciphers(endpoint.self, peer);
+    List<SessionCipher> ciphers = ciphersWith(peer, renewals);
     return new LinkSession(
         peer, address, version, cluster, from, ciphers, scheduler, endpoint, listeners);
+  }
+
+  List<SessionCipher> ciphersWith(Member peer, Renewals renewals) {
+    return keys.ciphers(
+        Hello.aliasOf(endpoint.self, renewals.own()), Hello.aliasOf(peer, renewals.peers()));
+  }
+
+  private int renewalsTowards(ServerId peer) {
+    Link link = linkTable.find(peer);
+    return link == null ? 0 : link.renewals().own();
   }
 
   private void end(Link link) {
@@ -295,7 +330,8 @@ final class HandshakeProtocol {
   }
 
   private boolean answersUs(Hello hello) {
-    return hello.echo().incarnation() == endpoint.self.incarnation();
+    Member alias = Hello.aliasOf(endpoint.self, renewalsTowards(hello.sender().server()));
+    return hello.echo().incarnation() == alias.incarnation();
   }
 
   private boolean isMet(SeedProber.Occupant occupant) {
@@ -305,15 +341,15 @@ final class HandshakeProtocol {
   }
 
   private void open(Link link, Address address) {
-    ask(address, link.challenge(), 0);
+    ask(address, link.challenge(), 0, link.renewals().own());
   }
 
   private void greet(Address seed, int greeting) {
-    ask(seed, linkTable.firstChallenge(), greeting);
+    ask(seed, linkTable.firstChallenge(), greeting, 0);
   }
 
-  private void ask(Address to, long challenge, int greeting) {
-    send(to, hello(challenge, greeting, Echo.NONE, false, Refusal.NONE, Holder.UNKNOWN));
+  private void ask(Address to, long challenge, int greeting, int renewals) {
+    send(to, hello(challenge, greeting, Echo.NONE, false, Refusal.NONE, renewals, Holder.UNKNOWN));
   }
 
   private void refuse(Hello hello, Refusal refusal) {
@@ -322,7 +358,16 @@ final class HandshakeProtocol {
 
   private void answer(Hello hello, long challenge, boolean inSession, Refusal refusal) {
     Holder holder = names.holderOf(hello.sender().server());
-    send(hello.advertised(), hello(challenge, 0, hello.toEcho(), inSession, refusal, holder));
+    send(
+        hello.advertised(),
+        hello(
+            challenge,
+            0,
+            hello.toEcho(),
+            inSession,
+            refusal,
+            renewalsTowards(hello.sender().server()),
+            holder));
   }
 
   private void send(Address to, Hello hello) {
@@ -330,7 +375,13 @@ final class HandshakeProtocol {
   }
 
   private Hello hello(
-      long challenge, int greeting, Echo echo, boolean inSession, Refusal refusal, Holder holder) {
+      long challenge,
+      int greeting,
+      Echo echo,
+      boolean inSession,
+      Refusal refusal,
+      int renewals,
+      Holder holder) {
     return new Hello(
         Formats.WIRE,
         endpoint.self,
@@ -341,6 +392,7 @@ final class HandshakeProtocol {
         echo,
         inSession,
         refusal,
+        renewals,
         holder);
   }
 }

@@ -21,6 +21,7 @@ import tessera.base.Member;
  * @param echo fields repeated from the hello that this one answers
  * @param inSession whether the sender has a session with the incarnation that it echoes
  * @param refusal why the sender will not begin one
+ * @param renewals how often the sender has started afresh with the recipient; see {@link #alias}
  * @param holder whom the sender lists under that incarnation's name
  */
 record Hello(
@@ -33,6 +34,7 @@ record Hello(
     Echo echo,
     boolean inSession,
     Refusal refusal,
+    int renewals,
     NameRegistry.Holder holder) {
 
   /**
@@ -69,6 +71,7 @@ record Hello(
         new Echo(in.fixed64(), in.fixed64(), in.int31()),
         in.flag(),
         in.choice(Refusal.values()),
+        in.int31(),
         NameRegistry.Holder.read(in));
   }
 
@@ -77,8 +80,21 @@ record Hello(
     return Formats.WIRE.newestSharedWith(versions);
   }
 
+  /**
+   * Returns the identity under which the sender meets the recipient, and from which their keys are
+   * derived. A session is never begun twice with the same keys, so a process whose session went to
+   * another with its name can come back only under a new alias.
+   */
+  Member alias() {
+    return aliasOf(sender, renewals);
+  }
+
+  static Member aliasOf(Member member, int renewals) {
+    return new Member(member.server(), member.incarnation() + renewals);
+  }
+
   Echo toEcho() {
-    return new Echo(sender.incarnation(), challenge, greeting);
+    return new Echo(alias().incarnation(), challenge, greeting);
   }
 
   /** Encodes this hello as a datagram, which the caller must still sign. */
@@ -90,7 +106,7 @@ record Hello(
     advertised.write(out);
     out.fixed64(cluster).fixed64(challenge).number(greeting);
     out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
-    holder.write(out.flag(inSession).choice(refusal));
+    holder.write(out.flag(inSession).choice(refusal).number(renewals));
     invariant(
         out.size() + DatagramHeader.TAG_BYTES <= DATAGRAM_BYTES,
         "a name and address fit in a hello");

@@ -21,7 +21,13 @@ record IdleSession(
     SequenceNumbers marks,
     long challenge,
     @Nullable Address learned,
-    List<Member> retired) {
+    List<Member> retired,
+    Renewals renewals) {
+
+  /** How often each end has taken a new {@link Hello#alias} towards the other. */
+  record Renewals(int own, int peers) {
+    static final Renewals NONE = new Renewals(0, 0);
+  }
 
   /**
    * The session's sequence numbers. They are kept because no number may be sent or accepted twice.

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.link.IdleSession.Renewals;
 import tessera.runtime.Clock;
 
 /**
@@ -36,6 +38,7 @@ final class LinkTable {
   interface Opener {
     LinkSession open(
         Member peer,
+        Renewals renewals,
         Address address,
         int version,
         long cluster,
@@ -159,10 +162,12 @@ final class LinkTable {
     return dormantByName.size();
   }
 
-  void begin(Link link, LinkSession session, long nextChallenge) {
-    invariant(!link.isInSessionWith(session.peer()), "a session is never reset");
+  void begin(Link link, LinkSession session, Renewals renewals, long nextChallenge) {
+    invariant(
+        !link.isInSessionWith(Hello.aliasOf(session.peer(), renewals.peers())),
+        "a session is never reset");
     endSession(link);
-    link.begin(session, nextChallenge);
+    link.begin(session, renewals, nextChallenge);
     index(link, session);
   }
 
@@ -176,13 +181,13 @@ final class LinkTable {
    * Gives every session new ciphers. Datagrams that are sealed with any other cipher are no longer
    * accepted.
    */
-  void rekey(Function<Member, List<SessionCipher>> ciphersWith) {
+  void rekey(BiFunction<Member, Renewals, List<SessionCipher>> ciphersWith) {
     wakeAll();
     bySession.clear();
     for (Link link : byName.values()) {
       LinkSession session = link.session();
       if (session != null) {
-        session.rekey(ciphersWith.apply(session.peer()));
+        session.rekey(ciphersWith.apply(session.peer(), link.renewals()));
         session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
       }
     }
@@ -248,6 +253,7 @@ final class LinkTable {
     LinkSession session =
         opener.open(
             dormant.peer(),
+            dormant.renewals(),
             dormant.address(),
             dormant.version(),
             dormant.peerCluster(),

@@ -372,6 +372,7 @@ final class HandshakeTest {
               echo,
               false,
               Hello.Refusal.NONE,
+              0,
               NameRegistry.Holder.UNKNOWN);
       b.links.onDatagram(a.address, new KeyDerivation(SECRET).sign(hello.toDatagram()));
       Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());

@@ -68,6 +68,7 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
             echo,
             false,
             Hello.Refusal.NONE,
+            0,
             NameRegistry.Holder.UNKNOWN)
         .toDatagram();
   }

@@ -125,6 +125,23 @@ class ReplacedServerTest extends GroupScenario {
     assertThat(fleet.server(F).lastWords()).get().asString().contains("named F is running");
   }
 
+  @Test
+  void aServerGetsBackTheLinkThatASecondWithItsNameTookWhileItWasOutOfReach() {
+    begin(THREE);
+    SimulatedServer first = replace(F, false);
+    restart(E);
+    wakeBeside(List.of(E), first);
+    fleet.runFor(AGES);
+    first.crash();
+
+    network.heal();
+    fleet.runFor(AGES);
+    fleet.crash(D);
+
+    confirmVia(E);
+    recover();
+  }
+
   /** Returns the frozen machine, which will not listen when it is told to stop. */
   private SimulatedServer replace(ServerId server, boolean copiesDisk) {
     SimulatedServer first = fleet.server(server).replace(copiesDisk);
@@ -159,8 +176,6 @@ class ReplacedServerTest extends GroupScenario {
     assertThat(answerTo(attemptVia(stalled))).isInstanceOf(Answer.Refused.class);
 
     List.of(machines).forEach(SimulatedServer::crash);
-    fleet.restart(stalled);
-    network.heal();
-    confirmVia(stalled);
+    recover();
   }
 }

@@ -114,8 +114,9 @@ public final class WorkingPhase implements MembershipPhase {
   @Override
   public MembershipPhase step(Next next) {
     isRoutine = false;
-    if (start.view().roster().epoch() < peers.roster().epoch()) {
-      // Only a later view can have installed that roster.
+    if (start.view().roster().epoch() < peers.roster().epoch()
+        || viewMembers.hasReconnectedMember()) {
+      // Only a later view can have installed that roster, or can mend a broken stream.
       components.hardState().observeView(start.viewNumber() + 1);
       return next.seek();
     }

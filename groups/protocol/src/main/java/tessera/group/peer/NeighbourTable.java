@@ -62,6 +62,7 @@ public final class NeighbourTable {
     Neighbour neighbour = byServer.get(member.server());
     if (neighbour != null) {
       neighbour.incarnation = member;
+      neighbour.sessions++;
       neighbour.peers.forEach(GroupPeer::onSession);
     }
   }
@@ -99,6 +100,7 @@ public final class NeighbourTable {
     private long avoidedUntilNanos;
     private long donatedNanos;
     private @Nullable Member incarnation;
+    private int sessions;
     private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
     private boolean isEvictable;
     private boolean steady;
@@ -121,6 +123,11 @@ public final class NeighbourTable {
     /** Returns the incarnation of the latest session, or null if there has been none. */
     @Nullable Member incarnation() {
       return incarnation;
+    }
+
+    /** Returns how many sessions have begun while this server was a neighbour. */
+    int sessions() {
+      return sessions;
     }
 
     Liveness.Verdict verdict() {

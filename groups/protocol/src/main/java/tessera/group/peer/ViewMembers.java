@@ -21,6 +21,13 @@ public final class ViewMembers {
   private final View view;
   private final GroupPeer[] peers;
   private final NeighbourTable.Neighbour[] neighbours;
+
+  /**
+   * For each member, the {@link NeighbourTable.Neighbour#sessions} of the session that it is met
+   * in.
+   */
+  private final int[] sessions;
+
   private final long[] cursors;
   private final int count;
   private final long viewNumber;
@@ -48,6 +55,8 @@ public final class ViewMembers {
     this.cursors = new long[Cursor.COUNT * count];
     this.neighbours =
         Arrays.stream(peers).map(GroupPeer::neighbour).toArray(NeighbourTable.Neighbour[]::new);
+    this.sessions = new int[count];
+    Arrays.setAll(sessions, index -> neighbours[index].sessions() + (isConnected(index) ? 0 : 1));
     this.own = view.members().indexOf(roster.identity());
     this.voters = where(memberIndex -> view.roster().contains(member(memberIndex).server()));
     this.formerVoters =
@@ -148,6 +157,14 @@ public final class ViewMembers {
     return (voters & ~formerVoters & ~memberSet) == 0;
   }
 
+  /**
+   * Whether a member is in a second session with this server, because another process with the name
+   * of either took the first. Messages of this view may have been lost with it.
+   */
+  public boolean hasReconnectedMember() {
+    return restarted != 0 && where(this::hasReconnected) != 0;
+  }
+
   public int own() {
     return own;
   }
@@ -212,6 +229,14 @@ public final class ViewMembers {
 
   private boolean hasRestarted(int memberIndex) {
     Member incarnation = peers[memberIndex].incarnation();
-    return incarnation != null && incarnation.incarnation() != member(memberIndex).incarnation();
+    return incarnation != null && (!isConnected(memberIndex) || hasReconnected(memberIndex));
+  }
+
+  private boolean isConnected(int memberIndex) {
+    return member(memberIndex).equals(peers[memberIndex].incarnation());
+  }
+
+  private boolean hasReconnected(int memberIndex) {
+    return isConnected(memberIndex) && neighbours[memberIndex].sessions() > sessions[memberIndex];
   }
 }
