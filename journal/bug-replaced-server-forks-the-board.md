@@ -1,0 +1,49 @@
+# A replaced server that still ran forked its boards
+
+## How it showed
+
+A machine froze or was cut off, and its server was started elsewhere with an empty disk. When the first process woke, it made a majority with a peer
+that had restarted since, or with a second such process. Both sides confirmed different edits as one `seq`, and one side's were lost.
+
+## Cause
+
+A process stayed *proven* for life, even after the group had flushed its successor, so one name voted in two disjoint majorities.
+The only guard was each link's list of retired incarnations, which is in memory, and exists only at peers that met both.
+
+## Fix
+
+A proposal now lists the processes that are not proven and that its view may name, with the identity of each log that is not intact (`Admissions`).
+Reporters log that list with their promise and repeat it in later reports, and a member takes it over when it is flushed. A voter counts as not intact if
+another log was admitted in its name after its last flush. It counts as no more than intact if another process was.
+
+Why that is enough, for a roster of n with majority m:
+
+1. Whichever quorum rule admits a process that is not proven, at least m of the n - 1 *other* servers have reported, or all of them.
+2. A majority that includes the predecessor has m - 1 of those n - 1, and m + (m - 1) > n - 1. So the two sets share a server.
+3. That server has promised the admitting view. It acknowledges nothing in the predecessor's view and answers no read round there, and its report for any higher number shows the admission.
+4. If that server has since been replaced itself, its successor took the admissions over when it was flushed, and counted for nothing before. If it is present as its own predecessor,
+   apply the argument to whichever of the two admissions came first.
+5. A rule that counts disks that may be old needs one more member, so the sets share two, of which one remembers.
+6. Neighbouring rosters' majorities intersect too, and never in the admitted server, which is not among the m. The flush carries the admissions along the chain of rosters.
+
+The admission has to be logged with the promise. If it were only in the view, the successor and one peer could install that view while the other peer had not logged it; the model's `LOG_ONLY_WITH_VIEW` shows the fork.
+
+An ordinary restart keeps its log's identity, so restarts of all servers work as before, however often they interrupt a view change.
+The first version let a coordinator that had not noticed a predecessor's death admit it again, which discounted the rightful successor and stalled seed 2507.
+A process is now admitted only once its promise has reached every rival's admission that the coordinator knows of.
+
+## Test
+
+`ReplacedServerTest` and `AdmissionsTest`; the model `testing/spec/two-processes.pml`, whose variant `TRUST_REPLACED` is the old rule;
+and the random faults `REPLACEMENT` and `WAKING`, in one seed of seven. The planted bug `trust-replaced-process` is the old rule too.
+
+## Cost
+
+Disk format 8 and wire 5: a replica's hard state, proposals, reports and full statuses grow by up to about 30 bytes for each server, and each flush rewrites the hard state, in the same sync.
+There is no further round trip. A server with an empty disk that joins a stalled group may need a second view change.
+
+## What is left
+
+- A *copied* disk is an old disk for as long as both copies may run, and a group bears only one.
+- If a server's disk is wiped twice within one view change, a late proposal may still discount the newer log. That log then counts as lost until its next flush, which is safe.
+- After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).

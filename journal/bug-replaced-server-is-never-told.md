@@ -1,0 +1,31 @@
+# A replaced server was never told to stop
+
+## How it showed
+
+A process whose name had gone to another machine ran on for ever, and answered `/readyz` with 200. After a mistaken `accept-loss` whose names were used again, both sides still confirmed edits 45 s after the partition had healed.
+
+## Cause
+
+Peers dropped a retired incarnation's hellos in silence. It thus had no session through which its mirror could show it the later registration.
+
+## Fix
+
+Every answer to a hello, a refusal too, says which incarnation the answering server's mirror lists under the greeter's name, with the mirror's era and `seq` (`NameRegistry`).
+A registered process stops if that is another incarnation at a higher `seq` than its own mirror's. The statement is a fact about the directory's history, so a delayed or replayed
+hello cannot stop the rightful process, and neither can a stale mirror. A later era counts only if the peer also refuses the process, since it may merely have lost the registration.
+
+The new random fault found a sibling. If the old process greets a peer that has not yet heard of the registration, while the successor is out of that peer's reach for a second,
+the peer retires the *successor*, and the link stayed down until one of them restarted. Now a process that is refused by a peer which lists it begins a new session with new keys (`Hello.alias`).
+Messages may have been lost with the first session, so both ends leave the views that they shared, and join again.
+
+## Test
+
+`ReplacedServerTest`: the three tests in which the first process stops, does not displace its successor, or has displaced it.
+
+## Cost
+
+Wire 5: three more fields in a hello. Refused hellos are now answered, with a datagram of the same size.
+
+## What is left
+
+A process that reaches no server that knows of its successor cannot be told. A frozen process that wakes after its successor has registered stops even if the successor has stopped too; start it again.

@@ -1,0 +1,27 @@
+# A second server with the same name ended the first
+
+## How it showed
+
+A second `s4`, with an empty disk, reached only a seed that had never met the first. It registered, and the first, which had the data, stopped.
+
+## Cause
+
+Only a peer with a session to the first could object, and a registration replaced whatever incarnation was on record.
+
+## Fix
+
+If the directory lists its name at another address, a process first reports the listed incarnation as down (`NameClaim`). A running server refutes such a report at once,
+whether or not the newcomer can reach it. After two refutations the newcomer stops; one might be a dead process's last message. If the report stands for 3 s, the newcomer registers.
+This holds for any disk, so a replaced machine that is switched on again does not end its successor either.
+
+## Test
+
+`ReplacedServerTest.aSecondServerThatReachesOnlyASeedWhichNeverMetTheFirstIsTurnedAway`.
+
+## Cost
+
+A server that starts at a new address becomes ready about 3 s later, and makes about four more requests of the directory. Its replicas do not wait. A restart in place is unchanged.
+
+## What is left
+
+A first server that cannot use the directory for those 3 s cannot be told from a dead one, and loses its name.
