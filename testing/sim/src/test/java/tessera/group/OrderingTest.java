@@ -18,12 +18,15 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.View;
+import tessera.sim.check.Observer;
+import tessera.sim.check.ReplicaId;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.Submission;
 
@@ -251,10 +254,25 @@ final class OrderingTest extends GroupScenario {
     fleet.pause(F);
     board.on(E).replica().tamper();
     attemptVia(D);
+    // E's state goes wrong again after each replay of its log, as under a faulty application.
+    var isFaulty = new AtomicBoolean(true);
+    fleet
+        .world()
+        .observe(
+            new Observer() {
+              @Override
+              public void onRestored(ReplicaId copy) {
+                if (isFaulty.get() && copy.equals(board.on(E).replica().copy())) {
+                  fleet.world().after(0, () -> board.on(E).replica().tamper());
+                }
+              }
+            });
     // Their calls for testimony fill many segments, which the log would like to have back.
-    fleet.runFor(Duration.ofMinutes(10));
+    fleet.runFor(Duration.ofMinutes(30));
     assertThat(board.on(D).status()).isEqualTo(Group.Status.DIVERGED);
+    assertThat(fleet.server(D).metric("log_ledgers_moved_total")).isPositive();
 
+    isFaulty.set(false);
     recover();
 
     assertThat(count(REPLICAS_DIVERGED)).isOne();
