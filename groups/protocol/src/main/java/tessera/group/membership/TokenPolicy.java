@@ -152,7 +152,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
       return false;
     }
     if (returnNanos == Clock.NEVER) {
-      returnNanos = resources.tokenReturns().book(trigger.nowNanos());
+      returnNanos = resources.tokenReturns().book(components.id(), trigger.nowNanos());
     }
     return trigger.isPast(returnNanos);
   }

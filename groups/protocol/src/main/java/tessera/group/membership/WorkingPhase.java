@@ -280,7 +280,7 @@ public final class WorkingPhase implements MembershipPhase {
     }
     StepTrigger trigger = components.trigger();
     if (changeNanos == Clock.NEVER && trigger.isPast(settledNanos)) {
-      changeNanos = limiter.book(trigger.nowNanos());
+      changeNanos = limiter.book(components.id(), trigger.nowNanos());
     }
     return changeNanos != Clock.NEVER && trigger.isPast(changeNanos);
   }

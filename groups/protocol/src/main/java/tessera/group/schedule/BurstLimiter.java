@@ -2,6 +2,9 @@ package tessera.group.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import org.agrona.collections.Long2LongHashMap;
+import tessera.group.api.GroupId;
+
 /**
  * Rate-limits work that is not urgent, so that the failure or return of one server does not cause a
  * storm of it. Work is released in bursts, because work that starts together shares datagrams and
@@ -14,6 +17,10 @@ public final class BurstLimiter {
 
   private final int burst;
   private final long intervalNanos;
+
+  /** The time of each group's latest slot, since the last moment at which no slot lay ahead. */
+  private final Long2LongHashMap slots = new Long2LongHashMap(Long.MIN_VALUE);
+
   private long burstNanos;
   private int booked;
 
@@ -44,13 +51,27 @@ public final class BurstLimiter {
     return new BurstLimiter(TOKENS_PER_BURST, MILLISECONDS.toNanos(400));
   }
 
-  /** Reserves a slot in the next burst that has one free, and returns the time of that burst. */
-  public long book(long nowNanos) {
+  /**
+   * Reserves a slot in the next burst that has one free, and returns the time of that burst. A
+   * group that still has a slot ahead of it gets that one again. So however often the groups change
+   * their minds, none waits for longer than it takes to give each of them one slot.
+   */
+  public long book(GroupId group, long nowNanos) {
+    if (burstNanos < nowNanos) {
+      slots.clear();
+    }
+    long earlierNanos = slots.get(group.number());
+    if (earlierNanos > nowNanos) {
+      return earlierNanos;
+    }
     if (booked == burst || burstNanos < nowNanos) {
       burstNanos = Math.max(burstNanos + intervalNanos, nowNanos);
       booked = 0;
     }
     booked++;
+    if (burstNanos > nowNanos) {
+      slots.put(group.number(), burstNanos);
+    }
     return burstNanos;
   }
 }
