@@ -319,6 +319,7 @@ public final class SimulatedFleet {
     for (SimulatedServer server : servers.values()) {
       server.stallDisk(false);
       server.disk().setFull(false);
+      server.disk().slowDown(0);
       server.resume();
       server.start();
     }

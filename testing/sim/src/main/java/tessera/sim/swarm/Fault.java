@@ -52,6 +52,9 @@ enum Fault {
   MAJORITY_LOSS(MajorityLossFault::inject),
   REAL_LOSS(MajorityLossFault::injectWithLoss),
   MISTAKEN_LOSS(MistakenLoss::inject),
+  DISTANT_SERVERS(SlowFaults::separateServers),
+  NARROW_LINK(SlowFaults::narrowLink),
+  SLOW_DISK(SlowFaults::slowDisk),
   HALF_INSTALLED_ROSTER(HalfInstalledRosterFault::inject),
   REPLACEMENT(Replacements::replace),
   WAKING(Replacements::wake);
@@ -82,6 +85,9 @@ enum Fault {
                   .filter(fault -> fault != HALF_HEARD_PROPOSAL && fault != BUSY_HANDOVER),
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
+
+  /** The faults that are added to a seed to make its transfers and syncs take long. */
+  static final List<Fault> SLOW = List.of(DISTANT_SERVERS, NARROW_LINK, SLOW_DISK);
 
   /** The faults that are added to a seed to corrupt a replica of some of its boards. */
   static final List<Fault> TAMPERING = List.of(TAMPER, CORRUPT_DONOR);

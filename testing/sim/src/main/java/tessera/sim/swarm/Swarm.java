@@ -199,6 +199,28 @@ record Swarm(
         blackout);
   }
 
+  /** Returns the same swarm with slow links and disks, unless its one fault needs a quiet fleet. */
+  Swarm withSlowness() {
+    var all = new ArrayList<>(faults);
+    if (all.size() > 1) {
+      all.addAll(Fault.SLOW);
+    }
+    return new Swarm(
+        layout,
+        replicas,
+        roughStart,
+        lateBoards,
+        durationNanos,
+        requestGapNanos,
+        movePercent,
+        conditions,
+        all,
+        triggerPoints,
+        faultGapNanos,
+        longestOutageNanos,
+        blackout);
+  }
+
   boolean hasMoves() {
     return movePercent > 0;
   }

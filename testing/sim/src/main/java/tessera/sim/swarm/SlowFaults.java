@@ -1,0 +1,36 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import tessera.base.ServerId;
+import tessera.sim.world.SimulatedServer;
+
+/** Faults that break nothing but make work slow, and that last while several others come and go. */
+final class SlowFaults {
+  private static final int OUTAGES = 8;
+
+  private SlowFaults() {}
+
+  static void separateServers(FaultContext context, SimulatedServer unused) {
+    long lastingNanos = OUTAGES * context.outage();
+    for (SimulatedServer server : context.fleet.servers()) {
+      for (ServerId other : context.others(server)) {
+        context.network().delay(server.id(), other, context.random.below(60 * MILLIS));
+        context.later(lastingNanos, () -> context.network().delay(server.id(), other, 0));
+      }
+    }
+  }
+
+  static void narrowLink(FaultContext context, SimulatedServer victim) {
+    context.network().narrow(victim.id(), context.random.scaled(20_000, 1_000_000));
+    for (ServerId other : context.others(victim)) {
+      context.later(
+          OUTAGES * context.outage(), () -> context.network().repairOneWay(other, victim.id()));
+    }
+  }
+
+  static void slowDisk(FaultContext context, SimulatedServer victim) {
+    victim.disk().slowDown(context.random.scaled(1 * MILLIS, 50 * MILLIS));
+    context.later(OUTAGES * context.outage(), () -> victim.disk().slowDown(0));
+  }
+}
