@@ -8,9 +8,9 @@ import tessera.base.ByteSource;
  * same messages and views at the same positions, and only after they are safe, that is, synced to
  * disk by a majority of the roster. A new instance must be in the state of position 0.
  *
- * <p>Recovery uses the same methods to restore a snapshot and replay the member's own log. An
- * application may call its {@link Group} from any of these methods, and the call takes effect after
- * the method returns.
+ * <p>Recovery uses the same methods to restore a snapshot and replay the member's own log, and so
+ * does a running member whose state is in doubt and that no peer can mend. An application may call
+ * its {@link Group} from any of these methods, and the call takes effect after the method returns.
  */
 public interface Application {
   /** The ticket of a message that this replica did not multicast. */

@@ -53,11 +53,12 @@ final class StallEviction {
    */
   boolean step(boolean isStalled) {
     boolean isStuck = isStuck(isStalled);
-    // A diverged replica needs the entries after its new snapshot in memory, to log them with it.
+    // A diverged replica can install a snapshot only if the entries after it are in memory, so it
+    // spills as late as it can.
+    if ((isStuck && !divergenceDetector.hasDiverged()) || resources.memory().isOverdrawn()) {
+      groupLog.spill();
+    }
     if (!divergenceDetector.hasDiverged()) {
-      if (isStuck || resources.memory().isOverdrawn()) {
-        groupLog.spill();
-      }
       groupLog.reload(resources.settings().batchBytes(), trigger);
     }
     if (isStuck && pendingMulticasts.hasAnyFor(Multicast.Audience.APPLICATION)) {

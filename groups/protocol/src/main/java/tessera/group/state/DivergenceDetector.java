@@ -1,5 +1,6 @@
 package tessera.group.state;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
@@ -19,6 +20,7 @@ import tessera.group.schedule.GroupCounters;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
+import tessera.runtime.Clock;
 
 /**
  * Detects replicas whose states differ although they delivered the same order, because of a bug or
@@ -28,7 +30,8 @@ import tessera.group.store.PendingMulticasts;
  * are at the same position. A mismatch shows only that one of the two is wrong. The member that
  * sees it therefore stops serving and multicasts a request for a <em>hash comparison</em>. Every
  * member votes with its hash at the position of the request, and the majority's hash is taken as
- * correct.
+ * correct. A follower whose peers' hashes are always behind its own position asks for such a
+ * comparison too, since it would otherwise compare nothing for as long as its clients keep it busy.
  *
  * <p>That is valid only if no voter's state was copied from a wrong one. This class therefore also
  * tracks when a second member has <em>confirmed</em> the state, and the {@link Checkpointer} writes
@@ -37,6 +40,10 @@ import tessera.group.store.PendingMulticasts;
 public final class DivergenceDetector {
   private static final Logger LOG = LoggerFactory.getLogger(DivergenceDetector.class);
   private static final long COMPARISON_RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(16);
+
+  /** How long a follower that was sent a hash too late waits for one that it can compare. */
+  private static final long UNCOMPARED_NANOS = MILLISECONDS.toNanos(500);
 
   private enum Finding {
     SOUND,
@@ -59,6 +66,8 @@ public final class DivergenceDetector {
   private long digestAtComparison;
   private long ownRequestSeq;
   private long nextRequestNanos;
+  private long retryNanos;
+  private long uncomparedSinceNanos = Clock.NEVER;
   private long mismatchPosition;
   private long changedPosition;
   private long digestPosition;
@@ -155,6 +164,14 @@ public final class DivergenceDetector {
       peerPosition = position;
       peerDigest = digest;
       compare();
+    } else if (position < delivered
+        && position > Math.max(confirmedPosition, 0)
+        && changedPosition > confirmedPosition
+        && uncomparedSinceNanos == Clock.NEVER
+        && !peers.identity().server().equals(groupLog.sequencerServer())) {
+      // The sequencer is nearly always ahead, and leaves the comparing to its followers.
+      uncomparedSinceNanos = trigger.nowNanos();
+      step();
     }
   }
 
@@ -180,15 +197,27 @@ public final class DivergenceDetector {
    * be unreachable.
    */
   public void step() {
-    if (finding == Finding.IN_DOUBT) {
+    if (finding == Finding.IN_DOUBT
+        || (finding == Finding.SOUND
+            && uncomparedSinceNanos != Clock.NEVER
+            && trigger.isPast(uncomparedSinceNanos + UNCOMPARED_NANOS))) {
       requestComparison();
     }
   }
 
-  /** Requests a hash comparison, unless the last request is undelivered or very recent. */
+  /** Returns how long the latest comparison that was requested here is given to find a majority. */
+  long retryNanos() {
+    return retryNanos;
+  }
+
+  /**
+   * Requests a hash comparison, unless the last request is undelivered or recent. A request ends
+   * the comparison before it, whose votes may only be slow, so the wait doubles until one succeeds.
+   */
   void requestComparison() {
     if (pendingMulticasts.find(ownRequestSeq) == null && trigger.isPast(nextRequestNanos)) {
-      nextRequestNanos = trigger.nowNanos() + COMPARISON_RETRY_NANOS;
+      retryNanos = Math.min(Math.max(2 * retryNanos, COMPARISON_RETRY_NANOS), MAX_RETRY_NANOS);
+      nextRequestNanos = trigger.nowNanos() + retryNanos;
       counters.hashComparisonsStarted.increment();
       ownRequestSeq =
           pendingMulticasts.add(
@@ -221,6 +250,28 @@ public final class DivergenceDetector {
     onConfirmed(snapshot.position(), snapshot.digest());
   }
 
+  /** Is called when the state has been computed again from the log. A majority must still agree. */
+  void onReplayed() {
+    if (hasDiverged()) {
+      counters.rebuilt.increment();
+    }
+    LOG.warn("Group {} was rebuilt from its own log, since no peer could mend it", id.number());
+    conclude(Finding.IN_DOUBT);
+    comparisonPosition = 0;
+    peerPosition = 0;
+    mismatchPosition = groupLog.deliveredPosition();
+    retryNanos = 0;
+    nextRequestNanos = 0;
+    onApplied(groupLog.deliveredPosition());
+  }
+
+  /** Is called when a replay has left the state unfinished, so that it must be replaced. */
+  void onReplayFailed() {
+    LOG.error("Group {} cannot read its own log, and waits for a peer's snapshot", id.number());
+    conclude(Finding.DIVERGED);
+    comparisonPosition = 0;
+  }
+
   /**
    * Is called when the recomputed hash of the state differs from the incrementally maintained one.
    * That proves divergence without a vote.
@@ -233,6 +284,7 @@ public final class DivergenceDetector {
 
   private void onConfirmed(long position, long digest) {
     if (position >= confirmedPosition) {
+      uncomparedSinceNanos = Clock.NEVER;
       confirmedPosition = position;
       confirmedDigest = digest;
     }
@@ -254,6 +306,8 @@ public final class DivergenceDetector {
   private void countVotes() {
     if (hasMajority(digestAtComparison)) {
       onConfirmed(comparisonPosition, digestAtComparison);
+      retryNanos = 0;
+      nextRequestNanos = Math.min(nextRequestNanos, trigger.nowNanos() + COMPARISON_RETRY_NANOS);
       // A comparison before the mismatch says nothing about errors that happened since.
       if (comparisonPosition > mismatchPosition) {
         conclude(Finding.SOUND);
@@ -267,7 +321,7 @@ public final class DivergenceDetector {
           comparisonPosition);
     } else if (votes.values().stream().anyMatch(digest -> digest != digestAtComparison)) {
       conclude(Finding.IN_DOUBT);
-      nextRequestNanos = trigger.nowNanos() + COMPARISON_RETRY_NANOS;
+      nextRequestNanos = Math.max(nextRequestNanos, trigger.nowNanos() + COMPARISON_RETRY_NANOS);
     }
   }
 

@@ -358,6 +358,21 @@ public final class GroupLog extends RingBuffer<LogEntry> {
     }
   }
 
+  /**
+   * Passes the checkpoint, if any, and the delivered entries after it to the callbacks again. This
+   * blocks on the disk, and changes nothing here.
+   */
+  public void replayDelivered(Consumer<GroupSnapshot> restore, Consumer<LogEntry> deliver) {
+    ledger.replay(
+        checkpoint -> restore.accept(GroupSnapshot.fromBytes(checkpoint)),
+        record -> {
+          LogEntry entry = entryOf(record);
+          if (entry.position() <= deliveredPosition) {
+            deliver.accept(entry);
+          }
+        });
+  }
+
   public void erase() {
     forgetSpilledFrom(0);
     clearMemory();

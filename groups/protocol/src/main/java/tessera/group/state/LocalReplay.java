@@ -1,0 +1,115 @@
+package tessera.group.state;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import tessera.group.api.Application;
+import tessera.group.message.LogEntry;
+import tessera.group.message.Multicast;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.store.GroupLog;
+import tessera.group.store.PendingMulticasts;
+import tessera.log.UnreadableLogException;
+import tessera.runtime.Clock;
+
+/**
+ * Computes a doubtful state again from the replica's own checkpoint and log, as a restart would,
+ * when the peers have not mended it. With one of three members down they cannot: two that differ
+ * have no majority, and a corrupt member cannot confirm the snapshot that it needs. A real restart
+ * would be no way out, because the member would then no longer count as proven.
+ *
+ * <p>A checkpoint was confirmed before it was logged, so the result is an independent vote. The
+ * replica serves again only when a majority has agreed with it.
+ *
+ * <p>The replay takes one turn, so that nothing sees the application at an earlier position. That
+ * holds up the whole server and costs the board its older history, so it is a last resort.
+ */
+public final class LocalReplay {
+  /** How long a replica that knows its state to be wrong waits for a peer's snapshot. */
+  private static final long DIVERGED_NANOS = SECONDS.toNanos(5);
+
+  /**
+   * How long a replica whose state may well be right waits for a majority. That is long enough for
+   * the member that can decide to restart.
+   */
+  private static final long DISPUTED_NANOS = SECONDS.toNanos(30);
+
+  /** The wait doubles after each replay, which cannot help an application that is at fault. */
+  private static final int MAX_DOUBLINGS = 10;
+
+  private final Application application;
+  private final GroupLog groupLog;
+  private final PendingMulticasts pendingMulticasts;
+  private final DivergenceDetector divergenceDetector;
+  private final StepTrigger trigger;
+  private final byte[] initialState;
+  private long sinceNanos = Clock.NEVER;
+  private boolean hadDiverged;
+  private int replays;
+  private boolean isRestored;
+
+  /** The application must still be in the state of position 0. */
+  public LocalReplay(
+      Application application,
+      GroupLog groupLog,
+      PendingMulticasts pendingMulticasts,
+      DivergenceDetector divergenceDetector,
+      StepTrigger trigger) {
+    this.application = application;
+    this.groupLog = groupLog;
+    this.pendingMulticasts = pendingMulticasts;
+    this.divergenceDetector = divergenceDetector;
+    this.trigger = trigger;
+    this.initialState = application.snapshot();
+  }
+
+  /** Is called after delivery, when no message is deferred. */
+  public void step() {
+    if (!divergenceDetector.isInDoubt()) {
+      sinceNanos = Clock.NEVER;
+      replays = 0;
+      return;
+    }
+    if (sinceNanos == Clock.NEVER || hadDiverged != divergenceDetector.hasDiverged()) {
+      sinceNanos = trigger.nowNanos();
+      hadDiverged = divergenceDetector.hasDiverged();
+    }
+    long waitNanos = hadDiverged ? DIVERGED_NANOS : DISPUTED_NANOS;
+    if (trigger.isPast(sinceNanos + (waitNanos << Math.min(replays, MAX_DOUBLINGS)))) {
+      replays++;
+      sinceNanos = Clock.NEVER;
+      replay();
+      trigger.wake();
+    }
+  }
+
+  private void replay() {
+    isRestored = false;
+    try {
+      groupLog.replayDelivered(checkpoint -> restore(checkpoint.state()), this::deliver);
+      divergenceDetector.onReplayed();
+    } catch (UnreadableLogException e) {
+      if (isRestored) {
+        divergenceDetector.onReplayFailed();
+      }
+    }
+  }
+
+  private void restore(byte[] state) {
+    isRestored = true;
+    pendingMulticasts.abandonAndAnnounce(); // A restore voids the application's tickets.
+    application.restore(state);
+  }
+
+  private void deliver(LogEntry entry) {
+    if (!isRestored) {
+      restore(initialState);
+    }
+    if (entry instanceof LogEntry.ViewStart start) {
+      application.onView(start.position(), start.view());
+    } else if (entry instanceof LogEntry.Message message
+        && message.multicast().audience() == Multicast.Audience.APPLICATION) {
+      application.onMessage(
+          message.position(), message.multicast().payload(), Application.NO_TICKET);
+    }
+  }
+}
