@@ -1,11 +1,15 @@
 package tessera.board;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.app.SizedState;
 import tessera.app.State;
+import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
@@ -43,6 +47,9 @@ final class BoardAccount {
 
   /** The most that the edits in flight from here can add to the state. */
   private long pendingGrowth;
+
+  /** What is reserved on each server to which the board is moving. */
+  private final Map<ServerId, Long> arrivals = new HashMap<>(0);
 
   BoardAccount(Group group, BoardMemory memory, BoardCounters counters) {
     this.group = group;
@@ -88,6 +95,25 @@ final class BoardAccount {
 
   void release(long bytes) {
     memory.states().reserve(-bytes);
+  }
+
+  /** See {@link Board#reserveRoomOn}. */
+  boolean reserveOn(List<ServerId> newcomers) {
+    arrivals.forEach(
+        (server, bytes) -> memory.releaseOn(server, newcomers.contains(server) ? 0 : bytes));
+    arrivals.keySet().retainAll(newcomers);
+    if (machine == null || isDirectory(machine)) {
+      return true;
+    }
+    long bytes = countedBytes + machine.dedupTable().bytes();
+    boolean isRepair =
+        !newcomers.isEmpty() && (group.roster().size() < 3 || !group.waitingFor().isEmpty());
+    for (ServerId server : newcomers) {
+      if (!arrivals.containsKey(server) && memory.reserveOn(server, bytes, isRepair)) {
+        arrivals.put(server, bytes);
+      }
+    }
+    return arrivals.size() == newcomers.size();
   }
 
   /** Returns a refusal if there is no room for the outcome of this edit, which settles so much. */

@@ -1,0 +1,65 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Command;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+
+class MoveToSmallHeapTest extends FleetScenario {
+  private static final long HEAP_BYTES = 2 << 20;
+
+  @Test
+  void movesWaitUntilTheNewMemberHasTheMemory() {
+    begin(1, 4);
+    restartWithHeap(HEAP_BYTES);
+    List<SimulatedBoard> boards = IntStream.range(0, 9).mapToObj(this::largeBoard).toList();
+
+    boards.forEach(board -> order(new Command.Resize(board.name(), 4), A));
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(boards).anyMatch(board -> board.roster().contains(D));
+    assertThat(boards).anyMatch(board -> !board.roster().contains(D));
+    assertThat(fleet.server(D).metric("board_state_bytes")).isLessThan(HEAP_BYTES / 2);
+    boards.forEach(board -> confirm(board, A));
+    restartWithHeap(100 * HEAP_BYTES);
+    boards.forEach(board -> awaitRoster(board, 4));
+  }
+
+  @Test
+  void aRepairMayUseTheLastOfTheRoom() {
+    begin(1, 4);
+    restartWithHeap(HEAP_BYTES / 2);
+    SimulatedBoard board = largeBoard(0);
+
+    fleet.crash(C);
+    fleet.runFor(Duration.ofSeconds(2));
+    order(new Command.Drain(C), A);
+
+    await(() -> board.roster().contains(D));
+  }
+
+  private void restartWithHeap(long bytes) {
+    fleet.server(D).setHeap(bytes);
+    fleet.restart(D);
+    fleet.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Makes a board of about 300 KB. */
+  private SimulatedBoard largeBoard(int number) {
+    SimulatedBoard board = fleet.createBoard("b" + number, A, B, C);
+    for (int i = 0; i < 55; i++) {
+      String[] ops = {Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000)};
+      fleet.runUntil(fleet.planner("filler").via(A).submit(board, ops)::isConfirmed);
+    }
+    return board;
+  }
+}
