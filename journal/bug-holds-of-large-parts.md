@@ -1,0 +1,25 @@
+# One edit beside a large hold froze a berth plan's servers
+
+## How it showed
+
+Two lawful multi-board edits of 5,000 calls each stopped three servers for 35 s, and again at each restart.
+
+## Cause
+
+`Holds` scanned a list of held windows for each call and crane, and removed them in the same way. `Draft` recounted a call's cranes at each amendment, and kept several objects for each crane of each call.
+
+## Fix
+
+`TimeReservations` keeps each piece's windows sorted, at four bytes each, for holds and drafts alike. A stored call's cranes stay in their array, and unchanged cranes are not counted again. Pieces are comparable, so that colliding names do not slow a hash table. Every outcome is as before.
+
+## Test
+
+`BerthPlanTest.largePartsAreHeldBesideEachOtherInLittleTime`. `BerthPlanPropertiesTest` compares the outcomes with a naive plan's.
+
+## Cost
+
+None.
+
+## What is left
+
+The largest lawful edit names millions of crane windows, and still takes about a second on each replica.
