@@ -14,15 +14,18 @@ A response had 5 s. All responses share the donor's disk and the link, so once t
 A response has no deadline. The receiver sends a `Reminder` every 5 s, which a donor answers only if it has dropped the fetch. The receiver tries another donor only when
 this one is suspected, or has sent nothing for any group during a wait that doubles each time. It does not count the time that its own disk takes.
 
+A suspicion threw a snapshot away as well, at both ends. After two attempts have ended so, the next ones go on until a server is gone.
+
 ## Test
 
-`ManyFlushesAtOnceTest`, and `SlowTransferTest.anEntryThatTakesLongerThanAnyTimeoutArrives`.
+`ManyFlushesAtOnceTest`, and the last two tests of `SlowTransferTest`.
 
 ## Cost
 
-A receiver stays with a slow donor for as long as that sends anything, even if another would be faster.
+A receiver stays with a slow donor for as long as that sends anything, even if another would be faster. After two suspicions, a donor that has really crashed
+is left only when the wait for it ends, or after 15 s.
 
 ## What is left
 
-A suspicion still ends a transfer, and a snapshot then starts again from its first byte. So a library application whose `snapshot` blocks its server for longer than
-the failure detector waits may never deliver one, and has to implement `openSnapshot`. This was argued, and not reproduced.
+A change of a replica's membership phase still ends its transfer, and a snapshot then starts again from its first byte. So a flush whose only donor is suspected
+more often than its snapshot takes does not end until the link improves.

@@ -8,6 +8,7 @@ import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
 import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 
 import java.time.Duration;
@@ -97,6 +98,29 @@ class SlowTransferTest extends GroupScenario {
 
     boards = List.of(board);
     runUntilAll(each -> each.on(F).seq() == each.seq(), Duration.ofMinutes(2));
+  }
+
+  @Test
+  void aSnapshotArrivesThoughItsDonorsAreSuspectedMoreOftenThanItTakes() {
+    begin(THREE.withSmallSettings());
+    for (int i = 0; i < 50; i++) {
+      confirmVia(D, book("c" + i, "B1", 10L * i, 10L * i + 5), annotate("c" + i, 4_000));
+    }
+    fleet.runFor(AGES);
+    fleet.wipe(F);
+    fleet.restart(F);
+
+    // The snapshot takes over 10 s.
+    for (int i = 0; i < 20 && count(F, SNAPSHOTS_INSTALLED) == 0; i++) {
+      network.narrow(F, 20_000);
+      fleet.runFor(ofSeconds(5));
+      network.partition(List.of(F));
+      fleet.runFor(ofSeconds(2));
+      network.heal();
+    }
+
+    assertThat(board.on(F).seq()).isEqualTo(board.seq());
+    recover();
   }
 
   private void leaveFBehindIn(int count) {

@@ -72,7 +72,8 @@ public sealed interface GroupMessage
               in.number(),
               in.number(),
               in.choice(StateTransferMessage.Fetch.Need.values()),
-              in.int31());
+              in.int31(),
+              in.flag());
       case StateTransferMessage.Tail.TAG ->
           new StateTransferMessage.Tail(
               in.number(), in.list(LogEntry::read), in.number(), in.flag());

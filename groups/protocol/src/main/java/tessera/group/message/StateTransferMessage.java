@@ -19,8 +19,9 @@ public sealed interface StateTransferMessage extends GroupMessage {
    * @param view the view whose order is wanted, including entries that are not safe; or {@link
    *     #DELIVERED}
    * @param batches the maximum size of the response's entries, in batches
+   * @param isPersistent whether both ends go on while they suspect each other, until one is gone
    */
-  record Fetch(long id, long after, long view, Need need, int batches)
+  record Fetch(long id, long after, long view, Need need, int batches, boolean isPersistent)
       implements StateTransferMessage {
     /** The kind of response that the requester can use. */
     public enum Need {
@@ -47,6 +48,7 @@ public sealed interface StateTransferMessage extends GroupMessage {
     @Override
     public void write(Encoder out) {
       out.number(TAG).number(id).number(after).number(view).choice(need).number(batches);
+      out.flag(isPersistent);
     }
   }
 

@@ -38,6 +38,9 @@ public final class GroupPeer implements Links.Source {
     /** Returns whether the last poll gave the last message. */
     boolean isSent();
 
+    /** Returns whether the peer is too likely to be dead for the response to be kept. */
+    boolean hasLostPeer();
+
     void raisePriority();
 
     void close();
@@ -196,7 +199,7 @@ public final class GroupPeer implements Links.Source {
   }
 
   void onJudged() {
-    if (isSuspected() && donation != null) {
+    if (donation != null && donation.hasLostPeer()) {
       // A snapshot is too large to keep for a peer that may be dead. A live peer asks again.
       long id = donation.id();
       dropDonation();

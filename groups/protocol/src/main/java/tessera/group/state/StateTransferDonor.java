@@ -76,6 +76,11 @@ public final class StateTransferDonor {
     }
 
     @Override
+    public boolean hasLostPeer() {
+      return fetch.isPersistent() ? peer.isGone() : peer.isSuspected();
+    }
+
+    @Override
     public void raisePriority() {
       ticket.raisePriority();
     }
@@ -165,8 +170,8 @@ public final class StateTransferDonor {
     }
 
     private boolean tryHold(long snapshotBytes) {
-      if (peer.isSuspected() && ticket.isLarge(snapshotBytes)) {
-        // It could keep its slot for ever, since no later suspicion would take it back.
+      if (hasLostPeer() && ticket.isLarge(snapshotBytes)) {
+        // It could keep its slot for ever, since no later verdict would take it back.
         refuse();
         return false;
       }

@@ -38,6 +38,14 @@ public final class StateTransferReceiver {
   private static final int ONLY_DONOR_DOUBLINGS = 3;
 
   private static final int MAX_DOUBLINGS = 12;
+
+  /**
+   * After this many attempts have ended in a suspicion, the next ones outlast suspicions. A bad
+   * link may cause them more often than a snapshot takes, and so may the making of the snapshot
+   * itself.
+   */
+  private static final int MAX_LOST_DONORS = 2;
+
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private final GroupLog groupLog;
@@ -50,6 +58,7 @@ public final class StateTransferReceiver {
   private long lastId;
   private int failures;
   private int timeouts;
+  private int lostDonors;
   private long retryAtNanos;
   private long caughtUpView;
 
@@ -180,6 +189,7 @@ public final class StateTransferReceiver {
       return;
     }
     if (current.hasLostDonor()) {
+      lostDonors++;
       fail();
     } else if (current.awaitsAnswer && trigger.isPast(current.reminderNanos)) {
       long silentNanos =
@@ -203,6 +213,7 @@ public final class StateTransferReceiver {
     var begun = new Transfer(choice.get(Math.floorMod(failures, choice.size())), view);
     int doublings = timeouts + (choice.size() == 1 ? ONLY_DONOR_DOUBLINGS : 0);
     begun.patienceNanos = PATIENCE_NANOS << Math.min(doublings, MAX_DOUBLINGS);
+    begun.isPersistent = lostDonors >= MAX_LOST_DONORS;
     transfer = begun;
     // Only entries that were delivered, or logged in the same view, are certain to be in the
     // donor's log.
@@ -221,7 +232,8 @@ public final class StateTransferReceiver {
     boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
     current.donor.request(
-        new StateTransferMessage.Fetch(++lastId, after, current.view, need, current.batches));
+        new StateTransferMessage.Fetch(
+            ++lastId, after, current.view, need, current.batches, current.isPersistent));
     trigger.wake();
   }
 
@@ -289,6 +301,7 @@ public final class StateTransferReceiver {
   private void complete(Transfer current) {
     end();
     timeouts = 0;
+    lostDonors = 0;
     caughtUpView = current.donorView;
   }
 
@@ -371,6 +384,7 @@ public final class StateTransferReceiver {
     boolean awaitsAnswer;
     boolean hasHadSnapshot;
     boolean hasPermit;
+    boolean isPersistent;
 
     Transfer(GroupPeer donor, long view) {
       this.donor = donor;
@@ -380,7 +394,8 @@ public final class StateTransferReceiver {
     }
 
     boolean hasLostDonor() {
-      return donor.isSuspected() || !Objects.equals(donor.incarnation(), incarnation);
+      return (isPersistent ? donor.isGone() : donor.isSuspected())
+          || !Objects.equals(donor.incarnation(), incarnation);
     }
 
     byte[] takeChunks() {

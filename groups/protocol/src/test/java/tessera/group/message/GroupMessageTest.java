@@ -64,7 +64,8 @@ final class GroupMessageTest {
           new OrderingMessage.ReadIndexReply(9, 6, 305),
           new OrderingMessage.ReadIndexDelegation(9, 6),
           new OrderingMessage.ReadIndexGrant(9, 6, 305),
-          new StateTransferMessage.Fetch(3, 200, 9, StateTransferMessage.Fetch.Need.ENTRIES, 4),
+          new StateTransferMessage.Fetch(
+              3, 200, 9, StateTransferMessage.Fetch.Need.ENTRIES, 4, true),
           new StateTransferMessage.Tail(
               3, List.of(START, new LogEntry.Message(301, 9, 1, MULTICAST)), 299, true),
           new StateTransferMessage.Reminder(3),
