@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
@@ -20,10 +21,14 @@ import tessera.server.gateway.json.ResponseJson;
 
 /** Builds HTTP responses. */
 public final class HttpResponses {
+  private static final int SLACK_BYTES = 256;
+
   private HttpResponses() {}
 
   public static FullHttpResponse of(Reply reply) {
-    return json(ResponseJson.status(reply.answer()), json -> ResponseJson.reply(json, reply));
+    long estimate = ResponseJson.bytes(reply.answer());
+    var writer = new JsonWriter(Math.toIntExact(estimate + estimate / 64 + SLACK_BYTES));
+    return json(ResponseJson.status(reply.answer()), writer, it -> ResponseJson.reply(it, reply));
   }
 
   static FullHttpResponse of(RequestDeniedException denial) {
@@ -57,8 +62,13 @@ public final class HttpResponses {
   }
 
   private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {
-    byte[] json = new JsonWriter().object(fields);
-    ByteBuf body = ByteBufAllocator.DEFAULT.buffer(json.length + 1).writeBytes(json);
+    return json(status, new JsonWriter(), fields);
+  }
+
+  private static FullHttpResponse json(
+      HttpResponseStatus status, JsonWriter writer, Consumer<JsonWriter> fields) {
+    ByteBuffer json = writer.viewOfObject(fields);
+    ByteBuf body = ByteBufAllocator.DEFAULT.buffer(json.remaining() + 1).writeBytes(json);
     return response(status, "application/json", body.writeByte('\n'));
   }
 

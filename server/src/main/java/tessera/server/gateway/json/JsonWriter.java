@@ -3,6 +3,7 @@ package tessera.server.gateway.json;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,25 @@ public final class JsonWriter {
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
   private final BiConsumer<String, Long> numberField = this::field;
-  private byte[] out = new byte[INITIAL_BYTES];
+  private byte[] out;
   private int size;
   private boolean needsComma;
+
+  public JsonWriter() {
+    this(INITIAL_BYTES);
+  }
+
+  /** A writer that has to grow holds a large text more than twice while it does. */
+  public JsonWriter(int expectedBytes) {
+    out = new byte[expectedBytes];
+  }
+
+  /** Works like {@link #object}, but returns a view that lasts until the writer is used again. */
+  public ByteBuffer viewOfObject(Consumer<JsonWriter> fields) {
+    fields.accept(begin());
+    endObject();
+    return ByteBuffer.wrap(out, 0, size);
+  }
 
   /** One object, with the fields that {@code fields} writes. The writer can then be used again. */
   public byte[] object(Consumer<JsonWriter> fields) {

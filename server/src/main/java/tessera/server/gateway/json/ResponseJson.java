@@ -197,6 +197,8 @@ public final class ResponseJson {
       return cut.boards().stream().mapToLong(ResponseJson::bytes).sum();
     } else if (answer instanceof Answer.Edits edits) {
       return edits.events().stream().mapToLong(ResponseJson::bytes).sum();
+    } else if (answer instanceof Answer.Listing page) {
+      return (long) ENVELOPE_BYTES * (page.boards().size() + page.servers().size());
     }
     return ENVELOPE_BYTES;
   }
