@@ -10,7 +10,7 @@ Only a listing from the empty name was recorded.
 
 ## Fix
 
-Every request that lists or reads boards for a backup is recorded first. A subject's requests to one server share a record for a minute, so they cannot fill the disks either.
+Every request that lists or reads boards for a backup is recorded first. A subject's requests to one server share a record for a minute, so they cannot fill the disks either. More servers now write journals, so a page of `GET /v1/audit` spans several, and a short log is still one page.
 
 ## Test
 

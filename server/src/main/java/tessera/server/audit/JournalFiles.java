@@ -184,8 +184,22 @@ final class JournalFiles {
     }
   }
 
-  /** Returns entries of the first journal that is not before the cursor. It skips damaged lines. */
+  /** Returns the entries from the cursor on, of as many journals as it takes to fill a page. */
   Page page(Cursor from) throws IOException {
+    var entries = new ArrayList<byte[]>();
+    long bytes = 0;
+    Cursor next = from;
+    while (next != null && bytes < PAGE_BYTES / 2) {
+      Page part = pageOfOneJournal(next);
+      entries.addAll(part.entries());
+      bytes += part.entries().stream().mapToLong(entry -> entry.length).sum();
+      next = part.next();
+    }
+    return new Page(entries, next);
+  }
+
+  /** Returns entries of the first journal that is not before the cursor. It skips damaged lines. */
+  private Page pageOfOneJournal(Cursor from) throws IOException {
     Map.Entry<Long, Long> found = lengths().ceilingEntry(from.journal());
     var entries = new ArrayList<byte[]>();
     if (found == null) {

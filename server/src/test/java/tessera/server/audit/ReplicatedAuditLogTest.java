@@ -322,6 +322,20 @@ final class ReplicatedAuditLogTest {
     }
   }
 
+  @Test
+  void aShortLogIsOnePageWhicheverServersWroteIt() {
+    a.delete("north", DONE);
+    b.delete("south", DONE);
+    network.runMillis(2_000);
+    var pages = new ArrayList<AuditLog.Page>();
+
+    c.log.read(AuditLog.Cursor.START, pages::add);
+    network.runUntil(() -> !pages.isEmpty(), 100);
+
+    assertThat(pages.get(0).entries()).hasSize(4);
+    assertThat(pages.get(0).next()).isNull();
+  }
+
   /** Each server loses its disk or crashes in the middle of a stream of actions. */
   @Test
   void noActionThatStartedIsLostWithAnyOneServer() {
