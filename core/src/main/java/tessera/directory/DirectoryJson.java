@@ -2,6 +2,7 @@ package tessera.directory;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
 import tessera.api.NonNullJsonModule;
@@ -9,6 +10,7 @@ import tessera.app.BadInputException;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,11 +26,16 @@ final class DirectoryJson {
     int number();
   }
 
+  /** A component that an earlier format lacks is left out, so that older data keeps its hash. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private interface WithoutNulls {}
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(NonNullJsonModule.module())
           .addMixIn(ServerId.class, AsName.class)
           .addMixIn(GroupId.class, AsNumber.class)
+          .addMixIn(Roster.class, WithoutNulls.class)
           .changeDefaultVisibility(
               checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
           .build();

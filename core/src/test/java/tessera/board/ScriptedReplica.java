@@ -138,7 +138,7 @@ final class ScriptedReplica implements Group {
 
   /** The replica learns that an operator has accepted a loss. The new era's view is yet to come. */
   void decree() {
-    roster = roster.forcedTo(List.of(A, B), 0);
+    roster = roster.forcedTo(List.of(A, B), 0, 0);
     board.onStatusChanged();
   }
 

@@ -93,6 +93,7 @@ final class ElectionPolicy {
     List<GroupPeer> alive =
         peers.alive(peer -> peer.isOnRoster() || reconfiguration.isAwaited(peer));
     if (!seekers.contains(peers.self())
+        || reconfiguration.awaitsOperator()
         || seekers.size() < peers.roster().majority()
         || !peers.couldFormQuorum(alive, isFounding())) {
       withdraw();

@@ -1,6 +1,7 @@
 package tessera.group.replica;
 
 import tessera.base.ServerId;
+import tessera.group.api.Roster;
 import tessera.group.membership.MembershipProtocol;
 import tessera.group.membership.ReplicaComponents;
 import tessera.group.message.GroupMessage;
@@ -22,18 +23,27 @@ record MessageDispatcher(
     boolean isUnaware =
         message instanceof MemberStatus.Query || message instanceof MemberStatus.Update;
     if (message instanceof MemberStatus memberStatus) {
-      components.reconfiguration().learn(memberStatus.roster());
-      isUnaware = memberStatus.roster().epoch() < components.peers().roster().epoch();
+      components.reconfiguration().learnFrom(sender, memberStatus.roster());
+      isUnaware = needsToKnow(memberStatus.roster(), components.peers().roster());
     }
     GroupPeer from = components.peers().find(sender);
     if (from == null && isUnaware) {
       owner.sendNotice(sender, components.id());
     }
-    if (from == null || components.hardState().isDeclaredLost()) {
+    boolean isEstranged =
+        components.reconfiguration().isEstranged(sender)
+            && !(message instanceof MemberStatus.Query);
+    if (from == null || isEstranged || components.hardState().isDeclaredLost()) {
       counters.staleMessages.increment();
     } else {
       dispatch(from, message);
     }
+  }
+
+  /** Of two rival chains at one epoch, the one that prevails must hear of the other. */
+  private static boolean needsToKnow(Roster theirs, Roster own) {
+    return theirs.epoch() < own.epoch()
+        || (theirs.epoch() == own.epoch() && theirs.affirmedMillis() > own.affirmedMillis());
   }
 
   private void dispatch(GroupPeer from, GroupMessage message) {

@@ -36,6 +36,10 @@ public final class HardState {
   private long copy;
   private long flushedView;
   private Admissions admissions = Admissions.NONE;
+  private boolean wasForcedHere;
+
+  /** Whether this log predates a forced roster that names this server, and has yet to report. */
+  private boolean owesReport;
 
   /**
    * Loads the state from the ledger. The roster and the promise are never older than those in the
@@ -80,16 +84,17 @@ public final class HardState {
   /**
    * Records an installed roster, and returns false if it is not newer than the known one. A forced
    * reconfiguration needs all of its survivors, so each of them learns the forced roster itself. A
-   * replica that learns of a later era in any other way was not a survivor.
+   * replica that learns of another chain in any other way was not a survivor. Nor was one that sees
+   * the group get past the forced roster without its report: it is a survivor's old disk.
    */
   public boolean learn(Roster installed, ServerId self) {
     if (installed.epoch() <= roster.epoch()) {
       return false;
     }
-    isDeclaredLost |=
-        installed.era() > roster.era()
-            && ledger.lastIndex() > 0
-            && !(installed.isDecreed() && installed.contains(self));
+    boolean isOfFormerChain =
+        owesReport || (!installed.isOfSameChain(roster) && ledger.lastIndex() > 0);
+    owesReport = isOfFormerChain && installed.isDecreed() && installed.contains(self);
+    isDeclaredLost |= isOfFormerChain && !owesReport;
     roster = installed;
     save();
     return true;
@@ -111,6 +116,20 @@ public final class HardState {
   public void vouch() {
     proven |= intact;
     isVouched = intact;
+  }
+
+  /** Records that an operator has forced a reconfiguration through this incarnation. */
+  public void onForced() {
+    wasForcedHere = true;
+  }
+
+  /**
+   * Whether this is a sole survivor that has restarted. It is a quorum by itself, so nobody would
+   * contradict it if its disk were an old copy from before the group grew again, or if the group
+   * had meanwhile been forced to go on without it. Only an operator can rule that out.
+   */
+  public boolean awaitsOperator() {
+    return roster.size() == 1 && roster.era() > 0 && !proven && !wasForcedHere;
   }
 
   /** Returns the promise: this replica acknowledges nothing in a view with a lower number. */
@@ -141,6 +160,7 @@ public final class HardState {
   public void promise(long view) {
     invariant(view > promise, "each number is promised once");
     promise = view;
+    owesReport = false;
     save();
   }
 

@@ -69,6 +69,7 @@ public final class ReferenceHistory implements Observer {
   private final Map<GroupId, Past> pasts = new HashMap<>();
 
   private final Set<Tag> caughtByLoss = new HashSet<>();
+  private boolean expectsRivalOrders;
   private final Set<StateHash> tampered = new HashSet<>();
 
   @Override
@@ -78,6 +79,11 @@ public final class ReferenceHistory implements Observer {
     } else if (call.request() instanceof Request.CreateBoard create) {
       initialPlans.computeIfAbsent(create.board(), unused -> NaivePlan.parse(create.initJson()));
     }
+  }
+
+  /** Stops following the boards' edits. See {@link AcceptedLosses#expectRivalOrders}. */
+  public void expectRivalOrders() {
+    expectsRivalOrders = true;
   }
 
   @Override
@@ -98,7 +104,9 @@ public final class ReferenceHistory implements Observer {
   @Override
   public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
     Past past = past(copy.group());
-    if (boardOf(copy.group()).isEmpty() || (seq > keptSeq && past.jumps.contains(seq))) {
+    if (expectsRivalOrders
+        || boardOf(copy.group()).isEmpty()
+        || (seq > keptSeq && past.jumps.contains(seq))) {
       return;
     }
     require(keptSeq == past.seq(), PROMISE, "%s began an era at seq %d", copy, keptSeq);
@@ -138,7 +146,7 @@ public final class ReferenceHistory implements Observer {
   @Override
   public void onApplied(ReplicaId copy, String board, long seq, Tag tag) {
     Past past = past(copy.group());
-    if (!initialPlans.containsKey(board) || past.steps.containsKey(seq)) {
+    if (expectsRivalOrders || !initialPlans.containsKey(board) || past.steps.containsKey(seq)) {
       return;
     }
     Request.Edit edit = sent.get(tag);

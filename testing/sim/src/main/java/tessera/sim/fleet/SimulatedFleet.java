@@ -79,6 +79,12 @@ public final class SimulatedFleet {
     return new SimulatedFleet(worldOf(seed), layout, false);
   }
 
+  /** Lets two sides of a group go on separately, in a fleet that is {@link #unchecked}. */
+  public void expectRivalOrders() {
+    world.losses().expectRivalOrders();
+    reference.expectRivalOrders();
+  }
+
   private static World worldOf(long seed) {
     return new World(
         ScenarioSeed.replacing(seed),

@@ -1,0 +1,239 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedDisk;
+
+/**
+ * Tests which copy speaks for a board after an accepted loss, when disks and servers come back. The
+ * checkers know one order for each board, so the scenarios with two check for themselves.
+ */
+class SoleSurvivorTest extends FleetScenario {
+  private static final Duration NOTICED = Duration.ofSeconds(3);
+  private static final Duration AGES = Duration.ofSeconds(20);
+
+  private int edited;
+
+  @Test
+  void anOldDiskOfASoleSurvivorConfirmsNothingAndRejoins() {
+    SimulatedBoard board = goOnFromF();
+    SimulatedDisk.Image alone = fleet.server(F).disk().image();
+    fleet.restart(D, E);
+    awaitRoster(board, 3);
+    confirm(board, A);
+    fleet.settle();
+
+    fleet.crash(F);
+    fleet.server(F).restoreDisk(alone);
+    fleet.network().partition(List.of(F));
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    var edit = fleet.planner("omar").via(F).withAttempts(1).submit(board);
+    fleet.runUntil(edit::isAnswered);
+
+    assertThat(edit.lastAnswer()).isInstanceOf(Answer.Refused.class);
+    fleet.network().heal();
+    fleet.runUntil(board::isCaughtUp);
+  }
+
+  @Test
+  void aSoleSurvivorThatRestartsGoesOnOnceItIsVouchedFor() {
+    SimulatedBoard board = goOnFromF();
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    assertThat(status(A).troubles()).extracting(Report.Trouble::board).containsExactly("north");
+
+    order(new Command.Vouch(F, "north", true), A);
+
+    confirm(board, A);
+    awaitRoster(board, 3);
+  }
+
+  @Test
+  void aSoleSurvivorDoesNotApplyAnEditFromLongAgo() {
+    goOnFromF();
+    long longAgo = fleet.server(F).wallMillis() - Duration.ofMinutes(6).toMillis();
+
+    assertThat(ask(addition("late", longAgo), F)).isInstanceOf(Answer.Refused.class);
+  }
+
+  /** C holds the directory too, and its era is the highest that a roster of three allows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"accept-loss", "vouch", "accept-loss, all restart", "vouch, not removed"})
+  void aFormerSoleSurvivorThatReturnsRollsNothingBack(String story) {
+    beginUnchecked(3);
+    fleet.createBoard("north", A, B, C);
+    add("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
+    fleet.runFor(NOTICED);
+    add("alone", C);
+    fleet.crash(C);
+    fleet.restart(A, B);
+    fleet.runFor(NOTICED);
+    if (story.startsWith("vouch")) {
+      order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
+      order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
+    } else {
+      order(new Command.AcceptLoss(List.of(C), Command.ALL_BOARDS, true), A);
+    }
+    fleet.addServer();
+    await(() -> fleet.server(D).service().isReady());
+    if (!story.endsWith("not removed")) {
+      order(new Command.Remove(C), A);
+    }
+    fleet.runFor(Duration.ofSeconds(10));
+    add("after", A);
+
+    if (story.endsWith("all restart")) {
+      fleet.restart(A, B, D);
+    }
+    fleet.restart(C);
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
+    }
+    assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
+    assertThat(status(C).servers()).hasSize(story.endsWith("not removed") ? 4 : 3);
+  }
+
+  @Test
+  void aSoleSurvivorThatWasReplacedByServersThatHadOnlyPausedRollsNothingBack() {
+    beginUnchecked(6);
+    SimulatedBoard board = fleet.requestBoard("north", 3, List.of());
+    await(board::isCreated);
+    add("before", A);
+    fleet.runFor(NOTICED);
+    List<ServerId> roster = board.roster();
+    ServerId survivor = roster.get(2);
+    List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(survivor)).toList();
+    fleet.network().partition(List.of(survivor));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(others, "north", true), survivor);
+    fleet.runFor(NOTICED);
+    fleet.crash(survivor);
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(60));
+    add("after", roster.get(0));
+
+    fleet.restart(survivor);
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).contains("before", "after");
+    }
+  }
+
+  @Test
+  void survivorsThatWereRemovedRollNothingBack() {
+    beginUnchecked(10);
+    fleet.createBoard("north", D, E, F, G, H);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(G, H));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(status(G).silent(), "north", true), G);
+    fleet.runFor(NOTICED);
+    order(new Command.Remove(G), A);
+    order(new Command.Remove(H), A);
+    fleet.runFor(AGES);
+    add("after", D);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).contains("before", "after");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "servers behind a partition cannot know that they were declared lost",
+      withExceptions = AssertionError.class)
+  void serversThatWereDeclaredLostAndRestartTogetherLoseNoEdit() {
+    beginUnchecked(8);
+    fleet.createBoard("north", D, E, F, G, H);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.crash(D, E, F, G);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E, F, G), "north", true), A);
+    fleet.runFor(NOTICED);
+    add("survivor", H);
+    fleet.network().partition(List.of(D, E, F, G));
+    fleet.restart(D, E, F, G);
+    fleet.runFor(NOTICED);
+    Answer answer = ask(addition("returned", fleet.server(D).wallMillis()), D);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(A).contains("returned")).isEqualTo(answer instanceof Answer.Confirmed);
+  }
+
+  /** Returns as soon as F works alone. The directory lets the board grow a moment later. */
+  private SimulatedBoard goOnFromF() {
+    begin(1, 6);
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.settle();
+    fleet.wipe(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    confirm(board, F);
+    assertThat(board.roster()).containsExactly(F);
+    return board;
+  }
+
+  private void beginUnchecked(int servers) {
+    var settings = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), 64);
+    fleet = SimulatedFleet.unchecked(2, FleetLayout.of(servers).with(settings));
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
+  }
+
+  private void add(String berth, ServerId via) {
+    assertThat(ask(addition(berth, fleet.server(via).wallMillis()), via))
+        .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private Request addition(String berth, long atMillis) {
+    String ops = "[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]";
+    var part = new Request.Part("north", ops.getBytes(UTF_8));
+    return new Request.Edit("s", "c", ++edited, atMillis, 0, List.of(part));
+  }
+
+  private String stateVia(ServerId via) {
+    Answer answer = ask(new Request.Read("north", OptionalLong.empty()), via);
+    assertThat(answer).as("through %s", via).isInstanceOf(Answer.Found.class);
+    return new String(((Answer.Found) answer).snapshot().stateJson(), UTF_8);
+  }
+}
