@@ -52,13 +52,24 @@ public sealed interface Command extends Request {
    * @param subjects the groups to report on, whatever their state. If there are none, each server
    *     reports only its unhealthy replicas
    * @param sites the servers' addresses, for a receiver that knows only its neighbours
+   * @param era if not 0, only those servers report that have offered the directory all that it lost
+   *     before this era
    */
   record Survey(
       List<ServerId> servers,
       List<Survey.Subject> subjects,
       long timeoutMillis,
-      List<Report.Site> sites)
+      List<Report.Site> sites,
+      int era)
       implements Command {
+    public Survey(
+        List<ServerId> servers,
+        List<Survey.Subject> subjects,
+        long timeoutMillis,
+        List<Report.Site> sites) {
+      this(servers, subjects, timeoutMillis, sites, 0);
+    }
+
     /**
      * A group to report on.
      *

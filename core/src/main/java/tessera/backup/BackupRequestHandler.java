@@ -91,8 +91,8 @@ public final class BackupRequestHandler {
   private Answer pageAfter(String name) {
     if (!mirror.isWhole()) {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
-    } else if (mirror.directory().isRecovering()) {
-      return RoutingRefusals.catchingUp("the directory is recovering the boards that it lost");
+    } else if (mirror.directory().whyIncomplete().isPresent()) {
+      return RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow());
     }
     return new Answer.Listing(
         mirror.directory().boardsAfter(name).stream()

@@ -3,9 +3,11 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
@@ -14,6 +16,7 @@ import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
 import tessera.directory.LostEntries;
 import tessera.discovery.DirectoryClient;
 import tessera.group.api.Group;
@@ -23,22 +26,27 @@ import tessera.runtime.Clock;
 
 /**
  * Helps the directory recover after it has lost edits. This server offers it the entries from its
- * former mirror and the boards that it holds, however late it learns of the loss.
+ * former mirror and the boards that it holds, however late it learns of the loss. The directory's
+ * sequencer ends the recovery once every server on record has done so, or has been removed.
  */
 public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /**
-   * For this long the directory neither creates boards nor reports that a board does not exist. It
-   * cannot wait for every server instead, because it may have lost the record of some. A later
-   * offer is still accepted, but the board's name may have been taken.
+   * For at least this long the directory neither creates boards nor reports that a board does not
+   * exist, because it may have lost the record of some servers. A later offer is still accepted,
+   * but the board's name may have been taken.
    */
   private static final long RECOVERY_NANOS = SECONDS.toNanos(5);
 
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(2);
 
+  private static final long ROLL_CALL_MILLIS = 2_000;
+  private static final long ROLL_CALL_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final BoardTable boards;
+  private final FleetSurvey fleetSurvey;
   private final Clock clock;
   private final Clock.Timer timer;
   private final LostEntries lost = new LostEntries();
@@ -46,23 +54,37 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /** The replicas to look at in the next step. */
   private final Set<GroupId> changed = new LinkedHashSet<>();
 
+  /** The servers that are known to have offered all that they have, in this era. */
+  private final Set<ServerId> recovered = new HashSet<>();
+
+  /** Whether some replica may yet turn out to hold an edit, once its group has formed a view. */
+  private boolean hasUndecidedReplica;
+
+  private long nextRollCallNanos;
   private long endNanos;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private boolean isCalling;
 
   public DirectoryRecovery(
-      DirectoryMirror mirror, DirectoryClient directory, BoardTable boards, Clock clock) {
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      BoardTable boards,
+      FleetSurvey fleetSurvey,
+      Clock clock) {
     this.mirror = mirror;
     this.directory = directory;
     this.boards = boards;
     this.clock = clock;
     this.timer = clock.timer(this::step);
+    this.fleetSurvey = fleetSurvey;
     boards.addListener(this::onReplicaChanged);
+    fleetSurvey.answerForRecovery(this::hasOfferedAll);
   }
 
   @Override
   public void onEraBegun(Directory former) {
     lost.addAll(former);
+    recovered.clear();
     boards.all().forEach(this::onReplicaChanged);
     endNanos = clock.nanos() + RECOVERY_NANOS;
     timer.setWithin(0);
@@ -88,19 +110,76 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     if (isCalling) {
       return;
     }
-    changed.forEach(this::noteIfFounded);
-    changed.clear();
+    noteChanged();
     Directory copy = mirror.directory();
     DirectoryChange.Adopt offer = lost.nextOffer(copy);
-    if (!offer.servers().isEmpty() || !offer.boards().isEmpty() || !offer.graves().isEmpty()) {
+    if (!isEmpty(offer)) {
       call(offer, () -> lost.remove(offer));
-    } else if (copy.isRecovering()) {
-      if (clock.nanos() >= endNanos && boards.get(DirectoryApp.GROUP) != null) {
-        call(new DirectoryChange.EndRecovery(copy.eraNumber()), () -> {});
-      } else {
-        timer.setWithin(clock.nanos() < endNanos ? endNanos - clock.nanos() : MAX_PAUSE_NANOS);
+    } else if (copy.whyIncomplete().isPresent()) {
+      Board own = boards.get(DirectoryApp.GROUP);
+      timer.setWithin(own != null ? ROLL_CALL_PAUSE_NANOS : MAX_PAUSE_NANOS);
+      if (own != null && own.group().isSequencer() && copy.isWhole()) {
+        conclude(copy);
       }
     }
+  }
+
+  private static boolean isEmpty(DirectoryChange.Adopt offer) {
+    return offer.servers().isEmpty() && offer.boards().isEmpty() && offer.graves().isEmpty();
+  }
+
+  private boolean hasOfferedAll(int era) {
+    noteChanged();
+    return mirror.directory().eraNumber() >= era
+        && !(hasUndecidedReplica && clock.nanos() < endNanos)
+        && isEmpty(lost.nextOffer(mirror.directory()));
+  }
+
+  private void conclude(Directory copy) {
+    int era = copy.eraNumber();
+    List<ServerId> awaited = awaitedIn(copy);
+    if (!awaited.isEmpty() && clock.nanos() >= nextRollCallNanos) {
+      nextRollCallNanos = Clock.NEVER;
+      fleetSurvey.findRecovered(awaited, era, ROLL_CALL_MILLIS, found -> onRollCall(era, found));
+    }
+    if (clock.nanos() < endNanos) {
+      timer.setWithin(endNanos - clock.nanos());
+    } else if (awaited.isEmpty()) {
+      call(new DirectoryChange.EndRecovery(era), () -> {});
+    } else if (!awaited.equals(copy.awaitedServers())) {
+      call(new DirectoryChange.AwaitServers(era, awaited), () -> {});
+    }
+  }
+
+  private void onRollCall(int era, List<ServerId> found) {
+    if (era == mirror.directory().eraNumber()) {
+      recovered.addAll(found);
+    }
+    nextRollCallNanos = clock.nanos() + ROLL_CALL_PAUSE_NANOS;
+    timer.setWithin(0);
+  }
+
+  /**
+   * Returns the servers that may hold a board that nobody else remembers. Naming a server in {@code
+   * accept-loss} does not excuse it, because that command makes the operator name every silent one.
+   * The directory's own lost members are excused: if they are not gone, neither is the directory.
+   */
+  private List<ServerId> awaitedIn(Directory copy) {
+    if (recovered.isEmpty() && !copy.awaitedServers().isEmpty()) {
+      // An earlier sequencer has heard the others.
+      copy.positions().forEach(position -> recovered.add(position.id()));
+      copy.awaitedServers().forEach(recovered::remove);
+    }
+    return copy.positions().stream()
+        .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
+        .map(FleetPosition::id)
+        .filter(server -> !recovered.contains(server) && !copy.roster().lost().contains(server))
+        .toList();
+  }
+
+  private void noteChanged() {
+    changed.forEach(this::noteIfFounded);
+    changed.clear();
   }
 
   /**
@@ -122,6 +201,8 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       lost.add(
           new BoardEntry(
               replica.name(), settings, group, roster, size, List.of(), null, replica.isSealed()));
+    } else if (replica != null) {
+      hasUndecidedReplica = true;
     }
   }
 

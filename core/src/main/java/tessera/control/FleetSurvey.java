@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.api.Answer;
@@ -20,6 +21,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryApp;
 import tessera.discovery.AddressDistributor;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
@@ -53,6 +55,7 @@ public final class FleetSurvey {
   private final Router router;
   private final AddressDistributor addresses;
   private final TimeoutQueue deadlines;
+  private IntPredicate hasOfferedAll = era -> false;
 
   public FleetSurvey(
       ServerId self,
@@ -89,6 +92,21 @@ public final class FleetSurvey {
     long deadlineNanos = deadlines.nanos() + MILLISECONDS.toNanos(timeoutMillis);
     var patient = new PatientSurvey(subjects, deadlineNanos, isAwaited, done);
     patient.ask(servers);
+  }
+
+  /** Sets the test by which this server answers {@link #findRecovered}. */
+  void answerForRecovery(IntPredicate hasOfferedAll) {
+    this.hasOfferedAll = hasOfferedAll;
+  }
+
+  /** Finds those servers that have offered the directory all that it lost before the era. */
+  void findRecovered(
+      List<ServerId> servers, int era, long timeoutMillis, Consumer<List<ServerId>> done) {
+    // Without a subject, each server would list its unhealthy replicas.
+    var subjects = List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE));
+    gather(
+        new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers), era),
+        findings -> done.accept(findings.vitals().stream().map(Report.Vitals::server).toList()));
   }
 
   /**
@@ -213,7 +231,8 @@ public final class FleetSurvey {
         open++;
         delegate(others.subList(from, Math.min(others.size(), from + share)));
       }
-      if (others.size() < survey.servers().size()) {
+      if (others.size() < survey.servers().size()
+          && (survey.era() == 0 || hasOfferedAll.test(survey.era()))) {
         add(statusReporter.examine(survey.subjects()));
       }
       endShare();
@@ -260,7 +279,8 @@ public final class FleetSurvey {
      */
     private Command.Survey surveyOf(List<ServerId> share) {
       long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
-      return new Command.Survey(share, survey.subjects(), timeoutMillis, sitesOf(share));
+      return new Command.Survey(
+          share, survey.subjects(), timeoutMillis, sitesOf(share), survey.era());
     }
 
     private List<Report.Site> sitesOf(List<ServerId> servers) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import tessera.api.Event;
 import tessera.base.ServerId;
@@ -13,8 +14,10 @@ import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DeletedGroups;
+import tessera.discovery.DirectoryClient;
 import tessera.discovery.DirectoryForwarder;
 import tessera.group.api.Application;
 import tessera.group.api.ApplicationFactory;
@@ -38,6 +41,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
   private final ServerId self;
   private final DirectoryMirror mirror;
   private final DirectoryForwarder directoryForwarder;
+  private final DirectoryClient directoryClient;
   private final Clock clock;
   private final ReplicaManager groups;
   private final DeletedGroups deleted;
@@ -48,6 +52,9 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
   /** The numbers of the groups here that the mirror has yet to show as founded or as gone. */
   private final TreeSet<Integer> unvetted = new TreeSet<>();
 
+  /** The groups for which a {@link DirectoryChange.Reinstate} is under way. */
+  private final Set<GroupId> reinstating = new HashSet<>();
+
   private boolean hasSeenTombstones;
   private long nextAskingNanos;
 
@@ -55,6 +62,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       ServerId self,
       DirectoryMirror mirror,
       DirectoryForwarder directoryForwarder,
+      DirectoryClient directoryClient,
       ReplicaManager groups,
       DeletedGroups deleted,
       BoardTable boards,
@@ -62,6 +70,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       Clock clock) {
     this.self = self;
     this.directoryForwarder = directoryForwarder;
+    this.directoryClient = directoryClient;
     this.clock = clock;
     this.mirror = mirror;
     this.groups = groups;
@@ -78,7 +87,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       // Only a later directory can take a deletion back: the mirror was wrong, or edits were lost.
       return mirror.seq() >= deleted.directorySeq() && mirror.directory().boardOf(id) != null;
     }
-    return !mirror.directory().isOrphan(id);
+    return !mirror.directory().isOrphan(id) || mirror.directory().isWrittenOff(id);
   }
 
   /**
@@ -138,6 +147,11 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
           unlisted.add(number);
         }
         continue;
+      } else if (board == null && directory.isWrittenOff(id)) {
+        if (replica != null) {
+          reinstate(replica);
+          continue;
+        }
       } else if (board == null) {
         if (directory.wasDeleted(id)
             && (replica != null || groups.rosterInTombstone(id).isPresent())) {
@@ -157,6 +171,17 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
     if (!unlisted.isEmpty()) {
       askAbout(unlisted);
     }
+  }
+
+  /** Brings back a board that was written off, as soon as the replica shows that it has a copy. */
+  private void reinstate(Board replica) {
+    GroupId id = replica.group().id();
+    if (replica.isCreated() && reinstating.add(id)) {
+      directoryClient.submit(
+          new DirectoryChange.Reinstate(id),
+          outcome -> directoryClient.afterMirroring(outcome, () -> reinstating.remove(id)));
+    }
+    vetter.setWithin(ASKING_NANOS);
   }
 
   /**

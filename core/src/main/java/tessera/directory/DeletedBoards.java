@@ -1,9 +1,10 @@
 package tessera.directory;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tessera.group.api.GroupId;
 
 /**
@@ -15,13 +16,25 @@ final class DeletedBoards {
   private final TreeMap<String, DeletedBoard> byName = new TreeMap<>();
 
   // All that follows is derived from the above.
-  private final Set<GroupId> groups = new HashSet<>();
+  private final Map<GroupId, DeletedBoard> byGroup = new HashMap<>();
   private final SerializedTable serialized = new SerializedTable();
 
   void add(DeletedBoard board) {
     byName.put(board.name(), board);
-    groups.add(board.group());
+    byGroup.put(board.group(), board);
     serialized.put(board.name(), board);
+  }
+
+  /** Returns the last entry of a board that was written off. */
+  @Nullable BoardEntry writtenOff(GroupId group) {
+    DeletedBoard board = byGroup.get(group);
+    return board == null ? null : board.writtenOff();
+  }
+
+  void remove(BoardEntry board) {
+    byName.remove(board.name());
+    byGroup.remove(board.group());
+    serialized.put(board.name(), null);
   }
 
   boolean contains(String name) {
@@ -29,7 +42,7 @@ final class DeletedBoards {
   }
 
   boolean contains(GroupId group) {
-    return groups.contains(group);
+    return byGroup.containsKey(group);
   }
 
   int size() {

@@ -1,6 +1,7 @@
 package tessera.directory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.BitSet;
@@ -223,6 +224,23 @@ public final class Directory implements State, StreamedState, EraAware {
     return era().isRecovering();
   }
 
+  /** Returns the servers that have yet to offer their boards after the latest loss. */
+  public List<ServerId> awaitedServers() {
+    return requireNonNullElse(era().awaited(), List.of());
+  }
+
+  /** Says why a name that has no entry may nevertheless belong to a board, if it may. */
+  public Optional<String> whyIncomplete() {
+    String recovering = "the directory is recovering the boards that it lost";
+    if (awaitedServers().isEmpty()) {
+      return isRecovering() ? Optional.of(recovering) : Optional.empty();
+    }
+    return Optional.of(
+        "%s, and waits for %d servers, such as %s: start them, or remove them if they are gone"
+            .formatted(
+                recovering, awaitedServers().size(), awaitedServers().stream().limit(8).toList()));
+  }
+
   @Override
   public boolean enterEraOf(Roster installed, long seq) {
     boolean isNew = cluster() != 0 && installed.era() > eraNumber();
@@ -235,7 +253,17 @@ public final class Directory implements State, StreamedState, EraAware {
   public boolean wasDeleted(GroupId group) {
     return orphans == null
         ? deletedBoards.contains(group)
-        : new DirectoryExcerpt.Orphan(group, true).equals(orphans.get(group));
+        : orphans.containsKey(group) && orphans.get(group).wasDeleted();
+  }
+
+  /**
+   * Whether the board counts as deleted only because no copy of it could be found. Its servers must
+   * then keep any replica that they have, and {@link DirectoryChange.Reinstate reinstate} it.
+   */
+  public boolean isWrittenOff(GroupId group) {
+    return orphans == null
+        ? deletedBoards.writtenOff(group) != null
+        : orphans.containsKey(group) && orphans.get(group).mayReturn();
   }
 
   /** Whether a {@link DirectoryChange.Review} with this scope would change the board's target. */
@@ -273,6 +301,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return recoveryRules().adopt(adopt);
     } else if (change instanceof DirectoryChange.EndRecovery end) {
       return recoveryRules().endRecovery(end);
+    } else if (change instanceof DirectoryChange.AwaitServers await) {
+      return recoveryRules().awaitServers(await);
     }
     return boardRules().apply(change);
   }
@@ -320,12 +350,14 @@ public final class Directory implements State, StreamedState, EraAware {
     header = new Header(cluster(), Math.max(nextGroup(), era.firstGroup()), era);
   }
 
-  /** Returns the known deleted boards. In an excerpt their names are empty. */
+  /**
+   * Returns the boards that are known to be deleted for good. In an excerpt their names are empty.
+   */
   List<DeletedBoard> knownDeletedBoards() {
     return orphans == null
-        ? deletedBoards.all()
+        ? deletedBoards.all().stream().filter(board -> board.writtenOff() == null).toList()
         : orphans.values().stream()
-            .filter(DirectoryExcerpt.Orphan::wasDeleted)
+            .filter(orphan -> orphan.wasDeleted() && !orphan.mayReturn())
             .map(orphan -> new DeletedBoard("", orphan.group()))
             .toList();
   }
@@ -388,6 +420,9 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   void put(BoardEntry board) {
+    if (orphans != null) {
+      orphans.remove(board.group());
+    }
     serializedBoards.put(board.name(), board);
     replace(boards.put(board.name(), board), board);
   }

@@ -1,6 +1,7 @@
 package tessera.directory;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.group.api.GroupId;
@@ -29,8 +30,18 @@ record DirectoryExcerpt(
   /**
    * A group that was deleted or abandoned. It is listed explicitly, because absence from an excerpt
    * proves nothing.
+   *
+   * @param isWrittenOff null in excerpts from before disk format 8
    */
-  record Orphan(GroupId group, boolean wasDeleted) {}
+  record Orphan(GroupId group, boolean wasDeleted, @Nullable Boolean isWrittenOff) {
+    Orphan(GroupId group, boolean wasDeleted) {
+      this(group, wasDeleted, false);
+    }
+
+    boolean mayReturn() {
+      return Boolean.TRUE.equals(isWrittenOff);
+    }
+  }
 
   static boolean isFirst(Event event) {
     return event.board().equals(FIRST);

@@ -1,7 +1,10 @@
 package tessera.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
 /**
@@ -12,9 +15,16 @@ import tessera.group.api.GroupId;
  * @param keptSeq the last edit before this era that was not lost
  * @param isRecovering whether servers are still being given time to report lost entries
  * @param completeBelow for each earlier era, the group number below which no entry was lost
+ * @param awaited the servers that have not reported in that time. It is left out if there are none,
+ *     so that older data keeps its hash
  */
-record Era(int number, long keptSeq, boolean isRecovering, List<Integer> completeBelow) {
-  static final Era FIRST = new Era(0, 0, false, List.of());
+record Era(
+    int number,
+    long keptSeq,
+    boolean isRecovering,
+    List<Integer> completeBelow,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ServerId> awaited) {
+  static final Era FIRST = new Era(0, 0, false, List.of(), null);
 
   /**
    * An era has four group numbers for each board that a cluster may create, to allow for failed
@@ -55,11 +65,15 @@ record Era(int number, long keptSeq, boolean isRecovering, List<Integer> complet
     while (bounds.size() < Math.min(later, EXHAUSTED)) {
       bounds.add(bounds.size() == number ? complete : firstGroupOf(bounds.size()));
     }
-    return new Era(later, kept, true, bounds);
+    return new Era(later, kept, true, bounds, null);
   }
 
   Era recovered() {
-    return new Era(number, keptSeq, false, completeBelow);
+    return new Era(number, keptSeq, false, completeBelow, null);
+  }
+
+  Era awaiting(List<ServerId> servers) {
+    return new Era(number, keptSeq, false, completeBelow, List.copyOf(servers));
   }
 
   private static int firstGroupOf(int era) {

@@ -87,8 +87,11 @@ public final class ExcerptFilter {
         boards.add(board);
         board.involved().forEach(this::includeServer);
       } else if (whole.isOrphan(group)) {
-        orphans.add(new DirectoryExcerpt.Orphan(group, whole.wasDeleted(group)));
-        groups.remove(group);
+        boolean mayReturn = whole.isWrittenOff(group);
+        orphans.add(new DirectoryExcerpt.Orphan(group, whole.wasDeleted(group), mayReturn));
+        if (!mayReturn) {
+          groups.remove(group);
+        }
       }
     }
     includeRequiredServers(whole);

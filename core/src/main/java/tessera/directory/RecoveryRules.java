@@ -34,11 +34,23 @@ record RecoveryRules(Directory directory, ServerRules servers) {
   }
 
   Optional<Rejection> endRecovery(DirectoryChange.EndRecovery end) {
-    if (!directory.isRecovering() || directory.era().number() != end.era()) {
+    if (isOver(end.era())) {
       return ChangeRejection.STALE.because("that recovery is over");
     }
     directory.setEra(directory.era().recovered());
     return Optional.empty();
+  }
+
+  Optional<Rejection> awaitServers(DirectoryChange.AwaitServers await) {
+    if (isOver(await.era()) || await.servers().equals(directory.awaitedServers())) {
+      return ChangeRejection.STALE.because("that is known, or the recovery is over");
+    }
+    directory.setEra(directory.era().awaiting(await.servers()));
+    return Optional.empty();
+  }
+
+  private boolean isOver(int era) {
+    return directory.whyIncomplete().isEmpty() || directory.era().number() != era;
   }
 
   Optional<Rejection> adopt(DirectoryChange.Adopt adopt) {

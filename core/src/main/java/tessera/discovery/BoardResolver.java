@@ -349,9 +349,8 @@ public final class BoardResolver {
           RoutingRefusals.catchingUp("this server has just given up the whole directory"));
     } else if (mirror.directory().board(name) != null) {
       failed.accept(RoutingRefusals.catchingUp("board " + name + " is being founded"));
-    } else if (mirror.directory().isRecovering()) {
-      failed.accept(
-          RoutingRefusals.catchingUp("the directory is recovering the boards that it lost"));
+    } else if (mirror.directory().whyIncomplete().isPresent()) {
+      failed.accept(RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow()));
     } else {
       failed.accept(noSuchBoard(name));
     }

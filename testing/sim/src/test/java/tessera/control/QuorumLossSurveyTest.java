@@ -12,10 +12,14 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
@@ -208,6 +212,33 @@ class QuorumLossSurveyTest extends FleetScenario {
     fleet.heal();
 
     assertRefused(order, board, "at least a second");
+  }
+
+  /** With one keeper, the board's servers have only excerpts. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aWorkingBoardThatIsGivenUpBehindAPartitionComesBackWithAllItsEdits(int keepers) {
+    begin(8, 6, keepers);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.settle();
+    fleet.network().partition(List.of(D, E, F));
+    fleet.runFor(NOTICED);
+    order(loss("north", D, E, F), A);
+    confirm(board, D);
+    long seq = board.seq();
+
+    fleet.heal();
+    fleet.runFor(Duration.ofSeconds(15));
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(ask(new Request.Read("north", OptionalLong.empty()), via))
+          .isInstanceOfSatisfying(
+              Answer.Found.class, found -> assertThat(found.snapshot().seq()).isEqualTo(seq));
+    }
+    confirm(board, A);
+    fleet.requestDeletion(board, A);
+    await(() -> !board.isOn(D));
   }
 
   private Submission sendThroughA(Command command) {
