@@ -120,8 +120,8 @@ class BackupSwarmTest {
     fleet.runFor(Duration.ofNanos(swarm.durationNanos()));
     nemesis.stop();
     workload.stop();
+    series.isLast = true; // The next step may wait for the fleet to fall silent.
     nemesis.finishOrders();
-    series.isLast = true;
     // The operator dawdles for longer than any one wait may take.
     for (int waits = 0; waits < 100 && !series.isOver; waits++) {
       fleet.runFor(Duration.ofNanos(swarm.durationNanos()));
