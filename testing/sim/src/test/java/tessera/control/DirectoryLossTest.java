@@ -58,17 +58,26 @@ class DirectoryLossTest extends FleetScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 64})
-  void aBoardThatNoMirrorRemembersIsAdoptedWhenItsServersReturn(int keepers) {
+  void aBoardThatNoMirrorRemembersKeepsItsNameUntilItsServersReturn(int keepers) {
     beginWithoutC(2, 6, keepers);
     var rotterdam = fleet.createBoard("rotterdam", D, E, F);
     confirm(rotterdam, D);
     fleet.crash(D, E, F); // Too soon for them to have saved their mirrors.
     goOnFromC();
     fleet.restart(A, B);
-    var hamburg = fleet.createBoard("hamburg", A, B, C);
+    fleet.runFor(RECOVERY);
 
+    for (Request request :
+        List.of(
+            creationOf("rotterdam", A, B, C),
+            new Request.Read("rotterdam", OptionalLong.empty()))) {
+      assertThat(ask(request, C))
+          .isInstanceOfSatisfying(
+              Answer.Refused.class, refused -> assertThat(refused.message()).contains("[D, E, F]"));
+    }
     fleet.heal();
-    await(() -> boardNames().contains("rotterdam"));
+    var hamburg = fleet.createBoard("hamburg", A, B, C);
+    assertThat(boardNames()).contains("rotterdam");
 
     assertThat(hamburg.group()).isNotEqualTo(rotterdam.group());
     assertThat(seqOf("rotterdam", A)).isOne();
@@ -107,6 +116,7 @@ class DirectoryLossTest extends FleetScenario {
     await(() -> fleet.directory().roster().size() == 3 && fleet.directory().isCaughtUp());
     List<ServerId> lost = fleet.directory().roster().stream().filter(id -> !id.equals(C)).toList();
     assertThat(lost).containsExactlyInAnyOrder(A, B);
+    fleet.runFor(RECOVERY);
     stopC();
     var second = fleet.createBoard("second", D, E, F);
     confirm(second, D);
@@ -221,6 +231,8 @@ class DirectoryLossTest extends FleetScenario {
     fleet.crash(D, E, F);
     goOnFromC();
     fleet.restart(A, B);
+    fleet.runFor(RECOVERY);
+    removeVia(C, D, E, F);
     SimulatedBoard anew = fleet.createBoard("rotterdam", A, B, C);
     confirm(anew, A);
 
@@ -271,7 +283,7 @@ class DirectoryLossTest extends FleetScenario {
   @Test
   void groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss() {
     fleet = SimulatedFleet.unchecked(11, FleetLayout.of(9));
-    fleet.world().losses().expectRivalOrders();
+    fleet.expectRivalOrders();
     fleet.foundCluster();
     fleet.runFor(MOMENT);
     fleet.crash(B);
@@ -279,6 +291,9 @@ class DirectoryLossTest extends FleetScenario {
     fleet.runFor(Duration.ofSeconds(3));
     acceptLossVia(A);
     acceptLossVia(C);
+    fleet.runFor(RECOVERY);
+    removeVia(A, G, H, I);
+    removeVia(C, D, E, F);
     fleet.runFor(RECOVERY);
     assertThat(ask(creationOf("west", D, E, F), A)).isEqualTo(new Answer.Created(true));
     assertThat(ask(creationOf("east", G, H, I), C)).isEqualTo(new Answer.Created(true));
@@ -301,6 +316,8 @@ class DirectoryLossTest extends FleetScenario {
     fleet.runFor(Duration.ofSeconds(2));
 
     fleet.restart(A, B, C, D, E, F);
+    fleet.runFor(MOMENT);
+    ask(new Command.Vouch(C, DirectoryApp.NAME, true), C); // Needed if it is still alone.
 
     fleet.createBoard("hamburg", D, E, F);
     assertThat(seqOf("rotterdam", C)).isOne();
@@ -347,6 +364,11 @@ class DirectoryLossTest extends FleetScenario {
   private void acceptLossVia(ServerId via) {
     List<ServerId> lost = status(via).silent();
     order(new Command.AcceptLoss(lost, DirectoryApp.NAME, true), via);
+  }
+
+  /** The recovery waits for a silent server until it is removed. */
+  private void removeVia(ServerId via, ServerId... servers) {
+    List.of(servers).forEach(server -> order(new Command.Remove(server), via));
   }
 
   private static Request creationOf(String name, ServerId... pinned) {

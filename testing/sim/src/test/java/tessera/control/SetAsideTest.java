@@ -176,17 +176,19 @@ class SetAsideTest extends FleetScenario {
   }
 
   @Test
-  void aBoardThatWasGivenUpIsSetAsideByEachServerThatReturnsWithIt() {
+  void aBoardThatWasGivenUpIsListedAgainWhenAServerReturnsWithIt() {
     makeBoard(6);
     fleet.crash(D, E, F);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
 
     fleet.restart(D);
-    await(() -> !board.isOn(D));
     fleet.runFor(NOTICED);
 
-    assertSalvaged(D, DELETED);
+    assertThat(status(A).troubles()).extracting(Report.Trouble::board).containsExactly("north");
+    fleet.restart(E, F);
+    await(board::isCaughtUp);
+    assertThat(board.on(D).stateHash()).isEqualTo(hash);
   }
 
   @Test

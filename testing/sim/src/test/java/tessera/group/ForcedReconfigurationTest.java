@@ -2,15 +2,19 @@ package tessera.group;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.group.api.Roster;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedDisk;
 
 /** Tests what happens when an operator has declared servers lost and one of them is still alive. */
 final class ForcedReconfigurationTest extends GroupScenario {
@@ -39,12 +43,42 @@ final class ForcedReconfigurationTest extends GroupScenario {
 
     // D learns of the forced reconfiguration only when the directory wants it back.
     fleet.restart(survivor);
+    fleet.server(survivor).inNextTurn(() -> groupOn(survivor).vouch());
     fleet.runFor(AGES);
     network.repair(D, survivor);
     fleet.runFor(ofSeconds(2));
 
     assertThat(board.hasView(D, survivor)).isTrue();
     assertThat(board.on(D).appliedEdits()).containsExactly(edit.id());
+  }
+
+  @Test
+  void aSurvivorsOldDiskIsSetAsideThoughItFirstHearsOfTheForcedRosterThatNamesIt() {
+    begin(THREE);
+    network.partition(List.of(F));
+    confirmManyVia(D, 3);
+    fleet.runFor(ofSeconds(1));
+    SimulatedDisk.Image withLostOrder = fleet.server(E).disk().image();
+    fleet.wipe(D, E);
+    network.heal();
+    fleet.restart(E);
+    fleet.runFor(AGES);
+    fleet.order(new Command.AcceptLoss(List.of(D), board.name(), true), A, 1);
+    fleet.runUntil(() -> groupOn(F).roster().isDecreed());
+    Roster forced = groupOn(F).roster();
+    confirmVia(F);
+    recover();
+
+    fleet.crash(E);
+    fleet.server(E).restoreDisk(withLostOrder);
+    network.partition(List.of(E));
+    fleet.restart(E);
+    // A tombstone or a mirror may still show that roster.
+    fleet.server(E).inNextTurn(() -> groupOn(E).intend(forced, null));
+    fleet.runFor(MOMENT);
+    recover();
+
+    assertThat(fleet.server(E).metric("set_aside_copies")).isOne();
   }
 
   private Group groupOn(ServerId server) {

@@ -212,9 +212,10 @@ final class RosterChangeTest extends GroupScenario {
     order(new Command.AcceptLoss(List.of(D, E), board.name(), true));
     fleet.runUntil(() -> board.hasView(F));
 
+    assertThat(answerTo(attemptVia(A))).isInstanceOf(Answer.Refused.class);
+    fleet.server(F).setClock(0);
     assertThat(answerTo(attemptVia(A))).isInstanceOf(Answer.Confirmed.class);
     assertThat(board.roster()).containsExactly(F);
-    fleet.server(F).setClock(0);
     recover();
   }
 

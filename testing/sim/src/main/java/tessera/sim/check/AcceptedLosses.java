@@ -42,7 +42,8 @@ public final class AcceptedLosses implements Observer {
    * A point at which the order forked. Replicas that use a roster from before this era may hold
    * more than was kept.
    */
-  private record Fork(List<ServerId> survivors, int era, long position, long seq) {}
+  private record Fork(
+      List<ServerId> survivors, int era, long position, long seq, int writesBefore) {}
 
   private record Write(ServerId server, byte[] bytes) {}
 
@@ -95,13 +96,14 @@ public final class AcceptedLosses implements Observer {
 
   /**
    * Returns whether a replica at this position or {@code seq} has followed an order that was lost,
-   * as happens when it recovers from a disk that was declared lost. Its deliveries are then hidden
-   * from the checkers.
+   * as happens when it recovers from a disk that was declared lost, or from an old disk of a
+   * survivor. Its deliveries are then hidden from the checkers.
    */
   public boolean isOnLostOrder(ReplicaId copy, Roster believed, long position, long seq) {
     for (Fork fork : order(copy.group()).forks) {
       if (believed.era() < fork.era
-          && !fork.survivors.contains(copy.server())
+          && (!fork.survivors.contains(copy.server())
+              || writesBeforeSpoiling.getOrDefault(copy.server(), 0) > fork.writesBefore)
           && (position > fork.position || seq > fork.seq)) {
         onLostOrder.add(copy);
       }
@@ -247,7 +249,7 @@ public final class AcceptedLosses implements Observer {
         && (next.getKey() != position || !next.getValue().content.equals(content))) {
       requireHeldByNobody(copy, order, kept, next.getValue());
       long seq = order.seqs.getOrDefault(copy.server(), 0L);
-      order.forks.add(new Fork(order.survivors, order.era, kept, seq));
+      order.forks.add(new Fork(order.survivors, order.era, kept, seq, writes.size()));
       everyone.accept(observer -> observer.onOrderDestroyed(copy.group(), kept, seq));
       order.positions.keySet().removeIf(server -> order.positions.getOrDefault(server, 0L) > kept);
     }

@@ -24,6 +24,7 @@ final class DirectoryLoss {
   private static final String PROMISE = "the directory goes on from a survivor";
   private static final int BOARD_SERVERS = 3;
   private static final int MAX_ORDERS = 20;
+  private static final long LONGEST_ABSENCE_NANOS = Duration.ofSeconds(12).toNanos();
 
   private final SimulatedFleet fleet;
   private final RandomChoices random;
@@ -129,10 +130,16 @@ final class DirectoryLoss {
     acceptLoss(survivor, Stream.concat(lost.stream(), down.stream()).toList());
 
     lost.forEach(id -> fleet.server(id).start());
+    // No board is made until the servers that are down have offered theirs.
+    fleet
+        .world()
+        .after(
+            random.below(LONGEST_ABSENCE_NANOS),
+            () -> down.forEach(id -> fleet.server(id).start()));
     makeBoard(fleet.serverIds().stream().filter(id -> !down.contains(id)).toList());
     fleet.heal();
     fleet.runUntil(() -> fleet.boards().stream().allMatch(SimulatedBoard::isCaughtUp));
-    // A board that only these servers knew about stays unknown until they have offered it.
+    // The survivor may have forgotten these servers, and then does not wait for their boards.
     fleet.runFor(Duration.ofSeconds(down.isEmpty() ? 0 : 5));
   }
 

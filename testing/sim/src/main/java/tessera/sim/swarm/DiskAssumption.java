@@ -128,7 +128,7 @@ final class DiskAssumption implements Observer {
 
   private final Map<ServerId, Integer> spoiledInIncarnation = new HashMap<>();
 
-  /** Servers that an operator has vouched for, or that were once a roster's sole survivor. */
+  /** Servers that an operator has vouched for. */
   private final Set<ServerId> neverOld = new HashSet<>();
 
   /** Servers of which a second process may be running, so that no flush makes their disk good. */
@@ -178,14 +178,6 @@ final class DiskAssumption implements Observer {
     if (installed.isDecreed()) {
       history(copy.group()).add(installed);
     }
-  }
-
-  /**
-   * An old copy of a sole survivor's disk would form a whole roster by itself at any later time.
-   */
-  @Override
-  public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
-    neverOld.addAll(survivors);
   }
 
   @Override

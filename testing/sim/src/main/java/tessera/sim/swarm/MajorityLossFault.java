@@ -12,6 +12,7 @@ import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.Group;
+import tessera.group.api.Roster;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedServer;
@@ -190,12 +191,39 @@ final class MajorityLossFault {
    */
   private void acceptLoss(SimulatedBoard board, long epoch) {
     if (board.epoch() == epoch && !board.isDeleted()) {
-      String name = board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();
       ServerId via =
           context.random.pick(
               context.fleet.serverIds().stream().filter(each -> !lost.contains(each)).toList());
-      context.fleet.order(new Command.AcceptLoss(lost, name, true), via, 1);
+      context.fleet.order(new Command.AcceptLoss(lost, nameOf(board), true), via, 1);
+      vouchIfSoleAndRestarted(board);
       context.fleet.world().after(ORDER_GAP_NANOS, () -> acceptLoss(board, epoch));
+    } else {
+      attendSoleSurvivor(board);
     }
+  }
+
+  /** Vouches for a sole survivor whenever it has restarted, until its board has grown again. */
+  private void attendSoleSurvivor(SimulatedBoard board) {
+    if (!board.isDeleted() && board.roster().size() == 1) {
+      vouchIfSoleAndRestarted(board);
+      context.fleet.world().after(ORDER_GAP_NANOS, () -> attendSoleSurvivor(board));
+    }
+  }
+
+  /** That is true, because {@link DiskAssumption} ages no disk that is a whole current roster. */
+  private void vouchIfSoleAndRestarted(SimulatedBoard board) {
+    for (ObservedReplica replica : board.replicas()) {
+      Roster roster = replica.group().roster();
+      ServerId server = replica.copy().server();
+      if (roster.servers().equals(List.of(server))
+          && (roster.epoch() > board.epoch() || roster.servers().equals(board.roster()))
+          && replica.group().status() == Group.Status.CATCHING_UP) {
+        context.fleet.order(new Command.Vouch(server, nameOf(board), true), server, 1);
+      }
+    }
+  }
+
+  private String nameOf(SimulatedBoard board) {
+    return board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();
   }
 }

@@ -67,8 +67,16 @@ final class AcceptLoss {
       side.recordFault("the whole directory cut off from all three replicas", from);
       Thread.sleep(PHASE_MS);
       if (deletion.is("ok")) {
+        // The board must come back. Deleting it then makes its servers set their copies aside.
+        side.require("the return of isolated", () -> side.client.get("s1", "/v1/boards/isolated"));
         side.client.stop();
         side.client.forget("isolated");
+        SideCluster.retry(
+            recorder.now() + SideCluster.TIMEOUT,
+            () ->
+                side.client.ask(
+                    Action.COMMAND, "", "s1", "DELETE", "/v1/boards/isolated", Json.object()),
+            answer -> answer.is("ok") || answer.http() == 404);
         for (String server : List.of("s4", "s5", "s6")) {
           salvage(side, server, "isolated");
         }
