@@ -70,6 +70,8 @@ final class ExactlyOnce implements Observer {
         fate.appliedAt.remove(board);
         fate.outcome = null;
         fate.possibleCauses.addAll(fate.attempts);
+      } else if (fate.appliedAt.getOrDefault(board, 0L) > seq) {
+        fate.appliedAt.remove(board); // Its hold was kept, and only the commit was lost.
       }
     }
   }
