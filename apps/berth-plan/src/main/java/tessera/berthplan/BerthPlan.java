@@ -2,7 +2,9 @@ package tessera.berthplan;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tessera.app.Format7Reasons;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -13,7 +15,7 @@ import tessera.app.StateHash;
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan implements SizedState {
+final class BerthPlan implements SizedState, Format7Reasons {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -90,6 +92,15 @@ final class BerthPlan implements SizedState {
       holds = new Holds();
     }
     return new HeldPart(ops, footprint, holds);
+  }
+
+  /** Format 7 looked only at the windows of the operations that had run. */
+  @Override
+  public Optional<Rejection> rejectionInFormat7(byte[] opsJson, OptionalLong seq) {
+    List<Op> ops = Parser.ops(opsJson);
+    var draft = new Draft(this);
+    Optional<Rejection> own = draft.evaluate(ops, seq.orElse(Limits.MAX_INTEGER));
+    return judge(EditFootprint.of(ops, draft, draft.written()), own);
   }
 
   private void prefetch() {

@@ -50,6 +50,9 @@ final class Draft {
   /** The new time zone, or null if the edit sets none. */
   private @Nullable Utf8Text timeZone;
 
+  /** How many operations have run without a failure. */
+  private int completed;
+
   private int grownCalls;
   private int grownCallBytes;
   private SizeDelta peak = SizeDelta.NONE;
@@ -67,6 +70,7 @@ final class Draft {
       if (rejection.isPresent()) {
         return rejection;
       }
+      completed++;
     }
     return check();
   }
@@ -234,6 +238,39 @@ final class Draft {
       }
     }
     return calls;
+  }
+
+  /**
+   * Returns the written calls and, if an operation failed, the calls as it and the later ones would
+   * have left them.
+   */
+  List<Call> wanted(List<Op> ops) {
+    List<Call> calls = written();
+    if (completed == ops.size()) {
+      return calls;
+    }
+    var later = new LinkedHashMap<Utf8Text, Optional<Call>>();
+    for (Op op : ops.subList(completed, ops.size())) {
+      if (op instanceof Op.Book book) {
+        later.put(book.id(), Optional.of(book.call()));
+      } else if (op instanceof Op.Amend amend) {
+        Optional<Call> current = later.computeIfAbsent(amend.id(), this::current);
+        later.put(amend.id(), current.map(call -> amend.set().over(call, call.version())));
+      } else if (op instanceof Op.Cancel cancel) {
+        later.put(cancel.id(), Optional.empty());
+      }
+    }
+    later.values().forEach(call -> call.ifPresent(calls::add));
+    return calls;
+  }
+
+  private Optional<Call> current(Utf8Text id) {
+    Change change = changes.get(id);
+    if (change != null) {
+      return Optional.ofNullable(change.after);
+    }
+    int slot = plan.calls().find(id);
+    return slot == NONE ? Optional.empty() : Optional.of(plan.calls().get(slot));
   }
 
   /** Returns the calls that the edit names, as they are after it. */

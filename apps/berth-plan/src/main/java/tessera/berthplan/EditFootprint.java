@@ -43,10 +43,14 @@ record EditFootprint(
   }
 
   /**
-   * Computes an edit's footprint. It includes names from operations that never ran, since "held"
-   * takes precedence over the failure that stopped them.
+   * Computes an edit's footprint. It includes names and windows from operations that never ran,
+   * since "held" takes precedence over the failure that stopped them.
    */
   static EditFootprint of(List<Op> ops, Draft draft) {
+    return of(ops, draft, draft.wanted(ops));
+  }
+
+  static EditFootprint of(List<Op> ops, Draft draft, List<Call> after) {
     var ids = new ArrayList<Utf8Text>(ops.size());
     var equipped = new ArrayList<Piece>();
     boolean setsTimeZone = false;
@@ -59,8 +63,7 @@ record EditFootprint(
         setsTimeZone |= equip.timeZone() != null;
       }
     }
-    return new EditFootprint(
-        ids, equipped, setsTimeZone, draft.replaced(), draft.written(), draft.peak());
+    return new EditFootprint(ids, equipped, setsTimeZone, draft.replaced(), after, draft.peak());
   }
 
   private static void addAll(

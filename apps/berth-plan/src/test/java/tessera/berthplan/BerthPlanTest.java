@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -293,6 +294,22 @@ class BerthPlanTest {
     assertThat(plan.memoryBytes() - before).isBetween((long) ops.length, bound);
     assertThat(plan.growthBound(json("[" + cancel("1") + "," + amend("2", "'end':9") + "]"), 0))
         .isZero();
+  }
+
+  @Test
+  void heldOutranksAnOperationThatFailsBeforeTheHeldWindowIsReached() {
+    edit(book("old", "B1", 0, 10));
+    plan.hold(json("[" + book("moving", "B1", 100, 110) + "]"));
+    String changed = "{'op':'amend','id':'old','ifVersion':9,'set':{'start':100,'end':105}}";
+    String missing = "{'op':'cancel','id':'nowhere'}";
+
+    assertThat(edit(book("old", "B1", 100, 105))).isEqualTo(Rejection.HELD);
+    assertThat(edit(changed)).isEqualTo(Rejection.HELD);
+    assertThat(edit(missing, book("new", "B1", 100, 105))).isEqualTo(Rejection.HELD);
+    assertThat(edit(missing, book("new", "B2", 100, 105))).isEqualTo("missing");
+    assertThat(plan.rejectionInFormat7(json("[" + changed + "]"), OptionalLong.of(2)))
+        .map(Rejection::reason)
+        .contains("changed");
   }
 
   private String edit(String... ops) {

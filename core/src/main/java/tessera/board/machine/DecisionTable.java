@@ -69,7 +69,11 @@ public final class DecisionTable {
       }
       timestampQueue.release(voted.timestamp());
     } else {
-      objection = BoardRefusals.higherPriority((Answer.Rejected) own, objection);
+      var rejected = (Answer.Rejected) own;
+      // A second attempt at an edit is held by its first, and not by the application.
+      rejected =
+          timestampQueue.contains(edit.id()) ? rejected : content.asLogged(rejected, edit, true);
+      objection = BoardRefusals.higherPriority(rejected, objection);
     }
     // A voter can have applied an edit that has no outcome only if this board has lost its
     // decision.

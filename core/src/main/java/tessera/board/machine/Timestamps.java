@@ -11,32 +11,37 @@ import tessera.base.Encoder;
  * @param floorMillis the oldest {@code at} that the wall clocks allow now, or 0 if they are unknown
  * @param seenTick the board's tick when the sender looked for the edit's outcome and found none
  * @param agedTick a tick that the board had reached ten minutes before, by the monotonic clock
- * @param isFormat6 whether this was logged in disk format 6, where the floor could only rise and
- *     served as the logical clock too
+ * @param format the disk format in which this was logged, whose rules decide the edit
  */
-public record Timestamps(long floorMillis, long seenTick, long agedTick, boolean isFormat6) {
+public record Timestamps(long floorMillis, long seenTick, long agedTick, int format) {
   /** For a message that carries none. */
   static final Timestamps NONE = new Timestamps(0, 0, 0);
 
   public Timestamps(long floorMillis, long seenTick, long agedTick) {
-    this(floorMillis, seenTick, agedTick, false);
+    this(floorMillis, seenTick, agedTick, 8);
   }
 
-  /** In format 6 the second number is never above the first, so a 0 and a 1 mark the later form. */
+  /** In format 6 the floor could only rise, and served as the logical clock too. */
+  boolean isFormat6() {
+    return format == 6;
+  }
+
+  /** In format 6 the second number is never above the first, so a 0 and a 1 or 2 mark 7 or 8. */
   static Timestamps read(Decoder in) {
     long first = in.number();
     long second = in.number();
-    boolean isFormat6 = first != 0 || second != 1;
+    int format = first == 0 && (second == 1 || second == 2) ? 6 + (int) second : 6;
+    boolean isFormat6 = format == 6;
     long floorMillis = isFormat6 ? first : in.number();
     long seenTick = isFormat6 ? first - second : in.number();
-    return new Timestamps(floorMillis, seenTick, seenTick - in.number(), isFormat6);
+    return new Timestamps(floorMillis, seenTick, seenTick - in.number(), format);
   }
 
   void write(Encoder out) {
-    if (isFormat6) {
+    if (isFormat6()) {
       out.number(floorMillis).number(floorMillis - seenTick);
     } else {
-      out.number(0).number(1).number(floorMillis).number(seenTick);
+      out.number(0).number(format - 6).number(floorMillis).number(seenTick);
     }
     out.number(seenTick - agedTick);
   }
