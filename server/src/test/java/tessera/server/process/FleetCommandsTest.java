@@ -58,7 +58,8 @@ class FleetCommandsTest {
       assertThat(edit("east", 3)).isOne();
       replaceTheDiskOfTheServerThatTookTheCommands();
       loseTwoOfThree();
-      assertThat(edit("east", 4)).isEqualTo(2);
+      // After an accepted loss, seq goes on from the start of a new era.
+      assertThat(edit("east", 4)).isGreaterThan(1L << 40).matches(seq -> seq % (1L << 40) == 1);
       listWhatWasDone(initOutcome);
     }
   }
