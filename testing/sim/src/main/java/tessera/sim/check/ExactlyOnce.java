@@ -65,6 +65,8 @@ final class ExactlyOnce implements Observer {
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     String board = reference.boardOf(group).orElse("");
     for (Fate fate : fates.values()) {
+      // A part's hold may have been kept, and its application lost.
+      fate.appliedAt.computeIfPresent(board, (unused, applied) -> applied > seq ? null : applied);
       if (fate.positions.getOrDefault(group, 0L) > position) {
         fate.positions.remove(group);
         fate.appliedAt.remove(board);
