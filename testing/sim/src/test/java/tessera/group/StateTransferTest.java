@@ -16,6 +16,8 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupSettings;
@@ -147,6 +149,23 @@ final class StateTransferTest extends GroupScenario {
     assertThat(edit.answers()).hasSize(2).containsOnly(edit.outcome());
     assertThat(board.on(F).seq()).isEqualTo(edit.seq());
     recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a snapshot carries no history, and nothing copies it afterwards",
+      withExceptions = AssertionError.class)
+  void theHistoryOutlivesTheReplacementOfEveryDiskInTurn() {
+    begin(THREE.withSmallSettings());
+    confirmManyVia(D, 2 * GroupSettings.small().longestTail() + 50);
+
+    for (ServerId server : List.of(F, E, D)) {
+      fleet.wipe(server);
+      recover();
+    }
+
+    assertThat(answerTo(fleet.planner("ines").history(board, 0, 1)))
+        .isInstanceOf(Answer.Edits.class);
   }
 
   @Test
