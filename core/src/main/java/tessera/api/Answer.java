@@ -130,8 +130,10 @@ public sealed interface Answer
    *
    * @param servers the servers that may hold boards
    * @param apps the apps that every server has
+   * @param cluster the cluster's id
    */
-  record Listing(List<Listing.Entry> boards, List<ServerId> servers, List<String> apps)
+  record Listing(
+      List<Listing.Entry> boards, List<ServerId> servers, List<String> apps, long cluster)
       implements Answer {
     /** One board. The roster lets the caller contact its replicas directly. */
     public record Entry(BoardSpec spec, List<ServerId> roster) {}

@@ -71,7 +71,8 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Listing listing) {
       out.choice(Kind.LISTING).list(listing.boards(), AnswerCodec::writeListed);
       out.list(listing.servers(), ServerId::write)
-          .list(listing.apps(), (app, to) -> to.string(app));
+          .list(listing.apps(), (app, to) -> to.string(app))
+          .fixed64(listing.cluster());
     } else if (answer instanceof Answer.Batch batch) {
       out.choice(Kind.BATCH).list(batch.answers(), AnswerCodec::write);
     } else {
@@ -113,7 +114,10 @@ public final class AnswerCodec {
           new Answer.Marked(in.number(), EventCodec.readHash(in), DedupWatermarks.read(in));
       case LISTING ->
           new Answer.Listing(
-              in.list(AnswerCodec::readListed), in.list(ServerId::read), in.list(Decoder::string));
+              in.list(AnswerCodec::readListed),
+              in.list(ServerId::read),
+              in.list(Decoder::string),
+              in.fixed64());
       case REPORT -> FleetJson.readReport(in.bytes());
     };
   }

@@ -78,8 +78,23 @@ public sealed interface Request
       byte[] initJson)
       implements Request {}
 
-  /** Founds the cluster on its seeds, unless it is founded. */
-  record FoundCluster() implements Request {}
+  /**
+   * Founds the cluster on its seeds, unless it is founded.
+   *
+   * @param lineage the part of its id that a restored cluster takes from the old one, or 0
+   */
+  record FoundCluster(Step step, int lineage) implements Request {
+    /** A restore founds its cluster in two steps, between which no board is known to be missing. */
+    public enum Step {
+      INIT,
+      BEGIN_RESTORE,
+      END_RESTORE
+    }
+
+    public FoundCluster() {
+      this(Step.INIT, 0);
+    }
+  }
 
   /**
    * Edits and barriers of the directory, which a server passes to its parent in the tree of

@@ -57,7 +57,8 @@ public final class RequestCodec {
       backup.write(out.choice(Kind.ARCHIVAL));
     } else {
       invariant(request instanceof Request.FoundCluster, "every request has an encoding");
-      out.choice(Kind.FOUND_CLUSTER);
+      var found = (Request.FoundCluster) request;
+      out.choice(Kind.FOUND_CLUSTER).choice(found.step()).number(found.lineage());
     }
   }
 
@@ -86,7 +87,8 @@ public final class RequestCodec {
               in.string(),
               in.list(ServerId::read),
               in.bytes());
-      case FOUND_CLUSTER -> new Request.FoundCluster();
+      case FOUND_CLUSTER ->
+          new Request.FoundCluster(in.choice(Request.FoundCluster.Step.values()), in.int31());
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
       case ARCHIVAL -> BackupRequest.read(in);
       case STEP -> MultiBoardStep.read(in);

@@ -59,6 +59,8 @@ public final class Backup {
   private int rounds;
 
   /** The reason why this round must be repeated, or empty. */
+  private long clusterId;
+
   private String retryReason = "";
 
   /**
@@ -108,6 +110,7 @@ public final class Backup {
     BoardLister.gather(
         cluster,
         listing -> {
+          clusterId = listing.cluster();
           var known = new TreeMap<>(boardBackups);
           boardBackups.clear();
           for (Answer.Listing.Entry board : listing.boards()) {
@@ -192,7 +195,8 @@ public final class Backup {
   private void close(Set<BoardBackup> markedSince) {
     if (sought.isEmpty() && retryReason.isEmpty()) {
       done.accept(
-          new BackupManifest(boardBackups.values().stream().map(BoardBackup::toEntry).toList()));
+          new BackupManifest(
+              boardBackups.values().stream().map(BoardBackup::toEntry).toList(), clusterId));
       return;
     }
 

@@ -8,8 +8,10 @@ import tessera.base.Encoder;
 
 /**
  * A backup's table of contents: each board's position in the cut, and its records in the archive.
+ *
+ * @param cluster the id of the cluster that was backed up, or 0 if the file does not say
  */
-public record BackupManifest(List<Entry> boards) {
+public record BackupManifest(List<Entry> boards, long cluster) {
   /**
    * One board.
    *
@@ -29,11 +31,17 @@ public record BackupManifest(List<Entry> boards) {
     }
   }
 
+  public BackupManifest(List<Entry> boards) {
+    this(boards, 0);
+  }
+
   public static BackupManifest fromBytes(byte[] bytes) {
-    return new BackupManifest(new Decoder(bytes).list(Entry::read));
+    var in = new Decoder(bytes);
+    return new BackupManifest(in.list(Entry::read), in.remaining() > 0 ? in.fixed64() : 0);
   }
 
   public byte[] toBytes() {
-    return new Encoder().list(boards, Entry::write).toBytes();
+    var out = new Encoder().list(boards, Entry::write);
+    return (cluster == 0 ? out : out.fixed64(cluster)).toBytes();
   }
 }

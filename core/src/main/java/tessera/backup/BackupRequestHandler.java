@@ -105,7 +105,8 @@ public final class BackupRequestHandler {
             .filter(FleetPosition::isActive)
             .map(FleetPosition::id)
             .toList(),
-        appsEverywhere());
+        appsEverywhere(),
+        mirror.directory().cluster());
   }
 
   private static Answer.Listing.Entry describe(BoardEntry board) {

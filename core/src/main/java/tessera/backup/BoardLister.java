@@ -24,7 +24,7 @@ final class BoardLister {
           var page = BackupException.expect(Answer.Listing.class, answer, "the directory");
           boards.addAll(page.boards());
           if (page.boards().size() < BackupRequestHandler.BOARDS_PER_PAGE) {
-            done.accept(new Answer.Listing(boards, page.servers(), page.apps()));
+            done.accept(new Answer.Listing(boards, page.servers(), page.apps(), page.cluster()));
           } else {
             gather(cluster, boards, done);
           }

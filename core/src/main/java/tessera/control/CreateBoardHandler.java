@@ -24,6 +24,7 @@ import tessera.directory.BoardSettings;
 import tessera.directory.ChangeRejection;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
+import tessera.discovery.BoardResolver;
 import tessera.discovery.DirectoryClient;
 import tessera.routing.Route;
 import tessera.routing.Router;
@@ -270,7 +271,12 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         deadlines.at(Math.min(patienceNanos, deadlines.nanos() + RETRY_NANOS), this::step);
         return;
       }
-      if (underWay.contains(this) || (queued.isEmpty() && hasRoom())) {
+      // A client's board could take a name from the backup. An empty mirror cannot rule that out.
+      if (mirror.directory().cluster() == 0) {
+        fail(directory.outOfReach(BoardResolver.restoring()));
+      } else if (mirror.directory().isRestoring()) {
+        fail(BoardResolver.restoring());
+      } else if (underWay.contains(this) || (queued.isEmpty() && hasRoom())) {
         underWay.add(this);
         asking = true;
         directory.submit(

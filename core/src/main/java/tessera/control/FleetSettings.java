@@ -10,8 +10,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param replaceAfterNanos how long a server must be reported down before its replicas are rebuilt
  * @param calmNanos how long there must have been no new server or board before load is balanced
  * @param keepers how many servers keep the whole directory. All servers must agree on this
+ * @param listeningNanos how long a seed that has just started refuses a founding, so that a cluster
+ *     that exists can claim it first
  */
-public record FleetSettings(long replaceAfterNanos, long calmNanos, int keepers) {
+public record FleetSettings(
+    long replaceAfterNanos, long calmNanos, int keepers, long listeningNanos) {
   /**
    * The square root of the largest fleet size, so that a keeper has no more subscribers than there
    * are keepers.
@@ -25,7 +28,16 @@ public record FleetSettings(long replaceAfterNanos, long calmNanos, int keepers)
     this(replaceAfterNanos, calmNanos, KEEPERS);
   }
 
+  public FleetSettings(long replaceAfterNanos, long calmNanos, int keepers) {
+    this(replaceAfterNanos, calmNanos, keepers, SECONDS.toNanos(1));
+  }
+
+  /** For a simulated fleet whose seeds are known to be new. */
+  public FleetSettings withoutListening() {
+    return new FleetSettings(replaceAfterNanos, calmNanos, keepers, 0);
+  }
+
   public FleetSettings withKeepers(int count) {
-    return new FleetSettings(replaceAfterNanos, calmNanos, count);
+    return new FleetSettings(replaceAfterNanos, calmNanos, count, listeningNanos);
   }
 }

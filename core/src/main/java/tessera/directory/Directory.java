@@ -37,9 +37,13 @@ public final class Directory implements State, StreamedState, EraAware {
    * The part of the state that is neither a server nor a board.
    *
    * @param era left out until edits have been lost, so that older data keeps its hash
+   * @param isRestoring true during a restore, and otherwise left out
    */
   record Header(
-      long cluster, int nextGroup, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era) {}
+      long cluster,
+      int nextGroup,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isRestoring) {}
 
   record Document(
       Header header,
@@ -60,7 +64,7 @@ public final class Directory implements State, StreamedState, EraAware {
    */
   private static final int MAX_ORPHANS = 16_384;
 
-  private Header header = new Header(0, DirectoryApp.GROUP.number(), null);
+  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
@@ -241,6 +245,11 @@ public final class Directory implements State, StreamedState, EraAware {
                 recovering, awaitedServers().size(), awaitedServers().stream().limit(8).toList()));
   }
 
+  /** Whether a restore has founded the cluster and has not finished, so boards are yet to come. */
+  public boolean isRestoring() {
+    return Boolean.TRUE.equals(header.isRestoring());
+  }
+
   @Override
   public boolean enterEraOf(Roster installed, long seq) {
     boolean isNew = cluster() != 0 && installed.era() > eraNumber();
@@ -291,6 +300,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return foundCluster(found);
     } else if (cluster() == 0) {
       return ChangeRejection.UNFOUNDED.because("the cluster is not founded: run tessera init");
+    } else if (change instanceof DirectoryChange.EndRestore) {
+      return endRestore();
     } else if (change instanceof DirectoryChange.Register register) {
       return new ServerRules(this, loads).register(register);
     } else if (change instanceof DirectoryChange.Assign assign) {
@@ -347,7 +358,8 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   void setEra(Era era) {
-    header = new Header(cluster(), Math.max(nextGroup(), era.firstGroup()), era);
+    header =
+        new Header(cluster(), Math.max(nextGroup(), era.firstGroup()), era, header.isRestoring());
   }
 
   /**
@@ -383,7 +395,7 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   GroupId takeGroup() {
-    header = new Header(cluster(), nextGroup() + 1, header.era());
+    header = new Header(cluster(), nextGroup() + 1, header.era(), header.isRestoring());
     return new GroupId(nextGroup() - 1);
   }
 
@@ -436,12 +448,20 @@ public final class Directory implements State, StreamedState, EraAware {
     if (cluster() != 0) {
       return ChangeRejection.STALE.because("the cluster is founded");
     }
-    header = new Header(found.cluster(), nextGroup(), null);
+    header = new Header(found.cluster(), nextGroup(), null, found.isRestore());
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(
         new BoardEntry(
             DirectoryApp.NAME, settings, takeGroup(), found.seeds(), size, List.of(), null, false));
+    return Optional.empty();
+  }
+
+  private Optional<Rejection> endRestore() {
+    if (!isRestoring()) {
+      return ChangeRejection.STALE.because("no restore is under way");
+    }
+    header = new Header(cluster(), nextGroup(), header.era(), null);
     return Optional.empty();
   }
 

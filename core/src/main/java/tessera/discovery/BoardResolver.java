@@ -351,9 +351,16 @@ public final class BoardResolver {
       failed.accept(RoutingRefusals.catchingUp("board " + name + " is being founded"));
     } else if (mirror.directory().whyIncomplete().isPresent()) {
       failed.accept(RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow()));
+    } else if (mirror.directory().isRestoring()) {
+      failed.accept(restoring());
     } else {
       failed.accept(noSuchBoard(name));
     }
+  }
+
+  public static Answer.Refused restoring() {
+    return RoutingRefusals.catchingUp(
+        "the cluster is being restored from a backup; if that has stopped, run it again");
   }
 
   public static Answer noSuchBoard(String name) {

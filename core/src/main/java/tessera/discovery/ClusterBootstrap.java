@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Reply;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
+import tessera.group.api.Roster;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
@@ -26,6 +28,7 @@ import tessera.routing.TimeoutQueue;
 public final class ClusterBootstrap {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
+  private final Request.FoundCluster request;
   private final SeedList seeds;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
@@ -37,6 +40,7 @@ public final class ClusterBootstrap {
   private boolean inDoubt;
 
   public ClusterBootstrap(
+      Request.FoundCluster request,
       SeedList seeds,
       DirectoryMirror mirror,
       DirectoryClient directory,
@@ -45,6 +49,7 @@ public final class ClusterBootstrap {
       long proposedId,
       long deadlineNanos,
       Consumer<Answer> answer) {
+    this.request = request;
     this.seeds = seeds;
     this.mirror = mirror;
     this.directory = directory;
@@ -56,6 +61,10 @@ public final class ClusterBootstrap {
   }
 
   public void step() {
+    if (request.step() == Request.FoundCluster.Step.END_RESTORE) {
+      directory.submit(new DirectoryChange.EndRestore(), deadlineNanos, this::onRestoreEnded);
+      return;
+    }
     seeds.hurry();
     if (mirror.directory().cluster() != 0) {
       directory.catchUp(deadlineNanos, this::awaitSeeds, refused -> retry(refused.message()));
@@ -64,29 +73,42 @@ public final class ClusterBootstrap {
     } else if (!seeds.silent().isEmpty()) {
       retry("waiting for the seeds at " + seeds.silent());
     } else {
-      // Try the edit first, so that a wiped seed does not disturb a cluster that already exists.
+      var route = new Route(DirectoryApp.NAME, ServerRequestHandler.GROUP, seeds.answered());
+      router.submit(route, request, deadlineNanos, this::onAsked);
+    }
+  }
+
+  private void onAsked(Reply reply) {
+    if (reply.answer() instanceof Report.Location group) {
+      var roster = new Roster(group.epoch(), group.roster(), group.isDecreed());
+      boolean isRestore = request.step() == Request.FoundCluster.Step.BEGIN_RESTORE;
       directory.submit(
-          new DirectoryChange.FoundCluster(proposedId, seeds.answered()),
+          new DirectoryChange.FoundCluster(proposedId, roster, isRestore ? true : null),
           deadlineNanos,
           this::onEdited);
+    } else if (reply.answer() instanceof Answer.Refused refused) {
+      retry(refused.message());
+    } else {
+      retry("waiting for all of the seeds " + seeds.answered().servers() + " to agree");
     }
   }
 
   private void onEdited(Answer outcome) {
-    if (outcome instanceof Answer.Refused) {
-      var route = new Route(DirectoryApp.NAME, ServerRequestHandler.GROUP, seeds.answered());
-      router.submit(route, new Request.FoundCluster(), deadlineNanos, this::onAsked);
+    if (outcome instanceof Answer.Refused refused) {
+      retry(refused.message());
     } else {
       inDoubt |= !(outcome instanceof Answer.Rejected);
       retry("waiting for the directory's copy");
     }
   }
 
-  private void onAsked(Reply reply) {
-    retry(
-        reply.answer() instanceof Answer.Refused refused
-            ? refused.message()
-            : "waiting for all of the seeds " + seeds.answered().servers() + " to agree");
+  private void onRestoreEnded(Answer outcome) {
+    if (DirectoryClient.seqOf(outcome) > 0) {
+      answer.accept(new Answer.Created(false));
+    } else {
+      inDoubt |= outcome instanceof Answer.Unknown;
+      retry(directory.outOfReach(outcome).message());
+    }
   }
 
   private void awaitSeeds() {

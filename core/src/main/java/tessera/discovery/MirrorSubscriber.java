@@ -109,6 +109,26 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
         metrics.counter("mirror_resyncs_total", "Times the mirror disagreed with the directory");
     mirror.addListener(this);
     chooser.setAfter(0);
+    Clock.Timer renewer = clock.timer(this::renewWatch);
+    boards.addListener(
+        replica -> {
+          if (replica.group().id().equals(DirectoryApp.GROUP)
+              && replica.isCreated()
+              && mirror.directory().cluster() == 0) {
+            renewer.setWithin(0);
+          }
+        });
+  }
+
+  /**
+   * Lets a founder watch its own replica. A watch that began a moment before that replica was
+   * created has gone to another member, and would stay there.
+   */
+  private void renewWatch() {
+    if (route().equals(watched)) {
+      stop();
+      chooser.setWithin(0);
+    }
   }
 
   /**
@@ -258,6 +278,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private List<ServerId> fallbacks(boolean isKeeper) {
     var otherSeeds = new ArrayList<>(seeds.answered().servers());
     otherSeeds.remove(self);
+    List<ServerId> known = route().roster().servers();
+    List<ServerId> callers =
+        seeds.inviters().stream().filter(caller -> !known.contains(caller)).toList();
+    // The directory has been where the mirror does not show it, perhaps since the mirror stopped.
+    otherSeeds.removeAll(callers);
+    otherSeeds.addAll(callers);
     var otherKeepers = new ArrayList<ServerId>(isKeeper && mayHaveMoved() ? keepers() : List.of());
     otherKeepers.removeAll(otherSeeds);
     if (otherKeepers.isEmpty()) {

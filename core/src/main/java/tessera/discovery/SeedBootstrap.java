@@ -2,7 +2,11 @@ package tessera.discovery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+import java.util.Optional;
 import tessera.api.Answer;
+import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -11,7 +15,9 @@ import tessera.group.ServerIdentity;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
+import tessera.link.Claim;
 import tessera.routing.RoutingRefusals;
+import tessera.runtime.Clock;
 
 /**
  * A seed's part in founding the cluster. On request it founds the directory's group, and then
@@ -22,34 +28,72 @@ public final class SeedBootstrap {
   private final ServerIdentity identity;
   private final SeedList seeds;
   private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final Clock clock;
+  private final long listeningNanos;
 
   public SeedBootstrap(
       ServerId self,
       ServerIdentity identity,
       SeedList seeds,
       ReplicaManager groups,
-      BoardTable boards) {
+      BoardTable boards,
+      Clock clock,
+      long listeningNanos) {
     this.self = self;
     this.identity = identity;
     this.seeds = seeds;
     this.groups = groups;
+    this.boards = boards;
+    this.clock = clock;
+    this.listeningNanos = listeningNanos;
     boards.addListener(SeedBootstrap::createIfDirectory);
   }
 
   /**
-   * Attempts to found the directory's group. Success is visible in the directory, not in the
-   * answer.
+   * Attempts to found the directory's group. Once the group exists, the answer is its {@link
+   * Report.Location}. The asker must record that roster, because its own seeds may be other ones.
    */
-  public Answer tryFounding() {
+  public Answer tryFounding(Request.FoundCluster request) {
+    Board replica = boards.get(DirectoryApp.GROUP);
+    if (replica != null && replica.isCreated()) {
+      Roster roster = replica.group().roster();
+      return new Report.Location(
+          DirectoryApp.NAME,
+          DirectoryApp.GROUP.number(),
+          roster.epoch(),
+          roster.servers(),
+          roster.isDecreed(),
+          List.of());
+    }
     if (identity.cluster() == 0 && !seeds.knowOfACluster()) {
       seeds.hurry();
-      Roster roster = seeds.answered();
-      if (!seeds.silent().isEmpty() || roster.rankOf(self) < 0) {
-        return RoutingRefusals.noMajority(self + " waits for the seeds at " + seeds.silent());
+      Optional<String> obstacle = obstacleTo(request);
+      if (obstacle.isPresent()) {
+        return RoutingRefusals.noMajority(self + " " + obstacle.get());
       }
-      groups.foundUnanimously(DirectoryApp.GROUP, roster);
+      groups.foundUnanimously(DirectoryApp.GROUP, seeds.answered());
     }
     return new Answer.Created(false);
+  }
+
+  private Optional<String> obstacleTo(Request.FoundCluster request) {
+    // A restore is meant to replace a cluster that has lost its directory, whose survivors stop.
+    boolean isRestore = request.step() == Request.FoundCluster.Step.BEGIN_RESTORE;
+    ServerId claimant = seeds.claimant(isRestore ? Claim.INVITED : Claim.LISTED);
+    if (claimant != null) {
+      return Optional.of(
+          "is listed in a cluster that still runs on "
+              + claimant
+              + ": let it rejoin that cluster, or stop all of that cluster's servers first");
+    } else if (!seeds.silent().isEmpty()) {
+      return Optional.of("waits for the seeds at " + seeds.silent());
+    } else if (!seeds.answered().contains(self)) {
+      return Optional.of("is not among its own seeds");
+    } else if (clock.nanos() < listeningNanos) {
+      return Optional.of("has only just started");
+    }
+    return seeds.ambiguity();
   }
 
   /**

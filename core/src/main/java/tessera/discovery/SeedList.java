@@ -2,10 +2,14 @@ package tessera.discovery;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.directory.ServerEntry;
 import tessera.group.api.Roster;
+import tessera.link.Claim;
 import tessera.link.DatagramLinks;
 
 /**
@@ -29,9 +33,50 @@ public final class SeedList {
     addresses.forEach(links::greet);
   }
 
-  /** Returns the seeds with which there is a session. */
+  /** Returns the seeds with which there is a session, and then the {@link #inviters}. */
   List<ServerId> met() {
-    return answered().servers().stream().filter(seed -> links.sessionWith(seed) != null).toList();
+    return Stream.concat(
+            answered().servers().stream().filter(seed -> links.sessionWith(seed) != null),
+            inviters().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the directory's members that have called this server. They can stand in for seeds. */
+  List<ServerId> inviters() {
+    return links.inviters();
+  }
+
+  @Nullable ServerId claimant(Claim least) {
+    return links.claimant(least);
+  }
+
+  /**
+   * Says why the seeds' answers cannot be trusted for a founding. The network may have taken
+   * greetings to other servers than they were meant for, or back to this one. A few wiped seeds
+   * would then pass for all of them, and would found a second cluster.
+   */
+  Optional<String> ambiguity() {
+    if (answered().size() < addresses.size()) {
+      return Optional.of(
+          "finds only "
+              + answered().servers()
+              + " at "
+              + addresses
+              + ", but needs a different seed at each");
+    }
+    return addresses.size() == 1 && !addresses.contains(self.address())
+        ? Optional.of("is a sole seed, and must be listed as " + self.address())
+        : Optional.empty();
+  }
+
+  /** Identifies the list, whatever its order. It is never 0. */
+  long digest() {
+    return addresses.stream().mapToLong(seed -> seed.toString().hashCode()).sum() << 1 | 1;
+  }
+
+  List<Address> others() {
+    return addresses.stream().filter(seed -> !isSelf(seed)).toList();
   }
 
   /**
@@ -68,17 +113,16 @@ public final class SeedList {
    * Whether any seed already belongs to a cluster, even if it holds no replica of the directory.
    */
   boolean knowOfACluster() {
-    return addresses.stream().anyMatch(links::isFounded);
+    return addresses.stream().anyMatch(seed -> links.clusterAt(seed) != 0);
   }
 
   /**
-   * Whether most seeds, or all the others, belong to a different cluster. One misconfigured seed
-   * must not stop a healthy server.
+   * Whether these are most of the seeds, or all but this server. One misconfigured seed must not
+   * stop a healthy server.
    */
-  boolean belongToAnotherCluster() {
-    int foreign = foreign().size();
-    long others = addresses.stream().filter(seed -> !isSelf(seed)).count();
-    return foreign > addresses.size() / 2 || (foreign > 0 && foreign == others);
+  boolean areMost(List<Address> some) {
+    return !some.isEmpty()
+        && (some.size() > addresses.size() / 2 || some.size() == others().size());
   }
 
   private boolean isSelf(Address seed) {

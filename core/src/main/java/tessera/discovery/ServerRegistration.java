@@ -31,7 +31,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   private final ServerEntry self;
   private final ServerIdentity identity;
-  private final SeedList seeds;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
@@ -45,7 +44,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   public ServerRegistration(
       ServerEntry self,
       ServerIdentity identity,
-      SeedList seeds,
       DatagramLinks links,
       DirectoryMirror mirror,
       DirectoryClient directory,
@@ -53,7 +51,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       Consumer<String> fatal) {
     this.self = self;
     this.identity = identity;
-    this.seeds = seeds;
     this.links = links;
     this.mirror = mirror;
     this.directory = directory;
@@ -181,11 +178,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     } else if (links.isNameTaken() || (claim != null && claim.isRefuted())) {
       fatal.accept(
           "another server named " + self.id() + " is running: stop it, or choose another name");
-    } else if (seeds.belongToAnotherCluster()) {
-      fatal.accept(
-          "the data folder belongs to another cluster than the seeds at "
-              + seeds.foreign()
-              + " do");
     } else {
       if (mirror.directory().cluster() != 0 && !registering && mayReplace(recorded)) {
         register(recorded);

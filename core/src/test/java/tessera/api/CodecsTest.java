@@ -62,6 +62,7 @@ class CodecsTest {
             new Request.History("north", 4, 100),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
+            new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 7),
             new BackupRequest.ListBoards("north"),
             new BackupRequest.Copy("north"),
             new BackupRequest.Mark("north"),
@@ -124,7 +125,7 @@ class CodecsTest {
                     List.of(new DedupWatermarks.Client("c", 4, 5)),
                     List.of(new DedupWatermarks.Tombstone(7, 8, 9, 10)))),
             new Answer.Listing(
-                List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json")),
+                List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json"), 7),
             new Answer.Cut(List.of(SNAPSHOT)),
             new Answer.Batch(List.of(new Answer.Reached(9), new Answer.Unknown("lost"))),
             new Answer.Voted(5),

@@ -14,6 +14,7 @@ public final class ServerIdentity {
   private final ServerId owner;
   private long cluster;
   private boolean isDiskNew;
+  private long seenSeeds;
 
   /** Reads what the log holds, or claims a log that names no owner. */
   public ServerIdentity(Log log, ServerId self) {
@@ -29,7 +30,9 @@ public final class ServerIdentity {
     Formats.requireReadable("the server's identity", in.number());
     owner = ServerId.read(in);
     cluster = in.fixed64();
-    isDiskNew = in.remaining() > 0 && in.flag(); // Disk formats 6 and 7 lack it.
+    // Disk formats 6 and 7 end here.
+    isDiskNew = in.remaining() > 0 && in.flag();
+    seenSeeds = in.remaining() > 0 ? in.fixed64() : 0;
     if (ledger.wasDamaged()) {
       save();
     }
@@ -60,9 +63,19 @@ public final class ServerIdentity {
     save();
   }
 
+  /** The digest of the last list of seeds that was mostly found in this cluster, or 0. */
+  public long seenSeeds() {
+    return seenSeeds;
+  }
+
+  public void onSeedsSeen(long digest) {
+    seenSeeds = digest;
+    save();
+  }
+
   private void save() {
     var out = new Encoder().number(Formats.DISK_WRITTEN);
     owner.write(out);
-    ledger.putState(out.fixed64(cluster).flag(isDiskNew).toBytes());
+    ledger.putState(out.fixed64(cluster).flag(isDiskNew).fixed64(seenSeeds).toBytes());
   }
 }

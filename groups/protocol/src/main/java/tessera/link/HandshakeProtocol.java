@@ -3,6 +3,7 @@ package tessera.link;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ final class HandshakeProtocol {
   private final Clock clock;
   private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
   private NameRegistry names = NameRegistry.NONE;
+  private BiFunction<ServerId, Address, Claim> claims = (server, address) -> Claim.NONE;
   private boolean nameTaken;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
@@ -83,6 +85,18 @@ final class HandshakeProtocol {
 
   void forgetNameTaken() {
     nameTaken = false;
+  }
+
+  void useClaims(BiFunction<ServerId, Address, Claim> claims) {
+    this.claims = claims;
+  }
+
+  /** Sends one hello to a server that is claimed, whether or not it seems to have a session. */
+  void call(ServerId server, Address address) {
+    Claim claim = claims.apply(server, address);
+    if (claim != Claim.NONE) {
+      send(address, plainHello(server, linkTable.firstChallenge(), Echo.NONE).with(claim));
+    }
   }
 
   void onHello(Address from, byte[] datagram) {
@@ -132,7 +146,7 @@ final class HandshakeProtocol {
   private void onHello(Hello hello) {
     Link link = linkTable.find(hello.sender().server());
     if (hello.sender().equals(endpoint.self)) {
-      seeds.onAnswer(hello, hello.greeting());
+      seeds.onOwnGreeting(hello.greeting());
     } else if (!seeds.mayAnswer(hello)) {
       endpoint.metrics.count(DropReason.TOO_MANY_GREETINGS);
     } else if (hello.sharedVersion().isEmpty()) {
@@ -185,7 +199,7 @@ final class HandshakeProtocol {
 
   /**
    * Checks the sender's cluster. A server that does not yet know its own cluster accepts only the
-   * one that its seeds report.
+   * one that its seeds report, or failing that, one that invites it.
    */
   private boolean isClusterAcceptable(Hello hello) {
     if (endpoint.cluster() != 0 || hello.cluster() == 0) {
@@ -194,7 +208,14 @@ final class HandshakeProtocol {
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());
     }
-    return seeds.acceptsCluster(hello.cluster());
+    boolean isAcceptable = seeds.acceptsCluster(hello.cluster());
+    if (!isAcceptable && !answersUs(hello)) {
+      // This hello may be a replay, so ask for a fresh claim. No session begins without the echo of
+      // the challenge.
+      var echo = new Echo(hello.toEcho().incarnation(), 0, hello.greeting());
+      send(hello.advertised(), plainHello(hello.sender().server(), 0, echo));
+    }
+    return isAcceptable;
   }
 
   /**
@@ -243,6 +264,8 @@ final class HandshakeProtocol {
     boolean inSession = wasInSession || begins;
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());
+    } else if (wasInSession) {
+      seeds.onClaim(hello);
     }
     if (!(inSession && answersUs(hello) && hello.inSession())) {
       answer(hello, challenge, inSession, Refusal.NONE);
@@ -358,16 +381,25 @@ final class HandshakeProtocol {
 
   private void answer(Hello hello, long challenge, boolean inSession, Refusal refusal) {
     Holder holder = names.holderOf(hello.sender().server());
+    Claim claim =
+        refusal == Refusal.NONE && !endpoint.isForeign(hello.cluster())
+            ? claims.apply(hello.sender().server(), hello.advertised())
+            : Claim.NONE;
     send(
         hello.advertised(),
         hello(
-            challenge,
-            0,
-            hello.toEcho(),
-            inSession,
-            refusal,
-            renewalsTowards(hello.sender().server()),
-            holder));
+                challenge,
+                0,
+                hello.toEcho(),
+                inSession,
+                refusal,
+                renewalsTowards(hello.sender().server()),
+                holder)
+            .with(claim));
+  }
+
+  private Hello plainHello(ServerId peer, long challenge, Echo echo) {
+    return hello(challenge, 0, echo, false, Refusal.NONE, renewalsTowards(peer), Holder.UNKNOWN);
   }
 
   private void send(Address to, Hello hello) {
@@ -393,6 +425,7 @@ final class HandshakeProtocol {
         inSession,
         refusal,
         renewals,
-        holder);
+        holder,
+        Claim.NONE);
   }
 }

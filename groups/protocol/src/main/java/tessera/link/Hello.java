@@ -23,6 +23,7 @@ import tessera.base.Member;
  * @param refusal why the sender will not begin one
  * @param renewals how often the sender has started afresh with the recipient; see {@link #alias}
  * @param holder whom the sender lists under that incarnation's name
+ * @param claim whether the sender's cluster counts the recipient as one of its servers
  */
 record Hello(
     Formats.Range versions,
@@ -35,7 +36,8 @@ record Hello(
     boolean inSession,
     Refusal refusal,
     int renewals,
-    NameRegistry.Holder holder) {
+    NameRegistry.Holder holder,
+    Claim claim) {
 
   /**
    * Every hello is padded to this size, so a replayed hello cannot be used for an amplification
@@ -72,7 +74,8 @@ record Hello(
         in.flag(),
         in.choice(Refusal.values()),
         in.int31(),
-        NameRegistry.Holder.read(in));
+        NameRegistry.Holder.read(in),
+        in.choice(Claim.values()));
   }
 
   /** Returns the newest wire version that both the sender and this server support. */
@@ -93,6 +96,22 @@ record Hello(
     return new Member(member.server(), member.incarnation() + renewals);
   }
 
+  Hello with(Claim other) {
+    return new Hello(
+        versions,
+        sender,
+        advertised,
+        cluster,
+        challenge,
+        greeting,
+        echo,
+        inSession,
+        refusal,
+        renewals,
+        holder,
+        other);
+  }
+
   Echo toEcho() {
     return new Echo(alias().incarnation(), challenge, greeting);
   }
@@ -107,6 +126,7 @@ record Hello(
     out.fixed64(cluster).fixed64(challenge).number(greeting);
     out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
     holder.write(out.flag(inSession).choice(refusal).number(renewals));
+    out.choice(claim);
     invariant(
         out.size() + DatagramHeader.TAG_BYTES <= DATAGRAM_BYTES,
         "a name and address fit in a hello");

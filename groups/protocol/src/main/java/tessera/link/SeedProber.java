@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ServerId;
@@ -28,6 +30,9 @@ import tessera.runtime.Clock;
 final class SeedProber {
   /** The server that answered at an address. */
   record Occupant(ServerId server, long cluster) {}
+
+  /** The latest claim that a server of some cluster has made on this one. */
+  private record Claimant(long cluster, long nanos) {}
 
   private record Seed(Address address, HandshakeBackoff hellos) {}
 
@@ -50,6 +55,15 @@ final class SeedProber {
 
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
+  /** A claim no longer stands in the way of a founding if it is not repeated within this time. */
+  private static final long CLAIM_NANOS = SECONDS.toNanos(5);
+
+  private static final int MAX_CLAIMANTS = 16;
+
+  /** Those that only list this server come and go, and must not displace those that invite it. */
+  private final Map<ServerId, Claimant> inviters = new LinkedHashMap<>();
+
+  private final Map<ServerId, Claimant> claimants = new LinkedHashMap<>();
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Address, Occupant> occupants = new HashMap<>();
 
@@ -64,6 +78,7 @@ final class SeedProber {
   private final Predicate<Occupant> isMet;
   private final ObjIntConsumer<Address> sayHello;
   private final ServerId self;
+  private final Address advertised;
   private final RandomGenerator random;
   private final RateLimit greetings = new RateLimit(MAX_GREETINGS_PER_PERIOD, PERIOD_NANOS);
   private final RateLimit backloggedGreetings =
@@ -88,6 +103,7 @@ final class SeedProber {
       Predicate<Occupant> isMet,
       ObjIntConsumer<Address> sayHello) {
     this.self = self;
+    this.advertised = advertised;
     this.random = random;
     this.clock = clock;
     this.isMet = isMet;
@@ -153,9 +169,62 @@ final class SeedProber {
       occupants.put(hello.advertised(), occupant);
       clusters.put(occupant.server(), occupant.cluster());
     }
+    // A seed that is listed by an alias must be greeted again to learn that it is in a new cluster.
+    for (Seed seed : seeds) {
+      Occupant former = occupants.get(seed.address());
+      if (former != null
+          && former.server().equals(occupant.server())
+          && former.cluster() != occupant.cluster()
+          && occupant.cluster() != 0
+          && former.cluster() != 0
+          && !isForSeed) {
+        sayHello.accept(seed.address(), seeds.indexOf(seed) + 1);
+      }
+    }
     if (isForSeed) {
       occupants.put(seeds.get(greeting - 1).address(), occupant);
     }
+    onClaim(hello);
+  }
+
+  /**
+   * Notes that a greeting has come back to this server. The address may be an alias of its own, but
+   * the network may also have reflected it. So the seed is still greeted, and any other answer
+   * wins.
+   */
+  void onOwnGreeting(int greeting) {
+    if (greeting >= 1
+        && greeting <= seeds.size()
+        && occupants.putIfAbsent(seeds.get(greeting - 1).address(), new Occupant(self, 0))
+            == null) {
+      review();
+    }
+  }
+
+  /** Records the claim of a hello, which must not be a replay from an earlier start. */
+  void onClaim(Hello hello) {
+    if (hello.claim() != Claim.NONE) {
+      Map<ServerId, Claimant> table = hello.claim() == Claim.INVITED ? inviters : claimants;
+      table.put(hello.sender().server(), new Claimant(hello.cluster(), clock.nanos()));
+      if (table.size() > MAX_CLAIMANTS) {
+        table.remove(table.keySet().iterator().next());
+      }
+    }
+  }
+
+  /** Returns a server that has lately made this claim on this one, or a stronger claim. */
+  @Nullable ServerId claimant(Claim least) {
+    return Stream.concat(
+            inviters.entrySet().stream(),
+            least == Claim.INVITED ? Stream.empty() : claimants.entrySet().stream())
+        .filter(entry -> clock.nanos() - entry.getValue().nanos() < CLAIM_NANOS)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  List<ServerId> inviters() {
+    return List.copyOf(inviters.keySet());
   }
 
   /**
@@ -170,7 +239,8 @@ final class SeedProber {
    * Returns whether a server that does not know its cluster may join this one. Every cluster
    * numbers its groups in the same way, so a stray data folder from another cluster would fill an
    * empty disk with the wrong replicas. A majority of the seeds decides. After the grace period,
-   * and once every seed has had time to answer, a plurality of those that did is enough.
+   * and once every seed has had time to answer, a plurality of those that did is enough. If none of
+   * them names a cluster, a cluster that invites this server is accepted, unless another does too.
    */
   boolean acceptsCluster(long cluster) {
     var votes = new HashMap<Long, Integer>();
@@ -184,9 +254,13 @@ final class SeedProber {
     votes.remove(cluster);
     votes.remove(0L);
     int against = votes.values().stream().max(Integer::compare).orElse(0);
+    boolean isInvited =
+        against == 0
+            && !inviters.isEmpty()
+            && inviters.values().stream().allMatch(inviter -> inviter.cluster() == cluster);
     return seeds.isEmpty()
         || inFavour > seeds.size() / 2
-        || (inFavour > against && clock.nanos() >= GRACE_NANOS && hasAskedAll());
+        || ((inFavour > against || isInvited) && clock.nanos() >= GRACE_NANOS && hasAskedAll());
   }
 
   /** Returns the cluster that the seeds name by {@link #acceptsCluster that rule}, or else zero. */
@@ -239,9 +313,21 @@ final class SeedProber {
     }
   }
 
+  /**
+   * An answer shows who has received a greeting, but the network decides where a greeting goes. A
+   * seed therefore stays unmet while it seems to be this server or the same as another seed.
+   */
   private boolean isMet(Seed seed) {
     Occupant occupant = occupants.get(seed.address());
-    return occupant != null && isMet.test(occupant);
+    return seed.address().equals(advertised)
+        || (occupant != null && !isSelf(seed) && isMet.test(occupant) && !isShared(seed, occupant));
+  }
+
+  private boolean isShared(Seed seed, Occupant occupant) {
+    return seeds.stream()
+        .filter(other -> !other.equals(seed))
+        .map(other -> occupants.get(other.address()))
+        .anyMatch(other -> other != null && other.server().equals(occupant.server()));
   }
 
   private boolean isSelf(Seed seed) {

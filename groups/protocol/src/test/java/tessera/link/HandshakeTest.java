@@ -373,7 +373,8 @@ final class HandshakeTest {
               false,
               Hello.Refusal.NONE,
               0,
-              NameRegistry.Holder.UNKNOWN);
+              NameRegistry.Holder.UNKNOWN,
+              Claim.NONE);
       b.links.onDatagram(a.address, new KeyDerivation(SECRET).sign(hello.toDatagram()));
       Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());
       if (step == 1) {

@@ -63,8 +63,14 @@ public record AdminAction(
    */
   public static Optional<AdminAction> of(String subject, Request request) {
     AdminAction action = null;
-    if (request instanceof Request.FoundCluster) {
-      action = new AdminAction(subject, "init", "", "");
+    if (request instanceof Request.FoundCluster found) {
+      String details =
+          switch (found.step()) {
+            case INIT -> "";
+            case BEGIN_RESTORE -> "restore=begun";
+            case END_RESTORE -> "restore=ended";
+          };
+      action = new AdminAction(subject, "init", "", details);
     } else if (request instanceof Request.CreateBoard create) {
       String pins = create.servers().isEmpty() ? "" : " servers=" + names(create.servers());
       String details = "app=" + create.app() + " replicas=" + create.replicas() + pins;

@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.Restore;
+import tessera.discovery.ClusterIds;
 import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.HttpCluster;
@@ -55,9 +56,12 @@ final class RestoreCommand implements Callable<Integer> {
     try (BackupFile backup = BackupFile.open(file)) {
       BackupArchive archive = backup.archive(AppLoader.with(appJars));
       Restore.rehearse(archive);
-      admin.send("POST", "/v1/init", "");
+      int lineage = ClusterIds.lineageOf(archive.manifest().cluster());
+      admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
-      report(restore(archive, backup.id()));
+      Restore.Summary summary = restore(archive, backup.id());
+      admin.send("POST", "/v1/init?restored=1", "");
+      report(summary);
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());

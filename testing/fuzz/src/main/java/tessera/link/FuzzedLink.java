@@ -69,7 +69,8 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
             false,
             Hello.Refusal.NONE,
             0,
-            NameRegistry.Holder.UNKNOWN)
+            NameRegistry.Holder.UNKNOWN,
+            Claim.NONE)
         .toDatagram();
   }
 

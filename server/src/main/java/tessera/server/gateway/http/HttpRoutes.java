@@ -290,7 +290,20 @@ public final class HttpRoutes {
     void init() {
       RequestValidator bearer = bearer();
       bearer.requireAdmin("found the cluster");
-      administer(bearer, new Request.FoundCluster(), fromUrl(), HttpResponses::of);
+      administer(bearer, founding(), fromUrl(), HttpResponses::of);
+    }
+
+    /** The parameters are those of {@code tessera restore}. */
+    private Request founding() {
+      long lineage = count("restore");
+      if (lineage > Integer.MAX_VALUE) {
+        throw RequestDeniedException.malformed("\"restore\" is too large");
+      } else if (lineage != ClientRequest.ABSENT) {
+        return new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, (int) lineage);
+      }
+      return count("restored") == ClientRequest.ABSENT
+          ? new Request.FoundCluster()
+          : new Request.FoundCluster(Request.FoundCluster.Step.END_RESTORE, 0);
     }
 
     void archival() {

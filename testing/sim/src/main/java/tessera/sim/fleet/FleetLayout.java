@@ -63,7 +63,7 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
         List.of(new ObservedApp(new BerthPlanApp())),
         small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT,
-        fleet);
+        fleet.withoutListening());
   }
 
   /**

@@ -1,0 +1,13 @@
+package tessera.link;
+
+/**
+ * What the sender of a hello says about the recipient's place in the sender's cluster. A server
+ * with an empty disk cannot know by itself that it has one.
+ */
+public enum Claim {
+  NONE,
+  /** The cluster lists a server of the recipient's name at the recipient's address. */
+  LISTED,
+  /** The recipient is listed, and the cluster can take it back now, through the sender. */
+  INVITED
+}

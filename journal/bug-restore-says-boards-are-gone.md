@@ -1,0 +1,26 @@
+# `restore` told running clients that their boards did not exist
+
+## How it showed
+
+Watchers of the old cluster got `no_such_board` during a restore, and ended for good.
+
+## Cause
+
+`restore` founded an ordinary empty cluster, and entered the boards seconds later. Meanwhile the directory rightly said that it had no such board.
+
+## Fix
+
+`restore` founds the cluster with a flag in the directory's header, and clears it once every board is open. While it is set, a request for an unknown board is refused instead of being 404.
+So is the creation of a board, which could take a name from the backup.
+
+## Test
+
+`WhichClusterTest.noBoardIsSaidToBeMissingOrIsMadeUntilARestoreHasEnded`.
+
+## Cost
+
+An optional field in the directory, and one more kind of edit. After a restore has stopped, no board can be made until it has been run again to its end, or the servers have been wiped.
+
+## What is left
+
+A cluster that was founded by `init` before the restore has no such flag.

@@ -1,0 +1,31 @@
+# Servers of the old cluster went on confirming edits after a restore
+
+## How it showed
+
+The seeds were lost while other servers were cut off, and a backup was restored at the seeds' addresses. After the network had healed, both clusters confirmed edits of one board, and all servers were ready.
+
+## Cause
+
+A server compared its cluster with its seeds' only until it had joined.
+
+## Fix
+
+`ClusterCheck` compares them for as long as the server runs. So that an outdated list of seeds cannot stop a healthy fleet, foreign seeds count only if they show that the server's own cluster is the wrong one:
+
+- Their cluster was restored from this one. A backup records its cluster's id, and the restored cluster keeps the upper half of it (`ClusterIds`). This works even if the survivors hold the old directory.
+- Their cluster has taken the addresses of a majority of this one's directory. This covers older backups.
+- They were [never seen in this cluster](bug-wrong-cluster-joined.md).
+
+A seed that was removed from the cluster never counts.
+
+## Test
+
+`WhichClusterTest`: the three tests whose names begin with `survivors`, and `anOutdatedListOfSeedsDoesNotStopAHealthyFleet`.
+
+## Cost
+
+A backup's manifest has one more field. A trial restore with the production secret, on seeds that were not removed from the production cluster, stops that cluster if its directory does not call them back first.
+
+## What is left
+
+Survivors confirm edits while they are cut off, and until one of their hellos reaches the new seeds. They cannot learn of a cluster at other addresses or with another secret. The old cluster must still be kept down.

@@ -1,0 +1,31 @@
+# Wiped seeds never rejoined, and `init` then founded a second cluster
+
+## How it showed
+
+The seeds were drained and wiped, while the cluster ran on elsewhere. They stayed unready. `init` founded a new cluster on them, in which existing boards were 404,
+and each real server stopped at its next start. A wiped server that reached no seed stayed out too, as did a server whose mirror named nobody who knew where the directory had gone.
+
+## Cause
+
+A server learned its cluster only from its seeds, and found the directory only through its seeds and its mirror. The cluster never looked for its servers.
+
+## Fix
+
+- A hello carries a `Claim`: the sender's cluster lists the recipient by name and address, and, if the sender is a working member of the directory, invites it. A removed server is not claimed.
+- The directory's members call the seeds that it has left four times a second, and one server that is down each second (`ServerCaller`).
+- An empty server whose seeds name no cluster joins the one that invites it. It believes only an answer to its own hello, which cannot be a replay. Any server uses its inviters as a last source for its mirror.
+- A seed refuses `init` for its first second, and while it is claimed. A restore is refused only by an invitation, since it is meant to replace a cluster that has lost its directory.
+- An outdated list of seeds no longer stops a server ([`ClusterCheck`](bug-survivors-after-a-restore.md)).
+
+## Test
+
+`WhichClusterTest`: `seedsThatWereAllWipedRejoinAndInitChangesNothing`, `initIsRefusedWhileServersOfAClusterThatLostItsDirectoryRun`, `aWipedServerWhoseSeedsAreAllGoneRejoins`,
+`aServerWhoseMirrorNamesNoRunningServerRejoins` and `anOutdatedListOfSeedsDoesNotStopAHealthyFleet`.
+
+## Cost
+
+One more field in the hello. A few hellos a second from each member of the directory, once it has left the seeds or a server is down. `init` takes up to a second longer on seeds that have just started.
+
+## What is left
+
+Wiped seeds that are cut off from every other server cannot be told from new ones, so `init` founds a cluster on them. A server without seeds is called only once it has been reported down, after 15 s or more.

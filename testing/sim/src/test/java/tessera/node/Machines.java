@@ -1,0 +1,196 @@
+package tessera.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntBinaryOperator;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.group.GroupNode;
+import tessera.group.api.GroupSettings;
+import tessera.log.LogSettings;
+import tessera.sim.world.ScenarioSeed;
+import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.World;
+
+/**
+ * Numbered machines for scenarios with several clusters, different lists of seeds, or redirected
+ * datagrams, none of which the simulated fleet has. Machine 4 runs the server s4.
+ */
+final class Machines {
+  /** The destination of a datagram that is dropped. */
+  static final int NOWHERE = 0;
+
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+  private static final String NETWORK = "10.0.0.";
+
+  private final World world = new World(ScenarioSeed.replacing(1), null);
+  private final Map<Integer, Machine> machines = new TreeMap<>();
+  private IntBinaryOperator routing = (from, to) -> to;
+
+  Machine get(int number) {
+    return requireNonNull(machines.get(number));
+  }
+
+  /** Starts servers on empty disks, in place of whatever ran on those machines. */
+  void startEmpty(List<Integer> seeds, int... numbers) {
+    for (int number : numbers) {
+      var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+      machines.put(number, new Machine(number, seeds, disk));
+    }
+  }
+
+  void restart(int... numbers) {
+    for (int number : numbers) {
+      Machine former = get(number);
+      former.kill();
+      machines.put(number, new Machine(number, former.seeds, former.disk));
+    }
+  }
+
+  /** Sets where a datagram from one machine to another arrives. */
+  void route(IntBinaryOperator routing) {
+    this.routing = routing;
+  }
+
+  void cutOff(Integer... side) {
+    List<Integer> inside = List.of(side);
+    route((from, to) -> inside.contains(from) == inside.contains(to) ? to : NOWHERE);
+  }
+
+  void heal() {
+    route((from, to) -> to);
+  }
+
+  void runSeconds(int seconds) {
+    long limitNanos = world.nanos() + SECONDS.toNanos(seconds);
+    while (world.timeline().step(limitNanos)) {
+      // Each machine schedules its own next turn.
+    }
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    for (int second = 0; !condition.getAsBoolean(); second++) {
+      assertThat(second).as("seconds until %s", what).isLessThan(60);
+      runSeconds(1);
+    }
+  }
+
+  void awaitReady(int... numbers) {
+    await(
+        Arrays.toString(numbers) + " are ready",
+        () -> Arrays.stream(numbers).allMatch(number -> get(number).isReady()));
+  }
+
+  static ServerId name(int number) {
+    return new ServerId("s" + number);
+  }
+
+  private static Address address(int number) {
+    return new Address(NETWORK + number, 7400);
+  }
+
+  final class Machine {
+    final Node node;
+    final List<String> lastWords = new ArrayList<>();
+    private final int number;
+    private final List<Integer> seeds;
+    private final SimulatedDisk disk;
+    private final long startNanos = world.nanos();
+    private boolean isKilled;
+
+    private Machine(int number, List<Integer> seeds, SimulatedDisk disk) {
+      this.number = number;
+      this.seeds = seeds;
+      this.disk = disk;
+      var config =
+          new NodeConfig(
+              name(number),
+              address(number),
+              "",
+              seeds.stream().map(Machines::address).toList(),
+              new byte[32],
+              List.of(new BerthPlanApp()),
+              LogSettings.small(),
+              GroupSettings.DEFAULT);
+      var stack =
+          new GroupNode(
+              config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
+      this.node = new Node(config, stack);
+      world.after(0, this::turn);
+    }
+
+    Answer ask(Request request) {
+      var replies = new ArrayList<Reply>();
+      node.service().submit(request, 5_000, replies::add);
+      await("the answer comes", () -> !replies.isEmpty());
+      return replies.get(0).answer();
+    }
+
+    Answer init() {
+      return ask(new Request.FoundCluster());
+    }
+
+    Answer create(String board, int... roster) {
+      List<ServerId> servers = Arrays.stream(roster).mapToObj(Machines::name).toList();
+      byte[] init = "{\"berths\":[\"B1\"],\"cranes\":[]}".getBytes(UTF_8);
+      return ask(new Request.CreateBoard(board, "berth-plan", roster.length, "", servers, init));
+    }
+
+    Answer read(String board) {
+      return ask(new Request.Read(board, OptionalLong.empty()));
+    }
+
+    long cluster() {
+      return node.directory().cluster();
+    }
+
+    boolean isReady() {
+      return isRunning() && node.service().isReady();
+    }
+
+    void kill() {
+      isKilled = true;
+      disk.crash();
+    }
+
+    private boolean isRunning() {
+      return !isKilled && lastWords.isEmpty() && equals(machines.get(number));
+    }
+
+    private void send(Address to, byte[] datagram) {
+      int wanted = Integer.parseInt(to.host().substring(NETWORK.length()));
+      int actual = routing.applyAsInt(number, wanted);
+      world.after(
+          TURN_NANOS,
+          () -> {
+            Machine peer = machines.get(actual);
+            if (peer != null && peer.isRunning()) {
+              peer.node.stack().onDatagram(address(number), datagram);
+            }
+          });
+    }
+
+    private void turn() {
+      if (isRunning()) {
+        node.stack().advance(world.nanos() - startNanos, 0);
+        node.stack().endTurn();
+        world.after(TURN_NANOS, this::turn);
+      }
+    }
+  }
+}

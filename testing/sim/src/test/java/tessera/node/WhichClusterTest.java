@@ -1,0 +1,274 @@
+package tessera.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Request.FoundCluster.Step.BEGIN_RESTORE;
+import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
+import static tessera.node.Machines.NOWHERE;
+import static tessera.node.Machines.name;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.discovery.ClusterIds;
+
+/** Tests that a board has one cluster, and that every server finds it or stops. */
+final class WhichClusterTest {
+  private static final List<Integer> SEEDS = List.of(1, 2, 3);
+  private static final Answer FOUNDED = new Answer.Created(true);
+
+  private final Machines machines = new Machines();
+
+  @Test
+  void aWipedSeedWhoseGreetingsAreReflectedFoundsNothingAndRejoins() {
+    foundSix();
+    machines.route((from, to) -> from == 1 ? 1 : to == 1 ? NOWHERE : to);
+    machines.startEmpty(SEEDS, 1);
+
+    assertThat(machines.get(1).init()).isInstanceOf(Answer.Refused.class);
+
+    machines.heal();
+    assertRejoined(1);
+  }
+
+  @Test
+  void aServerThatTakesItselfForItsSoleSeedFoundsNothingAndRejoins() {
+    foundSix();
+    machines.route((from, to) -> from == 4 ? 4 : to == 4 ? NOWHERE : to);
+    machines.startEmpty(List.of(1), 4);
+
+    assertThat(machines.get(4).init()).isInstanceOf(Answer.Refused.class);
+
+    machines.heal();
+    assertRejoined(4);
+  }
+
+  @Test
+  void twoWipedSeedsDoNotTakeEachOtherForTheThird() {
+    foundSix();
+    moveDirectoryOffSeeds(false);
+    machines.route((from, to) -> from > 2 ? (to > 2 ? to : NOWHERE) : to > 2 ? 3 - from : to);
+    machines.startEmpty(SEEDS, 1, 2);
+
+    assertThat(machines.get(1).init()).isInstanceOf(Answer.Refused.class);
+
+    machines.heal();
+    assertRejoined(1, 2);
+  }
+
+  @Test
+  void seedsThatWereAllWipedRejoinAndInitChangesNothing() {
+    foundSix();
+    moveDirectoryOffSeeds(false);
+
+    machines.startEmpty(SEEDS, 1, 2, 3);
+
+    assertThat(machines.get(1).init()).isNotEqualTo(FOUNDED);
+    assertRejoined(1, 2, 3);
+  }
+
+  @Test
+  void initIsRefusedWhileServersOfAClusterThatLostItsDirectoryRun() {
+    foundSix();
+
+    machines.startEmpty(SEEDS, 1, 2, 3);
+
+    assertThat(machines.get(1).init())
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, refused -> assertThat(refused.message()).contains("still runs"));
+    IntStream.of(4, 5, 6).forEach(number -> machines.get(number).kill());
+    machines.runSeconds(5);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+  }
+
+  @Test
+  void aWipedServerWhoseSeedsAreAllGoneRejoins() {
+    foundSix();
+    moveDirectoryOffSeeds(true);
+    IntStream.of(1, 2, 3).forEach(number -> machines.get(number).kill());
+
+    machines.startEmpty(SEEDS, 4);
+
+    assertRejoined(4);
+  }
+
+  @Test
+  void aServerWhoseMirrorNamesNoRunningServerRejoins() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.startEmpty(SEEDS, 4);
+    machines.awaitReady(1, 2, 3, 4);
+    machines.get(4).kill();
+
+    // The directory moves to servers that s4 has never heard of, and the seeds go for good.
+    machines.startEmpty(SEEDS, 5, 6, 7);
+    machines.awaitReady(5, 6, 7);
+    machines.runSeconds(20);
+    moveDirectoryOffSeeds(true, 5);
+    IntStream.of(1, 2, 3).forEach(number -> machines.get(number).kill());
+    machines.restart(4);
+
+    machines.awaitReady(4);
+  }
+
+  @Test
+  void aServerThatJoinedOnTheWordOfAWrongSeedStopsOnceTheRightOnesAnswer() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.startEmpty(List.of(4, 5, 6), 4, 5, 6);
+    assertThat(List.of(machines.get(1).init(), machines.get(4).init())).containsOnly(FOUNDED);
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(List.of(1, 2, 6), 7);
+    machines.awaitReady(7);
+
+    machines.heal();
+    machines.runSeconds(5);
+    assertStopped(7);
+
+    machines.restart(7);
+    machines.runSeconds(5);
+    assertStopped(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorsStopOnceTheyHearOfTheRestoredCluster(boolean holdTheDirectory) {
+    foundSix();
+    if (holdTheDirectory) {
+      moveDirectoryOffSeeds(false);
+    }
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(beginRestore()).isEqualTo(FOUNDED);
+
+    machines.heal();
+    machines.runSeconds(5);
+
+    assertStopped(4, 5, 6);
+    machines.awaitReady(1, 2, 3);
+  }
+
+  @Test
+  void survivorsDoNotHinderTheRestoreOfAClusterThatLostItsDirectory() {
+    foundSix();
+    machines.startEmpty(SEEDS, 1, 2, 3);
+
+    assertThat(beginRestore()).isEqualTo(FOUNDED);
+    machines.runSeconds(5);
+
+    assertStopped(4, 5, 6);
+  }
+
+  /** A backup of an earlier format does not say which cluster it is from. */
+  @Test
+  void survivorsStopIfAnyOtherClusterHasTakenThePlaceOfTheirDirectory() {
+    foundSix();
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+
+    machines.heal();
+    machines.runSeconds(5);
+
+    assertStopped(4, 5, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutdatedListOfSeedsDoesNotStopAHealthyFleet(boolean areRemoved) {
+    foundSix();
+    moveDirectoryOffSeeds(areRemoved);
+    if (!areRemoved) {
+      machines.cutOff(4, 5, 6); // Seeds that are only drained would be called back.
+    }
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(areRemoved ? beginRestore() : machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.heal();
+    machines.runSeconds(5);
+    machines.awaitReady(4, 5, 6);
+
+    machines.restart(4, 5, 6);
+    machines.runSeconds(5);
+
+    machines.awaitReady(4, 5, 6);
+    assertThat(machines.get(4).read("north")).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void noBoardIsSaidToBeMissingOrIsMadeUntilARestoreHasEnded() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0))).isEqualTo(FOUNDED);
+
+    assertThat(machines.get(2).init()).isEqualTo(new Answer.Created(false));
+    assertThat(machines.get(2).read("north")).isInstanceOf(Answer.Refused.class);
+    assertThat(machines.get(2).create("north", 1, 2, 3)).isInstanceOf(Answer.Refused.class);
+
+    assertThat(machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0)))
+        .isInstanceOf(Answer.Created.class);
+    assertThat(machines.get(2).read("north")).isInstanceOf(Answer.Invalid.class);
+    assertThat(machines.get(2).create("north", 1, 2, 3)).isEqualTo(FOUNDED);
+  }
+
+  @Test
+  void initThroughAServerWithOtherSeedsRecordsWhereTheDirectoryReallyIs() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.startEmpty(List.of(1), 4);
+
+    assertThat(machines.get(4).init()).isEqualTo(FOUNDED);
+
+    assertThat(machines.get(4).node.directory().roster().servers())
+        .containsExactly(name(1), name(2), name(3));
+  }
+
+  /** The seeds hold the directory, and the other three hold north. */
+  private void foundSix() {
+    machines.startEmpty(SEEDS, 1, 2, 3, 4, 5, 6);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.awaitReady(1, 2, 3, 4, 5, 6);
+    assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(FOUNDED);
+    machines.runSeconds(1);
+  }
+
+  private void moveDirectoryOffSeeds(boolean removesThem) {
+    moveDirectoryOffSeeds(removesThem, 4);
+  }
+
+  private void moveDirectoryOffSeeds(boolean removesThem, int via) {
+    for (int seed : SEEDS) {
+      Command command =
+          removesThem ? new Command.Remove(name(seed)) : new Command.Drain(name(seed));
+      assertThat(machines.get(via).ask(command)).isInstanceOf(Report.class);
+      machines.await(
+          "the seed is empty",
+          () -> machines.get(via).node.directory().replicasOn(name(seed)) == 0);
+    }
+    machines.runSeconds(1);
+  }
+
+  private Answer beginRestore() {
+    int lineage = ClusterIds.lineageOf(machines.get(5).cluster());
+    return machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, lineage));
+  }
+
+  private void assertRejoined(int... numbers) {
+    machines.awaitReady(numbers);
+    for (int number : numbers) {
+      assertThat(machines.get(number).cluster()).isEqualTo(machines.get(5).cluster());
+      assertThat(machines.get(number).read("north")).isInstanceOf(Answer.Found.class);
+    }
+  }
+
+  private void assertStopped(int... numbers) {
+    for (int number : numbers) {
+      assertThat(machines.get(number).lastWords)
+          .as("the last words of s%d", number)
+          .singleElement()
+          .asString()
+          .contains("another cluster");
+    }
+  }
+}
