@@ -5,6 +5,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,6 +17,7 @@ import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.api.Service;
 
 /** Tests the limits on the memory and the time that all of a server's readers take together. */
 class ReaderBudgetTest {
@@ -115,6 +118,20 @@ class ReaderBudgetTest {
     assertThat(seen).containsOnly(List.of("snapshot 0"));
     assertThat(answers).allMatch(given -> given.get(0) instanceof Answer.Found);
     assertThat(boards).allMatch(board -> serializations(board) <= 2);
+  }
+
+  /** A copy of all watchers for each one would allocate gigabytes. */
+  @Test
+  void addingAndCancellingAWatchDoesNotCopyTheOthers() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    IntStream.range(0, 20_000)
+        .mapToObj(i -> replica.board.watch(OptionalLong.empty(), event -> {}))
+        .toList()
+        .forEach(Service.Watch::cancel);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 << 20);
   }
 
   @Test

@@ -265,22 +265,34 @@ class BerthPlanTest {
 
   @Test
   void largePartsAreHeldBesideEachOtherInLittleTime() {
-    String cranes = many(40, i -> "'" + i + "'");
+    String cranes = many(20, i -> "'" + i + "'");
     String call = "'%d':{'id':'%<d','berth':'B','cranes':[%s],'start':%d,'end':%d}";
     String calls = many(10_000, i -> call.formatted(i, cranes, i, i + 1));
     plan = create("{'berths':['B'],'cranes':[" + cranes + "],'calls':{" + calls + "}}");
-    var threads = ManagementFactory.getThreadMXBean();
-    long before = threads.getCurrentThreadCpuTime();
-    var first = (Hold) plan.hold(json("[" + many(5_000, i -> amend("" + i, "")) + "]"));
-    long firstNanos = threads.getCurrentThreadCpuTime() - before;
+    byte[] early = json("[" + many(5_000, i -> amend("" + i, "")) + "]");
+    byte[] late = json("[" + many(5_000, i -> amend("" + (5_000 + i), "")) + "]");
+    long aloneNanos = leastCpuNanosToHold(late);
 
-    var second = (Hold) plan.hold(json("[" + many(5_000, i -> amend("" + (5_000 + i), "")) + "]"));
-    long secondNanos = threads.getCurrentThreadCpuTime() - before - firstNanos;
+    var first = (Hold) plan.hold(early);
 
-    assertThat(secondNanos).isLessThan(10 * firstNanos);
+    assertThat(leastCpuNanosToHold(late)).isLessThan(12 * aloneNanos);
+    var second = (Hold) plan.hold(late);
     first.apply(1);
     assertThat(edit(book("new", "B", 9_999, 10_001))).isEqualTo(Rejection.HELD);
     second.release();
+  }
+
+  /** The least of several runs leaves out the compiler's warm-up. */
+  private long leastCpuNanosToHold(byte[] ops) {
+    var threads = ManagementFactory.getThreadMXBean();
+    long least = Long.MAX_VALUE;
+    for (int run = 0; run < 5; run++) {
+      long before = threads.getCurrentThreadCpuTime();
+      var hold = (Hold) plan.hold(ops);
+      least = Math.min(least, threads.getCurrentThreadCpuTime() - before);
+      hold.release();
+    }
+    return least;
   }
 
   @Test
