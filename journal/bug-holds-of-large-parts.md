@@ -22,4 +22,4 @@ None.
 
 ## What is left
 
-The largest lawful edit names millions of crane windows, and still takes about a second on each replica.
+The largest lawful edit names millions of crane windows, and two of them still stopped other boards for 4 s on a busy machine. A writer can repeat that.
