@@ -96,6 +96,16 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public boolean canAfford(long bytes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long recordBytes() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void afterRoom(Runnable action) {
     later.add(action);
   }

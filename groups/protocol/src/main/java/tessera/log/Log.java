@@ -50,6 +50,15 @@ public interface Log {
   boolean isExhausted();
 
   /**
+   * Returns whether this much may be written. On a full disk it must fit the reserve, since a write
+   * that does not would hold up every later one.
+   */
+  boolean canAfford(long bytes);
+
+  /** Counts the bytes of the records that have been appended to any ledger since the start. */
+  long recordBytes();
+
+  /**
    * Runs the action once the log has room, and never within this call. An action that is already
    * waiting keeps its place and runs only once.
    */

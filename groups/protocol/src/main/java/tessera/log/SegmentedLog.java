@@ -127,6 +127,16 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public boolean canAfford(long bytes) {
+    return writer.canAfford(bytes);
+  }
+
+  @Override
+  public long recordBytes() {
+    return writer.recordBytes();
+  }
+
+  @Override
   public void afterRoom(Runnable action) {
     roomWaiters.add(action);
   }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import tessera.log.LogSettings;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.RarePath;
+import tessera.sim.world.SimulatedServer;
 
 /** Tests checkpoints that are written in pieces while the disk is slow. */
 final class LargeCheckpointTest extends GroupScenario {
@@ -51,10 +53,73 @@ final class LargeCheckpointTest extends GroupScenario {
     recover();
   }
 
+  @Test
+  void theLogKeepsItsSizeAlthoughEachSyncHasManyEdits() {
+    createLargeBoard();
+
+    long[] mostUsed = {0};
+    editUntilTheLogHasTurnedOver(
+        () -> {
+          fleet.runFor(ofMillis(5));
+          writeTheBacklogAndStall(fleet.server(F));
+          mostUsed[0] = Math.max(mostUsed[0], fleet.server(F).disk().usedBytes());
+        });
+    fleet.server(F).disk().stallWrites(false);
+
+    // The tiny batches of these settings add a quarter in padding to four times the board.
+    assertThat(mostUsed[0]).isLessThan(5 * BOARD_BYTES);
+    recover();
+  }
+
+  @Test
+  void manyLargeBoardsAreNotCopiedAtOnce() {
+    begin(THREE.withSmallSettings());
+    int notes = 8;
+    for (int i = 0; i < 12; i++) {
+      fill("quay-" + i, notes);
+    }
+    long enough = fleet.server(F).metric("log_segments_reclaimed_total") + 150;
+
+    long[] mostHeld = {0};
+    while (fleet.server(F).metric("log_segments_reclaimed_total") < enough) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", NOTE_BYTES), cancel("aurora"));
+      mostHeld[0] = Math.max(mostHeld[0], fleet.server(F).metric("group_checkpoint_bytes"));
+    }
+
+    assertThat(mostHeld[0]).isBetween(1L, 3L * notes * NOTE_BYTES / 2);
+    recover();
+  }
+
+  @Test
+  void aTransferStopsWhenTheDiskFills() {
+    createLargeBoard();
+    SimulatedServer server = fleet.server(F);
+    fleet.crash(F);
+    for (int i = 0; i < 22; i++) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", NOTE_BYTES), cancel("aurora"));
+    }
+    fleet.restart(F);
+    runUntilNext(F, RarePath.TAIL_ENTRIES_FETCHED);
+
+    server.disk().setFull(true);
+    fleet.runFor(AGES);
+
+    assertThat(server.metric("log_disk_full")).isOne();
+    assertThat(server.metric("log_backlog_bytes"))
+        .as("bytes that wait for a segment")
+        .isLessThan(500);
+    server.disk().setFull(false);
+    recover();
+  }
+
   private void createLargeBoard() {
     begin(THREE.withSmallSettings());
-    SimulatedBoard large = fleet.createBoard("south-quay", D, E, F);
-    for (int i = 0; i < NOTES; i++) {
+    fill("south-quay", NOTES);
+  }
+
+  private void fill(String name, int notes) {
+    SimulatedBoard large = fleet.createBoard(name, D, E, F);
+    for (int i = 0; i < notes; i++) {
       String call = "call-" + i;
       Submission edit =
           fleet
@@ -72,6 +137,14 @@ final class LargeCheckpointTest extends GroupScenario {
       betweenEdits.run();
       largestBacklog = Math.max(largestBacklog, fleet.server(F).metric("log_backlog_bytes"));
     }
+  }
+
+  /** Acts as a disk that is slow to sync, but takes any amount at once. */
+  private void writeTheBacklogAndStall(SimulatedServer server) {
+    long enough = server.metric("log_written_bytes_total") + server.metric("log_backlog_bytes");
+    server.disk().stallWrites(false);
+    fleet.runUntil(() -> server.metric("log_written_bytes_total") >= enough);
+    server.disk().stallWrites(true);
   }
 
   /** Lets F's disk complete about one write in 15 milliseconds. */

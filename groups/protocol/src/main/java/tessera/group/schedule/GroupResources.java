@@ -10,6 +10,7 @@ import tessera.log.Log;
  * The resources that all replicas on one server share.
  *
  * @param donations limits the memory of the responses to other servers' fetches
+ * @param checkpoints limits the memory of the checkpoints that are under way
  * @param catchUps limits the state transfers of joiners
  * @param optionalChanges limits the view changes that admit a joiner or change a roster
  * @param evictions limits the view changes that only evict a silent member
@@ -24,6 +25,7 @@ public record GroupResources(
     GroupCounters counters,
     MemoryBudget memory,
     DonationQueue donations,
+    CheckpointBudget checkpoints,
     CatchUpLimiter catchUps,
     BurstLimiter optionalChanges,
     BurstLimiter evictions,

@@ -11,12 +11,22 @@ import tessera.log.Log;
  * A checkpoint that is being logged one piece at a time, so that its size affects neither the
  * length of a turn nor that of the other groups' syncs. Each piece waits until the one before is
  * synced, so a slow disk makes the checkpoint take longer and builds no backlog.
+ *
+ * <p>The log may be waiting for this checkpoint to free a segment, and grows meanwhile. A piece is
+ * therefore larger than what all groups have logged since the one before, up to a limit.
  */
 final class LargeCheckpoint {
   /** A piece is as large as this many chunks of a state transfer. */
   private static final int CHUNKS_PER_PIECE = 2;
 
   private static final int MIN_PIECES = 2;
+
+  /**
+   * While all of a server's states are rewritten once, its log grows by a quarter of their size.
+   */
+  private static final int PIECE_BYTES_PER_RECORD_BYTE = 4;
+
+  private static final int MAX_GROWTH = 64;
 
   private final long position;
   private final int stateBytes;
@@ -26,6 +36,7 @@ final class LargeCheckpoint {
   private final int pieceBytes;
   private final StepTrigger trigger;
   private int written;
+  private long recordBytes;
   private boolean awaitsSync;
 
   LargeCheckpoint(
@@ -37,10 +48,11 @@ final class LargeCheckpoint {
     this.log = resources.log();
     this.pieceBytes = CHUNKS_PER_PIECE * resources.settings().batchBytes();
     this.trigger = trigger;
+    this.recordBytes = log.recordBytes();
   }
 
-  static boolean isLarge(int stateBytes, GroupSettings settings) {
-    return stateBytes > MIN_PIECES * CHUNKS_PER_PIECE * settings.batchBytes();
+  static boolean isLarge(long stateBytes, GroupSettings settings) {
+    return stateBytes > (long) MIN_PIECES * CHUNKS_PER_PIECE * settings.batchBytes();
   }
 
   long position() {
@@ -56,7 +68,10 @@ final class LargeCheckpoint {
     if (awaitsSync) {
       return false;
     }
-    byte[] piece = bytes.read(pieceBytes);
+    long paced = PIECE_BYTES_PER_RECORD_BYTE * (log.recordBytes() - recordBytes);
+    recordBytes = log.recordBytes();
+    byte[] piece =
+        bytes.read((int) Math.max(pieceBytes, Math.min(paced, (long) MAX_GROWTH * pieceBytes)));
     if (bytes.remaining() == 0) {
       groupLog.completeCheckpoint(position, piece);
       return true;

@@ -155,6 +155,14 @@ public final class StateTransferReceiver {
       resources.counters().staleMessages.increment();
       return;
     }
+    if (answer.weight() > 0 && !hasDiskRoomFor(current, answer)) {
+      current.awaitsAnswer = false;
+      current.awaitsRoom = true;
+      current.chunks.clear();
+      donor.cancel(lastId);
+      resources.log().afterRoom(resume);
+      return;
+    }
     if (answer.weight() > 0 && current.chunks.isEmpty() && !resources.memory().mayLogFetched()) {
       // Thousands of groups may have asked at once, and the link is faster than the disk.
       current.awaitsAnswer = false;
@@ -183,6 +191,19 @@ public final class StateTransferReceiver {
     }
   }
 
+  /**
+   * The disk may have filled since the transfer began. Only a transfer that the group is waiting
+   * for may use the reserve, and none may write more than the reserve holds.
+   */
+  private boolean hasDiskRoomFor(Transfer current, StateTransferMessage answer) {
+    if (current.hasPermit && current.chunks.isEmpty() && !resources.log().hasRoom()) {
+      return false;
+    }
+    boolean isLast = !(answer instanceof StateTransferMessage.Chunk chunk && chunk.more());
+    return !isLast
+        || resources.log().canAfford(current.bytes - current.bytesBeforeAnswer + answer.weight());
+  }
+
   public void step() {
     Transfer current = transfer;
     if (current == null) {
@@ -191,6 +212,13 @@ public final class StateTransferReceiver {
     if (current.hasLostDonor()) {
       lostDonors++;
       fail();
+    } else if (current.awaitsRoom) {
+      if (resources.log().hasRoom()) {
+        current.awaitsRoom = false;
+        request(current, current.after, current.needsSnapshot);
+      } else {
+        resources.log().afterRoom(resume);
+      }
     } else if (current.awaitsAnswer && trigger.isPast(current.reminderNanos)) {
       long silentNanos =
           trigger.nowNanos() - Math.max(current.askedNanos, current.donor.donatedNanos());
@@ -226,6 +254,7 @@ public final class StateTransferReceiver {
   private void request(Transfer current, long after, boolean needsSnapshot) {
     current.awaitsAnswer = true;
     current.after = after;
+    current.bytesBeforeAnswer = current.bytes;
     current.needsSnapshot = needsSnapshot;
     current.reminderNanos = trigger.nowNanos() + PATIENCE_NANOS;
     current.askedNanos = trigger.nowNanos();
@@ -376,12 +405,14 @@ public final class StateTransferReceiver {
     final List<byte[]> chunks = new ArrayList<>();
     long askedNanos;
     long bytes;
+    long bytesBeforeAnswer;
     long after;
     long patienceNanos;
     long reminderNanos;
     int batches = 1;
     boolean needsSnapshot;
     boolean awaitsAnswer;
+    boolean awaitsRoom;
     boolean hasHadSnapshot;
     boolean hasPermit;
     boolean isPersistent;

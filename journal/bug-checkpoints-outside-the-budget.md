@@ -1,0 +1,22 @@
+# Checkpoints under way held copies of their states without limit
+
+## How it showed
+
+By reading: when the log went round, every large board in the oldest segment copied its state at once, and kept the copy until its last piece was written.
+
+## Cause
+
+Nothing counted those copies, nor the drafts that wait for a comparison of hashes.
+
+## Fix
+
+`CheckpointBudget` counts them for the whole server, as `tessera_group_checkpoint_bytes`. Above 10 MiB, a board whose last checkpoint was large waits for its turn.
+The simulator's replicas now also pass `openSnapshot` on, so random runs read a streamed snapshot over many turns.
+
+## Test
+
+`LargeCheckpointTest.manyLargeBoardsAreNotCopiedAtOnce`.
+
+## Cost
+
+A large board's checkpoint may come later, which lengthens its replay at a restart. The limit can be passed by one board, and by boards that have only just become large.

@@ -1,0 +1,21 @@
+# Behind large idle boards the log grew to several times its documented size
+
+## How it showed
+
+With 240 MiB of large boards and 20 MB/s of other edits, a data folder passed 1,700 MiB, where 960 should do.
+
+## Cause
+
+A large checkpoint wrote 64 KiB for each sync, while edits added up to 1 MiB, and the log could free nothing until that checkpoint was complete.
+
+## Fix
+
+A piece is four times as large as the records that the server has logged since the piece before, between 64 KiB and 4 MiB.
+
+## Test
+
+`LargeCheckpointTest.theLogKeepsItsSizeAlthoughEachSyncHasManyEdits`.
+
+## Cost
+
+Speed: while a large checkpoint is written under heavy load, turns and syncs are longer. That was not measured. Under a light load nothing changes.
