@@ -25,6 +25,7 @@ import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.PrefixSummary;
 import tessera.group.store.SetAsideCopies;
+import tessera.group.store.SetAsideParts;
 
 /** Tests that a copy which is set aside needs little heap and disk, however large it is. */
 final class SetAsideCopiesTest {
@@ -138,6 +139,46 @@ final class SetAsideCopiesTest {
     List<String> salvaged = salvage(onlyCopy());
     assertThat(salvaged).hasSizeBetween(190, 201);
     assertThat(salvaged.subList(1, 190)).isEqualTo(edits.subList(0, 189));
+    var parts = new SetAsideParts(rig.log);
+    assertThat(IntStream.range(0, onlyCopy().parts()))
+        .as("the parts, of which a missing one makes the export warn")
+        .anyMatch(index -> parts.find(onlyCopy(), index).isEmpty());
+  }
+
+  @Test
+  void whateverTheDiskDamagesACopyIsAPrefixAndTheLogGoesRound() {
+    for (int run = 0; run < 20; run++) {
+      rig = new LogFixture(rig.random.nextLong(), SETTINGS);
+      copies = open();
+      writeReplica(1);
+      setAside(1);
+      for (int i = 0; i < 600; i++) {
+        writeHistory();
+        rig.runFor(MILLISECONDS.toNanos(rig.random.nextInt(20)));
+        if (rig.random.nextInt(60) == 0) {
+          rig.disk.flipBit();
+        }
+        if (rig.random.nextInt(40) == 0) {
+          restart();
+          SetAsideCopy.allIn(rig.log).forEach(this::assertPrefix);
+        }
+      }
+      goRound();
+    }
+  }
+
+  private void assertPrefix(SetAsideCopy copy) {
+    List<String> salvaged;
+    try {
+      salvaged = salvage(copy);
+    } catch (UnreadableLogException e) {
+      return;
+    }
+    if (!salvaged.equals(List.of("history"))) {
+      assertThat(salvaged.get(0)).isEqualTo(state);
+      assertThat(salvaged.subList(1, salvaged.size()))
+          .isEqualTo(edits.subList(0, salvaged.size() - 1));
+    }
   }
 
   @Test

@@ -106,7 +106,9 @@ public final class SetAsideCopies {
     Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
     List<Extent> extents = ledger.extents();
     parts.add(copy, extents);
-    ledger.reduceTo(describe(copy.dividedInto(extents.size())));
+    // What recovery found damaged counts as one more part, which is missing.
+    int count = extents.size() + (ledger.wasDamaged() ? 1 : 0);
+    ledger.reduceTo(describe(copy.dividedInto(count)));
   }
 
   private void onHour() {
