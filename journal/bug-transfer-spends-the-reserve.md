@@ -20,5 +20,8 @@ Each response is checked. A transfer in the background pauses while the log has 
 
 The response that meets a full disk is fetched again.
 
-What is left: the log learns that the disk is full only when it next creates a segment. One snapshot or checkpoint of more than the reserve, 48 MiB, that is written
+## What is left
+
+The log learns that the disk is full only when it next creates a segment. One snapshot or checkpoint of more than the reserve, 48 MiB, that is written
 before then still waits for room, and the server counts as one with a stalled disk meanwhile.
+`LargeCheckpointTest.aSnapshotLargerThanTheReserveDoesNotBlockALogWhoseDiskHasJustFilled` shows it. A fix would create the segments before the write; it has not been tried.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.log.LogSettings;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
@@ -110,6 +111,25 @@ final class LargeCheckpointTest extends GroupScenario {
         .isLessThan(500);
     server.disk().setFull(false);
     recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log learns that its disk is full only when it next creates a segment",
+      withExceptions = AssertionError.class)
+  void aSnapshotLargerThanTheReserveDoesNotBlockALogWhoseDiskHasJustFilled() {
+    createLargeBoard();
+    fleet.crash(F);
+    fleet.wipe(F);
+    network.partition(List.of(F));
+    fleet.restart(F);
+    fleet.runFor(ofMillis(500));
+
+    fleet.server(F).disk().setFull(true);
+    network.heal();
+    fleet.runFor(AGES.multipliedBy(3));
+
+    assertThat(fleet.server(F).metric("log_backlog_bytes")).isLessThan(BOARD_BYTES / 2);
   }
 
   private void createLargeBoard() {

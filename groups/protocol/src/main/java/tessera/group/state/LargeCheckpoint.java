@@ -68,7 +68,8 @@ final class LargeCheckpoint {
     if (awaitsSync) {
       return false;
     }
-    long paced = PIECE_BYTES_PER_RECORD_BYTE * (log.recordBytes() - recordBytes);
+    // The first piece is never the last, which must have others to adopt.
+    long paced = written == 0 ? 0 : PIECE_BYTES_PER_RECORD_BYTE * (log.recordBytes() - recordBytes);
     recordBytes = log.recordBytes();
     byte[] piece =
         bytes.read((int) Math.max(pieceBytes, Math.min(paced, (long) MAX_GROWTH * pieceBytes)));
