@@ -2,6 +2,7 @@ package tessera.api;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
 /**
@@ -52,22 +53,22 @@ public sealed interface Command extends Request {
    * @param subjects the groups to report on, whatever their state. If there are none, each server
    *     reports only its unhealthy replicas
    * @param sites the servers' addresses, for a receiver that knows only its neighbours
-   * @param era if not 0, only those servers report that have offered the directory all that it lost
-   *     before this era
+   * @param rollCall if present, only those servers report that have offered the directory all that
+   *     it has lost
    */
   record Survey(
       List<ServerId> servers,
       List<Survey.Subject> subjects,
       long timeoutMillis,
       List<Report.Site> sites,
-      int era)
+      Survey.@Nullable RollCall rollCall)
       implements Command {
     public Survey(
         List<ServerId> servers,
         List<Survey.Subject> subjects,
         long timeoutMillis,
         List<Report.Site> sites) {
-      this(servers, subjects, timeoutMillis, sites, 0);
+      this(servers, subjects, timeoutMillis, sites, null);
     }
 
     /**
@@ -77,6 +78,9 @@ public sealed interface Command extends Request {
      *     replica reports too, if it knows a later one
      */
     public record Subject(int group, long epoch) {}
+
+    /** The directory's era, and the servers that it is on, which a stale mirror may not know. */
+    public record RollCall(int era, List<ServerId> directory) {}
   }
 
   /** A read-only query from one server to a keeper of the whole directory. */

@@ -124,6 +124,13 @@ final class BoardInitializer {
     onBegun.run();
   }
 
+  void loadCopy(String name, String appName, long seq, byte[] stateJson) {
+    App app = resources.apps().named(appName);
+    var content = new BoardContent(name, app, app.restore(stateJson), seq, publisher);
+    holder.replace(new BoardStateMachine(content, new DedupTable(), participant::onTurn));
+    history.startAt(seq);
+  }
+
   Answer onImport(BackupRequest.Import step) {
     Answer settled = RestoreUpload.settled(upload, !holder.isEmpty(), step);
     if (settled != null) {

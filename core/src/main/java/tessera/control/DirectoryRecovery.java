@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import tessera.api.Command.Survey.RollCall;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -128,10 +129,13 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     return offer.servers().isEmpty() && offer.boards().isEmpty() && offer.graves().isEmpty();
   }
 
-  private boolean hasOfferedAll(int era) {
+  private boolean hasOfferedAll(RollCall rollCall) {
+    if (mirror.directory().eraNumber() < rollCall.era()) {
+      directory.onMovedTo(rollCall.directory());
+      return false;
+    }
     noteChanged();
-    return mirror.directory().eraNumber() >= era
-        && !(hasUndecidedReplica && clock.nanos() < endNanos)
+    return !(hasUndecidedReplica && clock.nanos() < endNanos)
         && isEmpty(lost.nextOffer(mirror.directory()));
   }
 
@@ -140,7 +144,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     List<ServerId> awaited = awaitedIn(copy);
     if (!awaited.isEmpty() && clock.nanos() >= nextRollCallNanos) {
       nextRollCallNanos = Clock.NEVER;
-      fleetSurvey.findRecovered(awaited, era, ROLL_CALL_MILLIS, found -> onRollCall(era, found));
+      var rollCall = new RollCall(era, copy.roster().servers());
+      fleetSurvey.findRecovered(
+          awaited, rollCall, ROLL_CALL_MILLIS, found -> onRollCall(era, found));
     }
     if (clock.nanos() < endNanos) {
       timer.setWithin(endNanos - clock.nanos());

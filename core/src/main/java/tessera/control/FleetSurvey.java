@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Command.Survey.RollCall;
 import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -55,7 +55,7 @@ public final class FleetSurvey {
   private final Router router;
   private final AddressDistributor addresses;
   private final TimeoutQueue deadlines;
-  private IntPredicate hasOfferedAll = era -> false;
+  private Predicate<RollCall> hasOfferedAll = unused -> false;
 
   public FleetSurvey(
       ServerId self,
@@ -95,17 +95,20 @@ public final class FleetSurvey {
   }
 
   /** Sets the test by which this server answers {@link #findRecovered}. */
-  void answerForRecovery(IntPredicate hasOfferedAll) {
+  void answerForRecovery(Predicate<RollCall> hasOfferedAll) {
     this.hasOfferedAll = hasOfferedAll;
   }
 
-  /** Finds those servers that have offered the directory all that it lost before the era. */
+  /** Finds those servers that have offered the directory all that it has lost. */
   void findRecovered(
-      List<ServerId> servers, int era, long timeoutMillis, Consumer<List<ServerId>> done) {
+      List<ServerId> servers,
+      RollCall rollCall,
+      long timeoutMillis,
+      Consumer<List<ServerId>> done) {
     // Without a subject, each server would list its unhealthy replicas.
     var subjects = List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE));
     gather(
-        new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers), era),
+        new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers), rollCall),
         findings -> done.accept(findings.vitals().stream().map(Report.Vitals::server).toList()));
   }
 
@@ -232,7 +235,7 @@ public final class FleetSurvey {
         delegate(others.subList(from, Math.min(others.size(), from + share)));
       }
       if (others.size() < survey.servers().size()
-          && (survey.era() == 0 || hasOfferedAll.test(survey.era()))) {
+          && (survey.rollCall() == null || hasOfferedAll.test(survey.rollCall()))) {
         add(statusReporter.examine(survey.subjects()));
       }
       endShare();
@@ -280,7 +283,7 @@ public final class FleetSurvey {
     private Command.Survey surveyOf(List<ServerId> share) {
       long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
       return new Command.Survey(
-          share, survey.subjects(), timeoutMillis, sitesOf(share), survey.era());
+          share, survey.subjects(), timeoutMillis, sitesOf(share), survey.rollCall());
     }
 
     private List<Report.Site> sitesOf(List<ServerId> servers) {

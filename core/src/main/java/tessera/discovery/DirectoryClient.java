@@ -16,6 +16,7 @@ import tessera.api.Request;
 import tessera.base.Counter;
 import tessera.base.Member;
 import tessera.base.Metrics;
+import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
@@ -87,6 +88,7 @@ public final class DirectoryClient {
   private final TimeoutQueue deadlines;
   private final Clock clock;
   private final Counter requests;
+  private final MirrorSubscriber mirrorSubscriber;
   private final Clock.Timer lagTimer;
   private final Set<CatchUp> catchUps = new LinkedHashSet<>();
   private final TreeSet<Long> openEdits = new TreeSet<>();
@@ -108,6 +110,7 @@ public final class DirectoryClient {
     this.clock = clock;
     this.requests =
         metrics.counter("directory_requests_total", "Edits and barriers sent to the directory.");
+    this.mirrorSubscriber = mirrorSubscriber;
     this.lagTimer = clock.timer(mirrorSubscriber::onLagging);
     mirror.addListener(
         new DirectoryMirror.Listener() {
@@ -142,6 +145,11 @@ public final class DirectoryClient {
           openEdits.remove(n);
           answer.accept(outcome);
         });
+  }
+
+  /** Notes where the directory is said to be, in an era that the mirror has yet to reach. */
+  public void onMovedTo(List<ServerId> servers) {
+    mirrorSubscriber.onMovedTo(servers);
   }
 
   /**

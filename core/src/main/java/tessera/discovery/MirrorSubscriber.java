@@ -81,6 +81,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   /** The sources that a seed has named for an empty mirror, and that have not failed yet. */
   private final List<Route> introduced = new ArrayList<>();
 
+  /** Where the directory is said to be in a later era than the mirror's, until that begins here. */
+  private List<ServerId> movedTo = List.of();
+
   public MirrorSubscriber(
       ServerId self,
       SeedList seeds,
@@ -152,6 +155,17 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     if (watched != null && !watched.group().equals(DirectoryApp.GROUP)) {
       avoid(watched);
     }
+  }
+
+  /** A directory that was rebuilt from a mirror is on no server that other mirrors list for it. */
+  void onMovedTo(List<ServerId> servers) {
+    movedTo = servers.stream().filter(server -> !server.equals(self)).toList();
+    chooser.setWithin(RETRY_NANOS);
+  }
+
+  @Override
+  public void onEraBegun(Directory former) {
+    movedTo = List.of();
   }
 
   @Override
@@ -276,6 +290,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
    * keepers.
    */
   private List<ServerId> fallbacks(boolean isKeeper) {
+    if (!movedTo.isEmpty() && failuresWithoutProgress % 3 != 2) {
+      return movedTo;
+    }
     var otherSeeds = new ArrayList<>(seeds.answered().servers());
     otherSeeds.remove(self);
     List<ServerId> known = route().roster().servers();

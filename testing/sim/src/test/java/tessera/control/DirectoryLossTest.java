@@ -342,6 +342,36 @@ class DirectoryLossTest extends FleetScenario {
     fleet.settle();
   }
 
+  /** The checkers expect a survivor with a replica, so this scenario checks for itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDirectoryWithNoReplicaLeftIsRebuiltFromAMirror(boolean doSeedsReturnFirst) {
+    fleet = SimulatedFleet.unchecked(14, FleetLayout.of(7));
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
+    fleet.runFor(MOMENT);
+    fleet.isolate(G);
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.runFor(MOMENT);
+    fleet.wipe(A, B, C);
+    fleet.network().heal();
+    if (doSeedsReturnFirst) {
+      fleet.restart(A, B, C);
+    }
+    fleet.runFor(RECOVERY);
+
+    order(new Command.AcceptLoss(List.of(A, B, C), DirectoryApp.NAME, true), G);
+    fleet.runFor(RECOVERY);
+
+    assertThat(seqOf("rotterdam", G)).isOne();
+    assertThat(ask(creationOf("hamburg", E, F, G), D)).isEqualTo(new Answer.Created(true));
+    await(() -> fleet.directory().roster().size() == 3);
+    fleet.restart(A, B, C, D, E, F, G);
+    fleet.runFor(RECOVERY);
+    assertThat(boardNames()).containsExactly("hamburg", "rotterdam");
+    assertThat(seqOf("rotterdam", D)).isOne();
+  }
+
   private void beginWithoutC(long seed, int servers, int keepers) {
     begin(seed, servers, keepers);
     stopC();
