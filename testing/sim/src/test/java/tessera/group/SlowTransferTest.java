@@ -74,8 +74,13 @@ class SlowTransferTest extends GroupScenario {
     for (int i = 0; i < 300; i++) {
       confirmVia(D, book("c" + i, "B1", 10L * i, 10L * i + 5), annotate("c" + i, 4_000));
     }
+    // A donor whose state is unconfirmed would send its last checkpoint, which may be smaller.
+    fleet.runUntil(() -> board.hasSequencer(D));
+    fleet.runFor(AGES);
+    confirmVia(D);
     fleet.runFor(AGES);
     fleet.wipe(F);
+    network.cut(D, F);
     network.narrow(F, 20_000);
     fleet.restart(F);
     fleet.runUntil(() -> heldByDonors() > 1 << 20);
