@@ -67,6 +67,7 @@ public final class DivergenceDetector {
   private long ownRequestSeq;
   private long nextRequestNanos;
   private long retryNanos;
+  private long retryView;
   private long uncomparedSinceNanos = Clock.NEVER;
   private long mismatchPosition;
   private long changedPosition;
@@ -215,6 +216,12 @@ public final class DivergenceDetector {
    * the comparison before it, whose votes may only be slow, so the wait doubles until one succeeds.
    */
   void requestComparison() {
+    if (retryView != groupLog.deliveredViewNumber()) {
+      // A new member may be the voter that was missing.
+      retryView = groupLog.deliveredViewNumber();
+      retryNanos = 0;
+      nextRequestNanos = Math.min(nextRequestNanos, trigger.nowNanos() + COMPARISON_RETRY_NANOS);
+    }
     if (pendingMulticasts.find(ownRequestSeq) == null && trigger.isPast(nextRequestNanos)) {
       retryNanos = Math.min(Math.max(2 * retryNanos, COMPARISON_RETRY_NANOS), MAX_RETRY_NANOS);
       nextRequestNanos = trigger.nowNanos() + retryNanos;
