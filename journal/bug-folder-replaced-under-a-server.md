@@ -15,9 +15,11 @@ servers went on writing to the hidden files. Every check was healthy. After the 
 same file after the sync. A segment is created or deleted only in the locked folder, and all files are checked twice a second, so that an idle
 server notices too. On a mismatch the server stops, as after a failed sync. That also covers a folder that is moved, emptied or lazily unmounted.
 
+A server that then starts on its former folder has an old disk. Since each admission of a new copy is logged, a member that saw the other folder does not count that disk.
+
 ## Test
 
-`ReplacedFolderTest`.
+`ReplacedFolderTest`, and `FormerFolderTest` for two servers that return to their former folders together.
 
 ## Cost
 

@@ -308,6 +308,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return new ServerRules(this, loads).assign(assign);
     } else if (change instanceof DirectoryChange.Testify testify) {
       return new ServerRules(this, loads).testify(testify);
+    } else if (change instanceof DirectoryChange.ReportRoom report) {
+      return new ServerRules(this, loads).reportRoom(report);
     } else if (change instanceof DirectoryChange.Adopt adopt) {
       return recoveryRules().adopt(adopt);
     } else if (change instanceof DirectoryChange.EndRecovery end) {

@@ -1,5 +1,7 @@
 package tessera.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
 /**
@@ -10,8 +12,16 @@ import tessera.base.ServerId;
  * @param cell the set of servers that it may share boards with, or {@link #NONE} unless it is
  *     active
  * @param isDown whether a neighbour has reported it down, and it has not refuted that since
+ * @param isFull true if it has reported its disk full. It is otherwise left out, so that older data
+ *     keeps its hash
  */
-public record FleetPosition(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
+public record FleetPosition(
+    ServerEntry server,
+    int number,
+    int cell,
+    Duty duty,
+    boolean isDown,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFull) {
   public static final int NONE = -1;
 
   /**
@@ -22,6 +32,10 @@ public record FleetPosition(ServerEntry server, int number, int cell, Duty duty,
     if (number < NONE || number >= ServerRules.MAX_SERVERS) {
       throw new IllegalArgumentException("a seat's number is out of range");
     }
+  }
+
+  public FleetPosition(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
+    this(server, number, cell, duty, isDown, null);
   }
 
   /** What the operator wants of a server. */
@@ -44,11 +58,19 @@ public record FleetPosition(ServerEntry server, int number, int cell, Duty duty,
     return duty == Duty.ACTIVE;
   }
 
+  public boolean hasRoom() {
+    return !Boolean.TRUE.equals(isFull);
+  }
+
   FleetPosition inCell(int other) {
-    return new FleetPosition(server, number, other, duty, isDown);
+    return new FleetPosition(server, number, other, duty, isDown, isFull);
   }
 
   FleetPosition withDown(boolean down) {
-    return new FleetPosition(server, number, cell, duty, down);
+    return new FleetPosition(server, number, cell, duty, down, isFull);
+  }
+
+  FleetPosition withRoom(boolean room) {
+    return new FleetPosition(server, number, cell, duty, isDown, room ? null : true);
   }
 }

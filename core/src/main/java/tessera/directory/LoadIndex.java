@@ -22,6 +22,7 @@ final class LoadIndex {
     final ServerId id;
     String zone = "";
     boolean isDown;
+    boolean isFull;
 
     /** Null unless the server is active. */
     @Nullable Cell cell;
@@ -46,6 +47,11 @@ final class LoadIndex {
 
     private Load(ServerId id) {
       this.id = id;
+    }
+
+    /** Whether the server could take in one more replica now. */
+    boolean canReceive() {
+      return !isDown && !isFull;
     }
 
     /** Returns how many neighbours the server would have if it shared a board with all of these. */
@@ -125,6 +131,7 @@ final class LoadIndex {
     Load load = of(position.id());
     load.zone = position.server().zone();
     load.isDown = position.isDown();
+    load.isFull = !position.hasRoom();
     if (load.cell != null) {
       change(load.cell, -load.replicas, cell -> cell.members.remove(load.id));
       active--;

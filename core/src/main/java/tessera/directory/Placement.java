@@ -17,7 +17,8 @@ import tessera.group.api.Roster;
 
 /**
  * Chooses a new board's roster. It uses the cell of the board's affinity, or else the least loaded
- * cell. Within the cell it prefers servers that are up, then distinct zones, then low load.
+ * cell. Within the cell it prefers servers that are up and have room, then distinct zones, then low
+ * load.
  *
  * <p>Placement runs inside the directory's state machine, so a burst of new boards is spread
  * according to the current load. If each server chose from its own mirror, all would pick the same
@@ -76,7 +77,7 @@ final class Placement {
     if (!settings.pinned().isEmpty()) {
       return new Roster(settings.pinned());
     }
-    Predicate<Load> isUp = load -> !load.isDown && !down.contains(load.id);
+    Predicate<Load> isUp = load -> load.canReceive() && !down.contains(load.id);
     List<Cell> cells = cellsFor(settings.affinity());
     RosterBuilder best = null;
     for (Cell cell : cells) {

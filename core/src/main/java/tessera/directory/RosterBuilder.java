@@ -71,12 +71,13 @@ final class RosterBuilder {
   }
 
   /**
-   * Shrinks the roster to this size, dropping first the servers that are down and then those in the
-   * fullest zone.
+   * Shrinks the roster to this size, dropping first the servers that are down or full, and then
+   * those in the fullest zone.
    */
   RosterBuilder trim(int size) {
     Comparator<Load> worst =
         Comparator.<Load, Boolean>comparing(load -> load.isDown)
+            .thenComparing(load -> load.isFull)
             .thenComparingInt(this::inZoneOf)
             .thenComparingInt(load -> load.replicas);
     while (size() > size) {

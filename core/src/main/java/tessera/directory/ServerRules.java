@@ -19,7 +19,8 @@ record ServerRules(Directory directory, LoadIndex loads) {
       return ChangeRejection.STALE.because("another incarnation has registered since");
     }
     if (old != null) {
-      directory.put(new FleetPosition(server, old.number(), old.cell(), old.duty(), false));
+      directory.put(
+          new FleetPosition(server, old.number(), old.cell(), old.duty(), false, old.isFull()));
     } else if (directory.positions().size() < MAX_SERVERS || forgetOneRemoved()) {
       cellAssignment()
           .join(
@@ -46,6 +47,17 @@ record ServerRules(Directory directory, LoadIndex loads) {
     return Optional.empty();
   }
 
+  Optional<Rejection> reportRoom(DirectoryChange.ReportRoom report) {
+    FleetPosition position = directory.position(report.member().server());
+    if (position == null
+        || !position.server().member().equals(report.member())
+        || position.hasRoom() == report.hasRoom()) {
+      return ChangeRejection.STALE.because("that is known, or the server has restarted");
+    }
+    directory.put(position.withRoom(report.hasRoom()));
+    return Optional.empty();
+  }
+
   Optional<Rejection> assign(DirectoryChange.Assign assign) {
     FleetPosition old = directory.position(assign.server());
     if (old == null) {
@@ -61,7 +73,8 @@ record ServerRules(Directory directory, LoadIndex loads) {
               ? FleetPosition.NONE
               : old.number() == FleetPosition.NONE ? directory.freeNumber() : old.number();
       var position =
-          new FleetPosition(old.server(), number, FleetPosition.NONE, assign.duty(), old.isDown());
+          new FleetPosition(
+              old.server(), number, FleetPosition.NONE, assign.duty(), old.isDown(), old.isFull());
       if (position.isActive()) {
         cellAssignment().join(position);
       } else {
@@ -79,7 +92,9 @@ record ServerRules(Directory directory, LoadIndex loads) {
     ServerId leaver = assign.server();
     var liveServers = new LiveServers(directory, assign.down());
     List<ServerId> others =
-        liveServers.available().stream().filter(id -> !id.equals(leaver)).toList();
+        liveServers.available().stream()
+            .filter(id -> !id.equals(leaver) && !loads.of(id).isFull)
+            .toList();
     for (BoardEntry board : directory.boards()) {
       if (!board.involved().contains(leaver)) {
         // The board may be growing or moving off another server, and may need this one.

@@ -121,6 +121,10 @@ public final class SegmentedLog implements Log {
     return !isExhausted() && !segments.isOutrun();
   }
 
+  public boolean isDiskFull() {
+    return segments.isFull();
+  }
+
   @Override
   public boolean isExhausted() {
     return segments.isFull() || writer.backlogBytes() > settings.backlogBytes();
