@@ -197,7 +197,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     Board replica = boards.get(group);
     if (replica != null
         && replica.isCreated()
-        && (replica.seq() > 0 || replica.group().status() == Group.Status.MEMBER)) {
+        && (replica.hasAppliedEdits() || replica.group().status() == Group.Status.MEMBER)) {
       Roster roster = replica.group().roster();
       int size =
           Math.max(

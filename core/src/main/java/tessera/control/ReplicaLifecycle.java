@@ -158,7 +158,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
           deleted.add(id, mirror.seq());
         }
         // An abandoned group never accepted an edit, so if this one has, the mirror is wrong.
-        if (replica == null || replica.seq() == 0 || directory.wasDeleted(id)) {
+        if (replica == null || !replica.hasAppliedEdits() || directory.wasDeleted(id)) {
           groups.dissolve(id);
         }
       } else if (replica != null) {

@@ -134,7 +134,7 @@ public final class BoardResolver {
     }
     Board replica =
         group == null || mirror.directory().wasDeleted(group) ? null : boards.get(group);
-    return replica != null && replica.seq() > 0
+    return replica != null && replica.hasAppliedEdits()
         ? new Route(name, replica.group().id(), replica.group().roster())
         : null;
   }

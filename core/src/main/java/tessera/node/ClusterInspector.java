@@ -227,7 +227,7 @@ final class ClusterInspector {
    * incomplete founding may be abandoned, and the name given to another group with different views.
    */
   private static Group.Status statusOf(Board replica, @Nullable BoardEntry board) {
-    boolean isFounded = replica.seq() > 0 || (board != null && board.founding() == null);
+    boolean isFounded = replica.hasAppliedEdits() || (board != null && board.founding() == null);
     return replica.isCreated() && isFounded ? replica.group().status() : Group.Status.CATCHING_UP;
   }
 

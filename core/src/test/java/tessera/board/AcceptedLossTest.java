@@ -76,6 +76,15 @@ final class AcceptedLossTest {
   }
 
   @Test
+  void aJumpDoesNotMakeAGroupLookFounded() {
+    acceptLoss();
+    assertThat(north.board.hasAppliedEdits()).isFalse();
+
+    north.applyEdits(1, "1");
+    assertThat(north.board.hasAppliedEdits()).isTrue();
+  }
+
+  @Test
   void aLossInAnOldLogIsReplayedWithoutAJump() {
     north.applyEdits(2, "1");
     north.decree();
