@@ -27,6 +27,7 @@ Some 20 bytes in the roster of a board on which an operator has intervened (disk
 ## What is left
 
 If the two servers' clocks differ by more than the time between the two commands, the earlier choice prevails.
+A replica of the later chain that returns without a quorum neither prevails nor yields. Its server must be wiped.
 
 Servers that were declared lost, and are a quorum behind a partition, still confirm edits. They see exactly what they would see had no command been given, and then they must work.
 When both sides have confirmed edits, no single order has them all. The other side's edits are only in the copies that are set aside.
