@@ -13,6 +13,7 @@ Peers dropped a retired incarnation's hellos in silence. It thus had no session 
 Every answer to a hello, a refusal too, says which incarnation the answering server's mirror lists under the greeter's name, with the mirror's era and `seq` (`NameRegistry`).
 A registered process stops if that is another incarnation at a higher `seq` than its own mirror's. The statement is a fact about the directory's history, so a delayed or replayed
 hello cannot stop the rightful process, and neither can a stale mirror. A later era counts only if the peer also refuses the process, since it may merely have lost the registration.
+If the successor has taken over the advertised address too, the refusal goes to the hello's source address.
 
 The new random fault found a sibling. If the old process greets a peer that has not yet heard of the registration, while the successor is out of that peer's reach for a second,
 the peer retires the *successor*, and the link stayed down until one of them restarted. Now a process that is refused by a peer which lists it begins a new session with new keys (`Hello.alias`).
@@ -21,6 +22,7 @@ Messages may have been lost with the first session, so both ends leave the views
 ## Test
 
 `ReplacedServerTest`: the three tests in which the first process stops, does not displace its successor, or has displaced it.
+`HandshakeTest.anIncarnationWhoseAddressWentToItsSuccessorIsRefusedWhereItsHelloCameFrom`.
 
 ## Cost
 

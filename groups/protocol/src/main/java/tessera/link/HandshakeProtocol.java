@@ -112,7 +112,7 @@ final class HandshakeProtocol {
         endpoint.metrics.count(DropReason.MALFORMED);
         return;
       }
-      onHello(hello);
+      onHello(hello, from);
     }
   }
 
@@ -143,7 +143,7 @@ final class HandshakeProtocol {
     }
   }
 
-  private void onHello(Hello hello) {
+  private void onHello(Hello hello, Address source) {
     Link link = linkTable.find(hello.sender().server());
     if (hello.sender().equals(endpoint.self)) {
       seeds.onOwnGreeting(hello.greeting());
@@ -162,11 +162,11 @@ final class HandshakeProtocol {
             hello.holder(),
             hello.refusal() == Refusal.NAME_TAKEN || hello.refusal() == Refusal.RETIRED);
       }
-      onClustersHello(hello, link);
+      onClustersHello(hello, link, source);
     }
   }
 
-  private void onClustersHello(Hello hello, @Nullable Link link) {
+  private void onClustersHello(Hello hello, @Nullable Link link, Address source) {
     if (hello.refusal() != Refusal.NONE) {
       // A refusal is never answered, or two servers could refuse each other for ever.
       nameTaken |= hello.refusal() == Refusal.NAME_TAKEN && answersUs(hello);
@@ -177,13 +177,26 @@ final class HandshakeProtocol {
         link.renew(hello.alias(), hello.advertised());
       }
     } else if (link != null && link.hasRetired(hello.alias())) {
-      endpoint.metrics.count(DropReason.SUPERSEDED);
-      boolean isTaken = judgeRival(hello, link) == DuplicateNameDetector.Decision.NAME_TAKEN;
-      refuse(hello, isTaken ? Refusal.NAME_TAKEN : Refusal.RETIRED);
+      onRetiredHello(hello, link, source);
     } else if (link == null && linkTable.isFull()) {
       endpoint.metrics.count(DropReason.TOO_MANY_PEERS);
     } else if (isClusterAcceptable(hello) && (link == null || mayHaveName(hello, link))) {
       onPeersHello(hello, link);
+    }
+  }
+
+  private void onRetiredHello(Hello hello, Link link, Address source) {
+    endpoint.metrics.count(DropReason.SUPERSEDED);
+    if (hello.advertised().equals(link.address()) && !source.equals(hello.advertised())) {
+      // The successor has taken over the advertised address too, as with a host name that was
+      // moved.
+      Holder holder = names.holderOf(hello.sender().server());
+      Hello refusal =
+          hello(0, 0, hello.toEcho(), false, Refusal.RETIRED, link.renewals().own(), holder);
+      endpoint.reply(source, keys.sign(refusal.toDatagram()));
+    } else {
+      boolean isTaken = judgeRival(hello, link) == DuplicateNameDetector.Decision.NAME_TAKEN;
+      refuse(hello, isTaken ? Refusal.NAME_TAKEN : Refusal.RETIRED);
     }
   }
 

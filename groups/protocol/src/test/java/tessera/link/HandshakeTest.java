@@ -144,6 +144,26 @@ final class HandshakeTest {
   }
 
   @Test
+  void anIncarnationWhoseAddressWentToItsSuccessorIsRefusedWhereItsHelloCameFrom() {
+    deliver(b, a);
+    Datagram hello =
+        network.sent.stream()
+            .filter(sent -> sent.isFrom(b) && sent.bytes()[1] == DatagramHeader.HELLO)
+            .findFirst()
+            .orElseThrow();
+    deliver(network.start("b"), a);
+    var oldMachine = new Address("old-machine", 7400);
+
+    network.inject(new Datagram(oldMachine, a.address, hello.bytes()));
+    network.runMillis(10);
+
+    assertThat(network.sent)
+        .filteredOn(sent -> sent.to().equals(oldMachine))
+        .singleElement()
+        .returns(Hello.Refusal.RETIRED, sent -> Hello.read(sent.bytes()).refusal());
+  }
+
+  @Test
   void aSecondServerWithTheNameOfOneThatRunsIsTurnedAway() {
     deliver(b, a);
     TestServer twin = network.start("b", new Address("twin", 1), SECRET);
