@@ -42,31 +42,44 @@ final class CommandOutputTest {
     try (var cluster = new ProcessCluster(dir, 3)) {
       cluster.found();
       ProcessCluster.Server s1 = cluster.server("s1");
-      s1.http.insist("PUT", "/v1/boards/north", "{'app': 'json', 'init': ['Kaj Å']}");
+      createAndAwait(s1, "north");
       s1.http.insist("DELETE", "/v1/boards/north", "");
       Await.until(
-          "the replica is set aside",
-          () -> !s1.http.insist("GET", "/v1/replicas", "").text().contains("north"));
+          "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
       // This board is logged after the erasure, which is therefore on the disk too.
-      s1.http.insist("PUT", "/v1/boards/south", "{'app': 'json', 'init': []}");
-      Await.until(
-          "the later board is logged",
-          () ->
-              s1.http
-                  .get("/v1/replicas")
-                  .json()
-                  .path("replicas")
-                  .valueStream()
-                  .anyMatch(
-                      it ->
-                          it.path("board").asString().equals("south")
-                              && it.path("status").asString().equals("member")));
+      createAndAwait(s1, "south");
       s1.kill();
 
       try (var salvage = shell("LC_ALL=C $0 salvage --copy 1 --data " + s1.data)) {
         assertThat(salvage.exitCode()).isZero();
         assertThat(salvage.out()).contains("Kaj Å");
       }
+    }
+  }
+
+  /** Makes a board, and waits until the server has logged its first edit. */
+  private static void createAndAwait(ProcessCluster.Server server, String board) throws Exception {
+    server.http.insist("PUT", "/v1/boards/" + board, "{'app': 'json', 'init': ['Kaj Å']}");
+    String edit =
+        "{'client': '%s', 'n': 1, 'boards': {'%s': [{'op': 'add', 'path': '/-', 'value': 1}]}}";
+    server.http.insist("POST", "/v1/edits", edit.formatted(board, board));
+    Await.until(
+        "it has applied an edit of " + board,
+        () ->
+            server
+                .http
+                .get("/v1/replicas")
+                .json()
+                .path("replicas")
+                .valueStream()
+                .anyMatch(
+                    it ->
+                        it.path("board").asString().equals(board) && it.path("seq").asLong() == 1));
+    // A majority may have confirmed the edit without this server, whose log is then a sync behind.
+    long syncs = server.http.metric("tessera_log_syncs_total");
+    for (int n = 2; server.http.metric("tessera_log_syncs_total") < syncs + 2; n++) {
+      server.http.insist(
+          "POST", "/v1/edits", edit.formatted(board, board).replace("'n': 1", "'n': " + n));
     }
   }
 

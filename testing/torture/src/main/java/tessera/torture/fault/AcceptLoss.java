@@ -93,6 +93,8 @@ final class AcceptLoss {
         recorder.now() + SideCluster.TIMEOUT,
         () -> side.client.get(server, "/v1/replicas"),
         held -> held.is("ok") && !held.answer().findValuesAsString("board").contains(board));
+    // The list changes before the log does. A kill in between only puts the erasure off.
+    Thread.sleep(PHASE_MS);
     side.server(server).kill();
     long from = recorder.now();
     Exchange copy;
