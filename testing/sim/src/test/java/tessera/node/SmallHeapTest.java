@@ -7,6 +7,7 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -55,6 +56,22 @@ class SmallHeapTest {
     fleet.runFor(Duration.ofMinutes(12));
 
     assertThat(fleet.server(C).metric("outcome_bytes")).isLessThan(bytes - 20_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member that is gone does not limit its boards' growth",
+      withExceptions = AssertionError.class)
+  void aBoardDoesNotOutgrowTheHeapOfAMemberThatIsDown() {
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    fleet.crash(C);
+    fleet.runFor(Duration.ofMinutes(1));
+    grow(north, 250);
+
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(fleet.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES);
   }
 
   /** Books large calls until one is not confirmed, and returns the last. */
