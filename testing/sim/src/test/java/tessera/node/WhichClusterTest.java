@@ -6,16 +6,22 @@ import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
 import static tessera.node.Machines.NOWHERE;
 import static tessera.node.Machines.name;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.backup.BackupArchive;
+import tessera.backup.BackupManifest;
 import tessera.discovery.ClusterIds;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedOperator;
 
 /** Tests that a board has one cluster, and that every server finds it or stops. */
 final class WhichClusterTest {
@@ -222,6 +228,47 @@ final class WhichClusterTest {
 
     assertThat(machines.get(4).node.directory().roster().servers())
         .containsExactly(name(1), name(2), name(3));
+  }
+
+  @Test
+  void aBackupSaysWhichClusterItIsFrom() {
+    SimulatedFleet fleet = SimulatedFleet.withSeed(1);
+    fleet.foundCluster();
+    var operator = new SimulatedOperator(fleet, 1_000);
+    var archives = new ArrayList<BackupArchive>();
+
+    operator.backUp(operator, 1, archives::add);
+    fleet.runUntil(() -> !archives.isEmpty());
+
+    assertThat(BackupManifest.fromBytes(archives.get(0).manifest().toBytes()).cluster())
+        .isEqualTo(fleet.server(SimulatedFleet.A).directory().cluster());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "wiped seeds that hear from nobody cannot be told from new ones",
+      withExceptions = AssertionError.class)
+  void initChangesNothingOnWipedSeedsThatAreCutOff() {
+    foundSix();
+    moveDirectoryOffSeeds(false);
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+
+    assertThat(machines.get(1).init()).isNotEqualTo(FOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one seed must be enough to join, and a wrong one looks like a right one",
+      withExceptions = AssertionError.class)
+  void anEmptyServerDoesNotServeTheClusterOfItsOneWrongSeed() {
+    machines.startEmpty(List.of(4, 5, 6), 4, 5, 6);
+    machines.get(4).init();
+
+    machines.startEmpty(List.of(1, 2, 6), 7);
+    machines.runSeconds(10);
+
+    assertThat(machines.get(7).isReady()).isFalse();
   }
 
   /** The seeds hold the directory, and the other three hold north. */
