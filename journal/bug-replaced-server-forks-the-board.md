@@ -35,7 +35,7 @@ A process is now admitted only once its promise has reached every rival's admiss
 ## Test
 
 `ReplacedServerTest` and `AdmissionsTest`; the model `testing/spec/two-processes.pml`, whose variant `TRUST_REPLACED` is the old rule;
-and the random faults `REPLACEMENT` and `WAKING`, in one seed of seven. The planted bug `trust-replaced-process` is the old rule too.
+and the random faults `REPLACEMENT` and `WAKING`, which fork a board under the old rule in 4 of the first 100 seeds that may have them.
 
 ## Cost
 
@@ -44,6 +44,9 @@ There is no further round trip. A server with an empty disk that joins a stalled
 
 ## What is left
 
+- The random faults are off unless `tessera.replacements` is set. About 2,000 seeds have run with them, and none broke the order or lost an edit. One, seed 2606 at the time, ended with a board that waited for the operator.
+  A peer that had been cut off with the first process admitted it again just after it was switched off, so the successor counted as lost, and that peer was then wiped.
+  `Replacements.ambush` assumes that the first process cannot be taken back, which is untrue while the peer has not noticed its death. It should count that server's disk as bad until the successor is flushed again.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one.
 - If a server's disk is wiped twice within one view change, a late proposal may still discount the newer log. That log then counts as lost until its next flush, which is safe.
 - After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).

@@ -89,6 +89,9 @@ final class InstalledRosters implements Observer {
    */
   private final Map<Holder, Integer> declaredLostIn = new HashMap<>();
 
+  /** What replaced machines have synced. It is lost with them, and no successor can erase it. */
+  private final Map<ServerId, List<byte[]>> replacedWrites = new HashMap<>();
+
   private final Map<ServerId, Integer> replaced = new HashMap<>();
   private final ReferenceHistory reference;
 
@@ -99,6 +102,11 @@ final class InstalledRosters implements Observer {
   @Override
   public void onSynced(ServerId server, byte[] bytes) {
     writesOf(server).add(bytes);
+  }
+
+  @Override
+  public void onSyncedByReplaced(ServerId server, byte[] bytes) {
+    replacedWrites.computeIfAbsent(server, unused -> new ArrayList<>()).add(bytes);
   }
 
   @Override
@@ -304,7 +312,8 @@ final class InstalledRosters implements Observer {
    */
   private boolean hasKeptItsWord(Holder holder, View view) {
     var record = new LoggedView(holder.group(), view);
-    return hadKeptItsWord(holder, record, writesOf(holder.server()).size());
+    return hadKeptItsWord(holder, record, writesOf(holder.server()).size())
+        || replacedWrites.getOrDefault(holder.server(), List.of()).stream().anyMatch(record::isIn);
   }
 
   private boolean hadKeptItsWord(Holder holder, LoggedView record, int writesBefore) {

@@ -134,6 +134,11 @@ public interface Observer {
   /** The bytes are durable: they were synced, or recovery has found them. */
   default void onSynced(ServerId server, byte[] bytes) {}
 
+  /** Like {@link #onSynced}, on a machine that has been replaced. */
+  default void onSyncedByReplaced(ServerId server, byte[] bytes) {
+    onSynced(server, bytes);
+  }
+
   /** A client has named and stamped an edit, though its first attempt may reach no server. */
   default void onEditMade(Tag edit) {}
 

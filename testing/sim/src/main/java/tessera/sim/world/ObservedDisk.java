@@ -19,6 +19,7 @@ final class ObservedDisk implements Disk {
   private final Consumer<Runnable> inbox;
   private int changesUnderWay;
   private boolean isRecovering = true;
+  private boolean isReplaced;
 
   ObservedDisk(World world, ServerId server, Disk disk, Consumer<Runnable> inbox) {
     this.world = world;
@@ -33,6 +34,10 @@ final class ObservedDisk implements Disk {
    */
   void onRecovered() {
     isRecovering = false;
+  }
+
+  void onReplaced() {
+    isReplaced = true;
   }
 
   boolean isIdle() {
@@ -83,7 +88,11 @@ final class ObservedDisk implements Disk {
         offset,
         bytes,
         () -> {
-          world.tell(observer -> observer.onSynced(server, bytes));
+          if (isReplaced) {
+            world.tell(observer -> observer.onSyncedByReplaced(server, bytes));
+          } else {
+            world.tell(observer -> observer.onSynced(server, bytes));
+          }
           finish(synced);
         });
   }

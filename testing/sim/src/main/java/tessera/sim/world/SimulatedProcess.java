@@ -194,6 +194,7 @@ final class SimulatedProcess {
   /** Hands the process to the object that stands for its machine once its server is replaced. */
   void leaveBehindOn(SimulatedServer former) {
     server = former;
+    disk.onReplaced();
   }
 
   void end() {

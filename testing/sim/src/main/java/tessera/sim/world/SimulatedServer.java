@@ -30,6 +30,8 @@ import tessera.sim.check.Observer;
  * {@link #replace replaced}, this object stands for the new machine, and another for the old one.
  */
 public final class SimulatedServer {
+  private static final long SUPERVISOR_NANOS = 500 * MILLIS;
+
   private final World world;
   private final SimulatedNetwork network;
   private final boolean isReplaced;
@@ -44,6 +46,7 @@ public final class SimulatedServer {
   private long clockOffsetMillis;
   private boolean diskStalled;
   private boolean hasHadRival;
+  private boolean awaitsSupervisor;
   private @Nullable String lastWords;
 
   @SuppressWarnings(
@@ -133,9 +136,14 @@ public final class SimulatedServer {
     if (loser.equals(process)) {
       lastWords = why;
       crash();
-      if (!isReplaced) {
-        start();
-      }
+      awaitsSupervisor = !isReplaced;
+      world.after(
+          SUPERVISOR_NANOS,
+          () -> {
+            if (awaitsSupervisor) {
+              start();
+            }
+          });
     }
   }
 
@@ -186,6 +194,7 @@ public final class SimulatedServer {
 
   /** Cuts the power, if it is on: writes under way are dropped or torn. */
   public void crash() {
+    awaitsSupervisor = false;
     if (process == null) {
       return;
     }
