@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.board.machine.ForgottenEdits;
@@ -165,5 +166,34 @@ class ForgettingTest {
       }
       assertThat(board.tally()).isGreaterThan(1_000);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the times that nameless tombstones cover stay closed",
+      withExceptions = AssertionError.class)
+  void aNewEditIsAppliedAtATimeThatWrongClocksOnceGaveToManyClients() {
+    replica.leap(ofDays(1));
+    for (int client = 0; client < 3 * ForgottenEdits.NAMED; client++) {
+      replica.ask(replica.edit("client" + client, 1, 0, "1"));
+      replica.pass(ofSeconds(2));
+    }
+    replica.leap(ofDays(-1));
+    replica.pass(ofDays(1).minusMinutes(90));
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the hash that replicas compare covers only the state and its seq",
+      withExceptions = AssertionError.class)
+  void replicasThatRememberDifferentOutcomesHaveDifferentHashes() {
+    var other = ScriptedReplica.created();
+
+    replica.ask(replica.edit("ines", 1, 0, "1"));
+    other.ask(other.edit("omar", 1, 0, "1"));
+
+    assertThat(other.board.digest()).isNotEqualTo(replica.board.digest());
   }
 }

@@ -53,6 +53,10 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   volatile boolean full;
   volatile boolean busy;
   volatile long queueMillis;
+
+  /** Runs on the gateway's thread whenever that hands a request over. */
+  volatile Runnable onGatewayThread = () -> {};
+
   volatile boolean ready = true;
   volatile String host = "::1";
 
@@ -203,6 +207,7 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
 
   @Override
   public boolean offer(Consumer<Service> call) {
+    onGatewayThread.run();
     if (full) {
       return false;
     }

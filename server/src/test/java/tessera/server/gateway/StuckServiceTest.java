@@ -3,13 +3,16 @@ package tessera.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.server.gateway.FakeServer.DAY_MILLIS;
 
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.testing.Await;
@@ -17,7 +20,7 @@ import tessera.server.testing.Http;
 import tessera.server.testing.Socket;
 import tools.jackson.databind.JsonNode;
 
-/** The service's thread stays stuck until the test has its answers, so no test is timed. */
+/** The service's thread stays stuck until the test has its answers, so no passing test is timed. */
 final class StuckServiceTest {
   private static final String EDIT = "'client':'c','n':1,'boards':{'north':[]},'timeoutMs':1000}";
   private static final Reply CONFIRMED = new Reply(new Answer.Confirmed(Map.of("north", 1L)), null);
@@ -70,6 +73,34 @@ final class StuckServiceTest {
       assertThat(server.watchers).isEmpty();
       assertThat(admin.metric("tessera_gateway_in_flight_bytes")).isZero();
       Await.until("memory is freed", () -> admin.metric("tessera_gateway_unsent_bytes") == 0);
+    }
+  }
+
+  /** A busy machine can only make the answer later, so this fails on any machine. */
+  @Test
+  @ExpectedToFail(
+      value = "a request's timeout starts only when the gateway reads it",
+      withExceptions = AssertionError.class)
+  void theTimeThatARequestWaitsForTheGatewaysThreadCountsTowardsItsTimeout() throws Exception {
+    var starved = new CompletableFuture<Void>();
+    var resumed = new CompletableFuture<Void>();
+    server.behaviour = (request, reply) -> answerAndStick(reply);
+    try (var socket = Socket.to(server.planner(DAY_MILLIS))) {
+      server.onGatewayThread =
+          () -> {
+            starved.complete(null);
+            resumed.join();
+          };
+      socket.send("{'type':'edit','ref':1," + EDIT);
+      starved.join();
+      long sentNanos = System.nanoTime();
+      socket.send("{'type':'edit','ref':2," + EDIT);
+      Thread.sleep(900);
+      resumed.complete(null);
+
+      assertThat(List.of(socket.next(), socket.next())).hasSize(2);
+      assertThat(Duration.ofNanos(System.nanoTime() - sentNanos))
+          .isLessThan(Duration.ofMillis(1_500));
     }
   }
 

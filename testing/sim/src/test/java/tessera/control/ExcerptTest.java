@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -246,5 +247,20 @@ class ExcerptTest extends FleetScenario {
 
     await(() -> fleet.server(G).placement().hasNext());
     assertThat(fleet.server(G).placement().next()).containsOnlyKeys("north");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server turns to the seeds only after its keepers have failed for 8 to 16 s",
+      withExceptions = AssertionError.class)
+  void aServerWhoseKeepersAreOutOfReachIsReadyWithinFiveSeconds() {
+    begin(9, 7, 6, G);
+    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
+    Stream.of(D, E, F).forEach(keeper -> fleet.network().cut(G, keeper));
+
+    fleet.restart(G);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(fleet.server(G).service().isReady()).isTrue();
   }
 }

@@ -17,12 +17,15 @@ import static tessera.sim.world.RarePath.TOKENS_PASSED;
 import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
 
 /** Tests a server that answers heartbeats but cannot keep up, or has just resumed from a pause. */
 final class SlowServerTest extends GroupScenario {
@@ -243,6 +246,23 @@ final class SlowServerTest extends GroupScenario {
     assertThat(board.roster()).allMatch(member -> fleet.server(member).metric("slow") == 1);
 
     assertThat(answerTo(attemptVia(H))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server that is far behind refuses its clients' edits for as long as that lasts",
+      withExceptions = AssertionError.class)
+  void itDoesNotRefuseABoardThatHasItsMajorityForOverThreeSeconds() {
+    beginWithNarrow(D);
+    var attempts = new ArrayList<Submission>();
+
+    for (int i = 0; i < 8; i++) {
+      attempts.add(attemptVia(D));
+      keepBusy(ofMillis(500));
+    }
+
+    assertThat(attempts)
+        .anyMatch(edit -> !edit.isAnswered() || !(edit.lastAnswer() instanceof Answer.Refused));
   }
 
   private long resentBytes() {

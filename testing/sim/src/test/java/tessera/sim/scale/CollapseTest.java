@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.sim.world.ScenarioSeed;
 
 /**
@@ -91,6 +92,18 @@ class CollapseTest {
     assertThat(last.waiting()).as("the surge exceeds the capacity").isGreaterThan(5_000);
     assertThat(last.done() / last.seconds()).isGreaterThan(5_900);
     assertThat(Sample.percentileMillis(last.latencies().onQuietBoards(), 99)).isLessThan(2_500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "slow machines take many seconds to start, to read their logs and to form their views",
+      withExceptions = AssertionError.class)
+  void aFleetThatHasLostPowerIsReadyWithinFiveSecondsOfItsReturn() {
+    List<Sample> samples =
+        run("--scene power --servers 9 --pipelined --load 0.4 --fault-seconds 10 --seconds 5");
+
+    assertThat(last(samples).machines().ready()).isEqualTo(9);
   }
 
   private static List<Sample> run(String options) {
