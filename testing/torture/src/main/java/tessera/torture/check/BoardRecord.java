@@ -14,6 +14,7 @@ import tessera.torture.plan.Ops;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
+import tessera.torture.record.Time;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,6 +24,17 @@ import tools.jackson.databind.JsonNode;
 final class BoardRecord {
   /** A multi-board edit that some answer listed as pending. */
   record Hold(EditName name, long opsDigest) {}
+
+  /** An edit that a read or a snapshot listed as pending. */
+  record Listed(EditName name, Observation where) {}
+
+  /** A page of history that was served. */
+  record Page(String server, long sent, long after, boolean isEmpty) {
+    @Override
+    public String toString() {
+      return "[history after %d via %s, asked at %s]".formatted(after, server, Time.show(sent));
+    }
+  }
 
   /** The {@code seq} of each board in one answer to {@code POST /v1/reads}. */
   record Cut(String server, long sent, Map<String, Long> seqs) {}
@@ -39,6 +51,8 @@ final class BoardRecord {
   final List<Observation> observations = new ArrayList<>();
   final List<Cut> cuts = new ArrayList<>();
   final Map<Hold, String> holds = new LinkedHashMap<>();
+  final List<Listed> listed = new ArrayList<>();
+  final List<Page> pages = new ArrayList<>();
   final Map<String, Entry.Replica> lastReports = new HashMap<>();
 
   /** The reads of restored clusters, by the start time of the backup. */
@@ -159,6 +173,9 @@ final class BoardRecord {
         Promise.ANSWERS, whole, "lacks board, seq, view or pending: %s", observation)) {
       observations.add(observation);
       onPending(server, shown);
+      for (var hold : shown.path("pending")) {
+        listed.add(new Listed(EditName.shownIn(hold), observation));
+      }
     }
     return observation;
   }
@@ -175,6 +192,8 @@ final class BoardRecord {
       return;
     }
     var events = exchange.answer().path("events");
+    pages.add(
+        new Page(exchange.server().intern(), exchange.sent(), page.after(), events.isEmpty()));
     boolean asAsked = events.isArray() && events.size() <= page.limit();
     long seq = page.after();
     for (var event : events) {

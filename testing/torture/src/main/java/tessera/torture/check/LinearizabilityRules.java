@@ -1,6 +1,7 @@
 package tessera.torture.check;
 
 import static tessera.torture.check.Promise.FRESH_READS;
+import static tessera.torture.check.Promise.HISTORY_END;
 import static tessera.torture.check.Promise.REAL_TIME;
 
 import java.util.HashMap;
@@ -29,6 +30,12 @@ final class LinearizabilityRules {
       if (read.isFresh()) {
         var floor = known.before(read.sent());
         findings.require(FRESH_READS, read.seq() >= floor.seq(), "%s lacks %s", read, floor);
+      }
+    }
+    for (var page : board.pages) {
+      var floor = known.before(page.sent());
+      if (page.after() < floor.seq()) {
+        findings.require(HISTORY_END, !page.isEmpty(), "%s is empty in spite of %s", page, floor);
       }
     }
     // For each seq, the last-sent edit up to it. That seq cannot have existed before it was sent.

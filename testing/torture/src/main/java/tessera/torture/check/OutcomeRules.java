@@ -6,6 +6,7 @@ import static tessera.torture.check.Promise.EXACTLY_ONCE;
 import static tessera.torture.check.Promise.EXPIRY;
 import static tessera.torture.check.Promise.NO_EFFECT;
 import static tessera.torture.check.Promise.PENDING;
+import static tessera.torture.check.Promise.PENDING_TRUE;
 import static tessera.torture.check.Promise.REJECTIONS;
 
 import java.util.Comparator;
@@ -31,6 +32,7 @@ final class OutcomeRules {
     board.edits.values().forEach(outcomes::checkShed);
     outcomes.checkSurvival();
     outcomes.checkHolds();
+    board.listed.forEach(outcomes::checkUnapplied);
   }
 
   private void checkApplied(Slot slot) {
@@ -123,7 +125,19 @@ final class OutcomeRules {
     }
   }
 
-  /** A late duplicate may take a brief hold at any time, so only a hold's origin can be checked. */
+  private void checkUnapplied(BoardRecord.Listed listed) {
+    var slot = applied.get(listed.name());
+    if (slot != null) {
+      findings.require(
+          PENDING_TRUE,
+          slot.seq() > listed.where().seq(),
+          "%s lists as pending the applied %s",
+          listed.where(),
+          slot);
+    }
+  }
+
+  /** A late duplicate of a rejected edit may hold briefly at any time, so its origin is checked. */
   private void checkHolds() {
     long firstMove =
         board.edits.values().stream()

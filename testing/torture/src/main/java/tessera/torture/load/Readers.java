@@ -32,8 +32,29 @@ final class Readers {
       user.anyServer()
           .filter(clients::hasRoom)
           .ifPresent(
-              server -> history(server, board, after, clients.random.nextInt(1, 40), page -> {}));
+              server -> {
+                history(server, board, after, clients.random.nextInt(1, 40), page -> {});
+                if (roll >= 97) {
+                  readEndOfHistory(server, board);
+                }
+              });
     }
+  }
+
+  /**
+   * Asks a server for the history after the latest state that it has. Only there can a replica that
+   * is cut off take its own end for the history's.
+   */
+  private void readEndOfHistory(String server, Board board) {
+    read(
+        server,
+        board,
+        0,
+        read -> {
+          if (read.is("ok") && clients.hasRoom(server)) {
+            history(server, board, Json.number(read.answer(), "seq"), 1, page -> {});
+          }
+        });
   }
 
   void read(Board board, long atLeast, Runnable then) {

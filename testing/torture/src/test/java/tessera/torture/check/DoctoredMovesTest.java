@@ -3,6 +3,7 @@ package tessera.torture.check;
 import static tessera.torture.check.Promise.ATOMIC;
 import static tessera.torture.check.Promise.NO_CYCLE;
 import static tessera.torture.check.Promise.PENDING;
+import static tessera.torture.check.Promise.PENDING_TRUE;
 import static tessera.torture.check.Promise.WHOLE_MOVES;
 import static tessera.torture.check.SyntheticRecord.answer;
 import static tessera.torture.check.SyntheticRecord.json;
@@ -72,6 +73,22 @@ class DoctoredMovesTest extends DoctoredRecordFixture {
         .putArray("pending")
         .add(json("{'subject':'ines','client':'k','n':9,'ops':[]}"));
     caught(PENDING, "no multi-board edit under way");
+  }
+
+  @Test
+  void aHoldOfAMoveThatIsApplied() {
+    var move = s.booking(north, south);
+    s.confirm("s1", move);
+    north.listAsPending(north.read("s1"), move);
+    caught(PENDING_TRUE, "lists as pending the applied [seq 1");
+  }
+
+  @Test
+  void aSnapshotThatHoldsAMoveThatItContains() {
+    var move = s.booking(north, south);
+    s.confirm("s1", move);
+    north.listAsPending(north.tell(0, north.shown(1).put("type", "snapshot")), move);
+    caught(PENDING_TRUE, "[SNAPSHOT via s1");
   }
 
   @Test

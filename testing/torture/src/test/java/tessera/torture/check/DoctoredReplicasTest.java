@@ -6,6 +6,7 @@ import static tessera.torture.check.Promise.FOUNDING;
 import static tessera.torture.check.Promise.FRESH_READS;
 import static tessera.torture.check.Promise.HASH;
 import static tessera.torture.check.Promise.HISTORY;
+import static tessera.torture.check.Promise.HISTORY_END;
 import static tessera.torture.check.Promise.ONE_ORDER;
 import static tessera.torture.check.Promise.PLAN;
 import static tessera.torture.check.Promise.VIEWS;
@@ -163,6 +164,14 @@ class DoctoredReplicasTest extends DoctoredRecordFixture {
     deliver();
     north.page(0, 5, north.history.subList(1, 2));
     caught(HISTORY, "not up to 5 edits");
+  }
+
+  @Test
+  void historyThatEndsBeforeAConfirmedEdit() {
+    s.confirm("s1", s.booking(north));
+    s.confirm("s1", s.booking(north));
+    north.page(1, 5, List.of());
+    caught(HISTORY_END, "is empty in spite of seq 2");
   }
 
   @Test

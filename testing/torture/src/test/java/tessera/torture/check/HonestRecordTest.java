@@ -53,6 +53,7 @@ class HonestRecordTest {
     s.send("s2", s.booking(s.south), answer("rejected", "held"));
     s.north.apply(move);
     s.cut(2, 0);
+    s.south.listAsPending(s.south.read("s3", 0, 0), move);
     s.south.apply(move);
     s.north.read("s2");
     s.cut(3, 1);
@@ -109,6 +110,29 @@ class HonestRecordTest {
             .parse(svg)
             .getElementsByTagName("title");
     assertThat(tips.item(0).getTextContent()).startsWith("partition [[s3], [s1, s2, s4]]");
+  }
+
+  @Test
+  void anOldStateMayStillHoldAMoveThatHasBeenConfirmed() {
+    var move = s.booking(s.north, s.south);
+    s.confirm("s1", move);
+    s.south.listAsPending(s.south.read("s3", 0, 0), move);
+
+    assertThat(new Checker(s.write(folder), true).passed()).isTrue();
+  }
+
+  @Test
+  void historyMayEndBeforeAnEditThatIsNotYetConfirmed() {
+    var edit = s.booking(s.north);
+    Runnable meanwhile =
+        () -> {
+          s.north.apply(edit);
+          s.north.page(0, 5, List.of());
+        };
+    s.send("s1", edit, meanwhile, json("{'status':'confirmed','seqs':{'north':1}}"));
+    s.north.page(1, 5, List.of());
+
+    assertThat(new Checker(s.write(folder), true).passed()).isTrue();
   }
 
   @Test

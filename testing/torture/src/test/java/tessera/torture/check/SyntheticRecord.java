@@ -76,6 +76,11 @@ final class SyntheticRecord {
       return read(server, seq(), Json.ABSENT);
     }
 
+    void listAsPending(ObjectNode shown, JsonNode edit) {
+      var hold = json("{'subject':'ines','client':'k'}").put("n", Json.number(edit, "n"));
+      shown.putArray("pending").add(hold.set("ops", edit.path("boards").path(id)));
+    }
+
     ObjectNode tell(int watch, ObjectNode event) {
       entries.add(new Entry.Event(watch, ++now, event));
       return event;
