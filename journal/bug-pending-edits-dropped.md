@@ -21,3 +21,9 @@ sent under a new name if it expired and the history lacks it. The page shows a f
 ## Cost
 
 The outcome of such an edit is pending for as long as the outage lasts. An edit of a board that is not open still fails after `patienceMs`.
+
+## The attempt to break it
+
+Two routes remained, and both are closed. An edit that was under way when the outage began did not have its patience renewed, so after 30 s of outage one
+`held` or `aborted` made it fail (`outages.test.ts`, "is tried again if it was under way"). And the new name could
+[apply a multi-board edit twice](bug-expired-edit-on-some-boards.md) after an accepted loss.

@@ -36,6 +36,51 @@ describe("a pending edit of an open board", () => {
     expect(edit.state).toEqual({ status: "confirmed", seqs: { notes: 1 } });
   });
 
+  test("is tried again if it was under way when a long outage began, and is then held", async () => {
+    const notes = await openNotes();
+    cluster.fate = () => {
+      setAll("dead");
+      return "lost";
+    };
+    const edit = notes.edit(APPEND);
+    await world.run(60_000);
+    // The board is live again before the edit has its answer.
+    cluster.fate = ({ n }) => {
+      if (notes.current().readOnly) return "refused";
+      return n === 1 ? "held" : "served";
+    };
+    setAll("up");
+    await world.run(30_000);
+
+    expect(edit.state).toEqual({ status: "confirmed", seqs: { notes: 1 } });
+  });
+
+  test.each([
+    ["has it", true],
+    ["has lost edits", false],
+  ])("is not sent again once expired, if its second board %s", async (_, isApplied) => {
+    cluster.create("other", json, []);
+    const ines = await world.connect("ines");
+    const notes = ines.open("notes", json);
+    await world.run(20);
+    cluster.fate = ({ client, n }) => {
+      // An accepted loss can leave an edit on some of its boards.
+      const part = { board: "other", subject: "ines", client, n, ops: [APPEND], with: ["notes"] };
+      if (isApplied) cluster.board("other").apply(part);
+      else cluster.board("other").jump(2 ** 40);
+      setAll("dead");
+      return "lost";
+    };
+    const edit = ines.edit(notes.part(APPEND), { board: "other", ops: [APPEND] });
+    await world.run(400_000);
+    cluster.fate = () => "served";
+    setAll("up");
+    await world.run(30_000);
+
+    expect(edit.state).toMatchObject({ status: "unknown" });
+    expect(cluster.board("notes").seq).toBe(0);
+  });
+
   test.each(["lost", "unanswered"] as const)(
     "is applied once if it was %s, and expired in an outage",
     async (fate) => {

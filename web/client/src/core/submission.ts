@@ -86,7 +86,8 @@ export async function submit(
     } else if (isRetryable(answer)) {
       // A refusal says nothing about earlier attempts, so it never clears `inDoubt`.
       inDoubt ||= answer.status === "unknown";
-      if (!inDoubt && !hasPatience(answer)) return ended("failed", answer);
+      // An outage renews the patience of an edit in doubt too, which may yet be held or aborted.
+      if (!hasPatience(answer) && !inDoubt) return ended("failed", answer);
       await retries.pause(answer.retryAfterMs);
     } else if (!inDoubt) {
       // The timestamp is wrong if this machine has slept, or the servers' clocks have been set,
@@ -160,13 +161,14 @@ async function searchHistory(
       );
       after = last.seq;
     }
-    if (found === undefined) {
-      if (index > 0 || hasJumped) return ended("unknown", why);
-      return ended("failed", { reason: "expired", message: "history shows it was not applied" });
-    }
-    seqs[board] = found.seq;
+    if (found !== undefined) seqs[board] = found.seq;
+    else if (hasJumped) return ended("unknown", why);
   }
-  return { status: "confirmed", seqs };
+  // A loss can leave an edit on some of its boards, so one board cannot answer for the others.
+  const count = Object.keys(seqs).length;
+  if (count === edit.boards.length) return { status: "confirmed", seqs };
+  if (count > 0) return ended("unknown", why);
+  return ended("failed", { reason: "expired", message: "history shows it was not applied" });
 }
 
 function ended(status: "failed" | "unknown", why: { reason: string; message: string }): Outcome {

@@ -24,6 +24,9 @@ final class HistorySearch {
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
+  /** How many boards have been searched. A loss can leave an edit on only some of them. */
+  private int searched;
+
   /** Whether {@code seq} has jumped. The edit may then be among those whose loss was accepted. */
   private boolean isPastGap;
 
@@ -41,9 +44,15 @@ final class HistorySearch {
   }
 
   private void searchNextBoard(List<String> boards, long[] seqsBefore) {
-    int next = seqs.size();
-    if (next == boards.size()) {
+    int next = searched++;
+    isPastGap = false;
+    if (seqs.size() == boards.size()) {
       outcome.complete(new Outcome.Confirmed(n, Collections.unmodifiableMap(seqs)));
+    } else if (next == boards.size()) {
+      outcome.complete(
+          seqs.isEmpty()
+              ? new Outcome.Failed("expired", "the board's history shows that it was not applied")
+              : new Outcome.Unknown("it expired, and history shows it only on " + seqs.keySet()));
     } else {
       String board = boards.get(next);
       await(
@@ -59,16 +68,13 @@ final class HistorySearch {
     }
   }
 
-  private void search(String board, long afterSeq, long throughSeq, Runnable onFound) {
+  private void search(String board, long afterSeq, long throughSeq, Runnable onSearched) {
     if (afterSeq >= throughSeq && isPastGap) {
       outcome.complete(new Outcome.Unknown("it expired, and " + board + " has lost edits since"));
       return;
     }
     if (afterSeq >= throughSeq) {
-      outcome.complete(
-          seqs.isEmpty()
-              ? new Outcome.Failed("expired", "the board's history shows that it was not applied")
-              : new Outcome.Unknown("it expired, and history shows it only on " + seqs.keySet()));
+      onSearched.run();
       return;
     }
     await(
@@ -79,14 +85,14 @@ final class HistorySearch {
             // Another subject may use the same client and number.
             if (edit.n() == n && edit.client().equals(client) && edit.subject().equals(subject)) {
               seqs.put(board, edit.seq());
-              onFound.run();
+              onSearched.run();
               return;
             }
           }
           if (page.isEmpty()) {
             outcome.complete(new Outcome.Unknown("it expired, and history ends too soon to tell"));
           } else {
-            search(board, page.get(page.size() - 1).seq(), throughSeq, onFound);
+            search(board, page.get(page.size() - 1).seq(), throughSeq, onSearched);
           }
         });
   }

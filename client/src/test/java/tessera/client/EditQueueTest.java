@@ -301,6 +301,20 @@ final class EditQueueTest {
   }
 
   @Test
+  void anExpiredEditThatALossLeftOnlyOnItsSecondBoardIsUnknown() {
+    var outcome = session.edit(Edit.on("east", "[]").and("north", "[]"));
+    world.next().fail("unknown", "no_outcome");
+    world.next().fail("invalid", "expired");
+
+    world.next().answer("'board':'east','seq':0");
+    assertThat(outcome).isNotDone();
+    world.next().answer("'board':'north','seq':1");
+    world.next().answer("'events':[{'seq':1,'client':'me','n':1}]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
   void anExpiredEditThatHistoryLacksStaysUnknownIfEditsWereLostSince() {
     var outcome = expireAnEditSentAfterSeqFive();
 
