@@ -21,3 +21,9 @@ the last state in which it fitted stays on show (`Replica.showConfirmed`).
 ## Cost
 
 Such a confirmation, and the board's next edit, wait for the watch. A confirmation that comes before its event costs one copy of the board's index.
+
+## The attempt to break it
+
+An edit that was confirmed while the board's first snapshot was on its way could still be missing from `state`, if that snapshot was too old to have room for
+it. The board is now `connecting`, and `ready()` waits, until the edit fits (`own-edits.test.ts`, "a board is not ready without an edit"). Against five real
+servers under faults, none of 20,000 confirmed edits was hidden, and no confirmation waited for good.

@@ -21,3 +21,8 @@ the edit, so it survives a reload.
 ## Cost
 
 Stored edits have one more optional field.
+
+## The attempt to break it
+
+The link held through chains of undo and redo, and through the renumbering of stored edits, which `indexed-db.test.ts` now covers. But the undo of an edit that
+was applied [could erase a colleague's edit](bug-undo-erases-a-colleagues-edit.md), which is fixed too.

@@ -55,6 +55,8 @@ test("one new tab takes over the edits of all closed ones, and each still follow
   const after = (id: number, earlier: number) => ({
     id,
     parts: [{ board: "north", ops: [{ ifVersion: -earlier }] }],
+    undoes: earlier,
+    guesses: { north: 7 },
   });
   const tabs = [await load(new Map()), await load(new Map())];
   for (const { store } of tabs) await store.write([edit(1), after(2, 1)], []);

@@ -67,6 +67,93 @@ describe("undoing a pending edit", () => {
   });
 });
 
+describe("undoing an edit that was ordered just after a colleague's", () => {
+  const title = (value: string) => ({ op: "add", path: "/title", value }) as const;
+
+  test.each(["pending", "confirmed"])(
+    "puts the colleague's value back, if it is %s",
+    async (state) => {
+      cluster.watchLagMillis = 1_000;
+      const notes = ines.open("notes", json);
+      await world.run(20);
+      omarEdits("notes", title("Omar's"));
+      const edit = notes.edit(title("mine"));
+      if (state === "confirmed") await outcomeOf(edit);
+
+      const undoing = ines.undo(edit);
+      const redoing = ines.undo(undoing);
+      const undoingAgain = ines.undo(redoing);
+
+      expect(await outcomeOf(undoingAgain)).toMatchObject({ status: "confirmed" });
+      const titles = [3, 4, 5].map((seq) => cluster.board("notes").snapshot(seq).state);
+      expect(titles).toEqual([{ title: "Omar's" }, { title: "mine" }, { title: "Omar's" }]);
+    },
+  );
+
+  test("keeps the colleague's note through a redo and another undo", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    omarEdits("north", amend(AURORA, { note: "Two tugs" }));
+
+    const edit = north.edit({ op: "amend", id: "aurora", set: { note: "mine" } });
+    await outcomeOf(ines.undo(ines.undo(ines.undo(edit))));
+
+    expect(north.current().state.calls.get("aurora")?.note).toBe("Two tugs");
+  });
+
+  test("books a cancelled call with the colleague's note", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    omarEdits("north", amend(AURORA, { note: "Two tugs" }));
+
+    await outcomeOf(ines.undo(north.edit({ op: "cancel", id: "aurora" })));
+
+    expect(north.current().state.calls.get("aurora")?.note).toBe("Two tugs");
+  });
+
+  test.each([
+    ["rejected", true, { title: "mine" }],
+    ["confirmed", false, {}],
+  ])("is %s after a reload, if that is %s", async (status, omarIsFirst, state) => {
+    const disk = new ModelDisk(world);
+    const before = await world.connect("ines", { store: disk.open() });
+    const notes = before.open("notes", json);
+    await world.run(20);
+    cluster.fate = () => "refused";
+    before.undo(notes.edit(title("mine")));
+    await world.run(20);
+    before.close();
+    if (omarIsFirst) omarEdits("notes", title("Omar's"));
+
+    cluster.fate = () => "served";
+    const after = await world.connect("ines", { store: disk.open() });
+    const restored = after.unanswered.current();
+    await world.run(1_000);
+
+    expect(restored.map((edit) => edit.state.status)).toEqual(["confirmed", status]);
+    expect(cluster.board("notes").snapshot().state).toEqual(state);
+  });
+});
+
+test("a board is not ready without an edit that was confirmed while its snapshot was on its way", async () => {
+  await world.run(20);
+  // The snapshot is from before the colleague's edit, and arrives after the confirmation.
+  const old = cluster.board("notes").snapshot();
+  const refusal = { type: "answer", status: "refused", reason: "catching_up", message: "" };
+  let edit: Edit | undefined;
+  cluster.tamper = (it) => {
+    if (!("state" in it)) return it;
+    return edit?.state.status === "confirmed" ? { ...it, ...old } : { ...refusal, ref: it.ref };
+  };
+  omarEdits("notes", { op: "add", path: "/a", value: {} });
+  const notes = ines.open("notes", json);
+  edit = notes.edit({ op: "add", path: "/a/b", value: 1 });
+  const ready = notes.ready();
+  await world.run(1_000);
+
+  expect((await ready).state).toEqual({ a: { b: 1 } });
+});
+
 describe("a confirmed edit is in the state though the watch is behind", () => {
   beforeEach(() => {
     cluster.watchLagMillis = 1_000;

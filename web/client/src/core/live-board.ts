@@ -19,7 +19,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
   readonly replica: Replica<State, Op>;
   readonly presence: Presence;
   readonly signal: Signal<BoardView<State, Op>>;
-  /** Resolves at the first snapshot, or on failure. */
+  /** Resolves once the board is loaded, or on failure. */
   readonly #settled: Promise<void>;
 
   readonly #id: string;
@@ -28,8 +28,10 @@ export class LiveBoard<State, Op> implements FeedOwner {
   readonly #feed: Feed;
   readonly #unsubscribe: () => void;
   #settle = () => {};
-  /** Those who wait until the copy can show its confirmed edits. */
-  #behind: (() => void)[] = [];
+  /** Whether a snapshot has arrived, with room for the edits that were confirmed meanwhile. */
+  #isLoaded = false;
+  /** Those who wait for the watch. Each is dropped once it returns true. */
+  #behind: (() => boolean)[] = [];
   #failure: (BoardStatus & { kind: "failed" }) | undefined;
   #view = 0;
   #members: readonly string[] = [];
@@ -59,7 +61,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
     if (this.#failure) return this.#failure;
     if (this.#feed.stalled !== undefined) return { kind: "stalled", reason: this.#feed.stalled };
     if (expected !== undefined) return { kind: "diverged", seq, expected };
-    return seq < 0 ? CONNECTING : LIVE;
+    return this.#isLoaded ? LIVE : CONNECTING;
   }
 
   async ready(): Promise<BoardView<State, Op>> {
@@ -71,7 +73,13 @@ export class LiveBoard<State, Op> implements FeedOwner {
   /** Resolves once the copy can show its confirmed edits. Is undefined if it can now. */
   caughtUp(): Promise<void> | undefined {
     if (this.#failure || this.replica.showConfirmed()) return undefined;
-    return new Promise((resolve) => this.#behind.push(resolve));
+    return this.#until(() => this.replica.showConfirmed());
+  }
+
+  /** Gives the agreed state once it has reached `seq`, or undefined if the board has failed. */
+  async agreedAt(seq: number): Promise<State | undefined> {
+    await this.#until(() => this.replica.seq >= seq && this.replica.expected === undefined);
+    return this.#failure ? undefined : this.replica.agreed.state();
   }
 
   onLocalChange(edit: LocalEdit): void {
@@ -105,7 +113,11 @@ export class LiveBoard<State, Op> implements FeedOwner {
       this.#members = event.members;
     }
     if (this.replica.expected !== undefined) this.#feed.restart();
-    if (this.#behind.length > 0 && this.replica.showConfirmed()) this.#wake();
+    if (!this.#isLoaded && this.replica.seq >= 0 && this.replica.showConfirmed()) {
+      this.#isLoaded = true;
+      this.#settle();
+    }
+    this.#wake();
     this.signal.invalidate();
   }
 
@@ -125,8 +137,20 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.signal.invalidate();
   }
 
+  /** Resolves once the condition holds, or the board has failed. */
+  #until(holds: () => boolean): Promise<void> {
+    return new Promise((resolve) => {
+      this.#behind.push(() => {
+        const isOver = this.#failure !== undefined || holds();
+        if (isOver) resolve();
+        return isOver;
+      });
+      this.#wake();
+    });
+  }
+
   #wake(): void {
-    for (const wake of this.#behind.splice(0)) wake();
+    if (this.#behind.length > 0) this.#behind = this.#behind.filter((isOver) => !isOver());
   }
 
   #onEdit(event: Applied<Op>): void {
@@ -148,7 +172,6 @@ export class LiveBoard<State, Op> implements FeedOwner {
     if (snapshot.view > this.#view) [this.#view, this.#members] = [snapshot.view, []];
     this.#held = snapshot.pending as readonly Held<Op>[];
     this.#recent = [];
-    this.#settle();
   }
 
   #show(): BoardView<State, Op> {

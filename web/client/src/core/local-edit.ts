@@ -2,6 +2,13 @@ import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
 import type { Name, StoredEdit } from "./store.ts";
 
+/** How to undo an edit on one board. */
+export interface Undoing {
+  readonly inverse: Inverse<never, unknown>;
+  /** Present if the inverse is a guess: see `StoredEdit.guesses`. */
+  readonly rightAt?: number | undefined;
+}
+
 /**
  * One of this client's edits.
  *
@@ -19,6 +26,10 @@ export class LocalEdit implements Edit {
   name: Name | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   undoes: number | undefined;
+  /** See `StoredEdit.guesses`. The edit is not sent while it has any. */
+  readonly guesses: Map<string, number>;
+  /** The `inverses` of the edit that this one undoes, by which a guess can be corrected. */
+  undone: ReadonlyMap<string, Undoing> | undefined;
   /** Whether the edit waits out an outage of any length, as one that a user sees pending must. */
   isKept = false;
   /** Whether the outcome is known, although it may not have been reported yet. */
@@ -27,15 +38,16 @@ export class LocalEdit implements Edit {
   readonly seqs = new Map<string, number>();
   /** Later edits that refer to this edit's provisional version, or undo it. */
   readonly dependents = new Set<LocalEdit>();
-  readonly inverses = new Map<string, Inverse<never, unknown>>();
+  readonly inverses = new Map<string, Undoing>();
 
   #resolve: (outcome: Outcome) => void = () => {};
 
-  constructor({ id, parts, name, undoes }: StoredEdit) {
+  constructor({ id, parts, name, undoes, guesses = {} }: StoredEdit) {
     this.id = id;
     this.parts = parts;
     this.name = name;
     this.undoes = undoes;
+    this.guesses = new Map(Object.entries(guesses));
     this.outcome = new Promise((resolve) => {
       this.#resolve = resolve;
     });
@@ -59,10 +71,26 @@ export class LocalEdit implements Edit {
     return this.undoes === undefined ? ids : [...ids, this.undoes];
   }
 
+  /** Makes this edit the undo of another, whose present inverses gave its operations. */
+  undo(edit: LocalEdit): void {
+    if (edit.seqs.size < edit.parts.length) this.undoes = edit.id;
+    this.undone = edit.inverses;
+    for (const board of this.boards) {
+      // The inverse of a guess is a guess too.
+      const rightAt = edit.guesses.has(board) ? 0 : edit.inverses.get(board)?.rightAt;
+      if (rightAt !== undefined && rightAt !== edit.seqs.get(board))
+        this.guesses.set(board, rightAt);
+    }
+  }
+
   onApplied(board: string, seq: number): void {
     this.seqs.set(board, seq);
     for (const dependent of this.dependents) {
-      if (dependent.undoes === this.id) dependent.undoes = undefined;
+      if (dependent.undoes === this.id) {
+        // After a reload only the seq can tell whether a guess was right.
+        if (dependent.guesses.get(board) === seq) dependent.guesses.delete(board);
+        if (this.seqs.size === this.parts.length) dependent.undoes = undefined;
+      }
       dependent.parts = dependent.parts.map((part) => ({
         board: part.board,
         ops: withVersions(part.ops, (id) =>
@@ -79,7 +107,9 @@ export class LocalEdit implements Edit {
   }
 
   toStored(): StoredEdit {
-    return { id: this.id, parts: this.parts, name: this.name, undoes: this.undoes };
+    const { id, parts, name, undoes } = this;
+    const guesses = this.guesses.size > 0 ? Object.fromEntries(this.guesses) : undefined;
+    return { id, parts, name, undoes, guesses };
   }
 }
 

@@ -13,6 +13,12 @@ export interface Model<State, Op> {
   /** Builds a copy from the `state` of a snapshot. The copy takes ownership of `json`. */
   load(json: unknown): Copy<State, Op>;
 
+  /**
+   * Whether the operations are applied only if all that they overwrite is as it was when they were
+   * made. Their inverse is then the same, whatever is ordered before them.
+   */
+  isGuarded?(ops: readonly Op[]): boolean;
+
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;
 }

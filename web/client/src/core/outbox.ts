@@ -23,6 +23,8 @@ export interface OutboxOwner {
   statusOf(board: string): BoardStatus | undefined;
   /** Resolves once the board's copy can show its confirmed edits. Is undefined if it can now. */
   caughtUp(board: string): Promise<void> | undefined;
+  /** Replaces an undo's guesses with the right operations, or gives its rejection. */
+  correct(undo: LocalEdit): Promise<Outcome | undefined>;
 }
 
 /**
@@ -88,7 +90,7 @@ export class Outbox implements Names {
   add(parts: readonly Part[], outcome?: Outcome, undone?: LocalEdit): Edit {
     // Copy through JSON: that is what the server will see, and the caller may change its objects.
     const edit = new LocalEdit({ id: ++this.#lastId, parts: JSON.parse(JSON.stringify(parts)) });
-    if (undone?.seqs.size === 0) edit.undoes = undone.id;
+    if (undone) edit.undo(undone);
     edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
     const early = outcome ?? this.#objection();
     if (early === undefined) {
@@ -197,7 +199,9 @@ export class Outbox implements Names {
     this.unanswered.invalidate();
     this.#owner.onChange(edit);
     void turn.then(async () => {
-      const outcome = orphaned(edit) ?? oversized(edit) ?? (await submit(this.#fleet, this, edit));
+      let outcome = orphaned(edit);
+      if (edit.guesses.size > 0) outcome ??= await this.#owner.correct(edit);
+      outcome ??= oversized(edit) ?? (await submit(this.#fleet, this, edit));
       if (outcome !== undefined) await this.#finish(edit, outcome);
     });
   }

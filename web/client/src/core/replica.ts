@@ -53,7 +53,7 @@ export class Replica<State, Op> {
     const mine = own ?? this.#confirmedAt(event.seq);
     let applied = event.seq === this.seq + 1;
     try {
-      mine?.inverses.set(this.#board, this.#agreed.inverse(event.ops));
+      mine?.inverses.set(this.#board, { inverse: this.#agreed.inverse(event.ops) });
       this.#agreed.apply(event.ops, event.seq);
     } catch {
       // The servers could apply this edit, so the local copy has diverged.
@@ -117,7 +117,13 @@ export class Replica<State, Op> {
     try {
       const conflict = copy.check(ops);
       if (conflict) return conflict;
-      if (!mayBeIn) edit.inverses.set(this.#board, copy.inverse(ops));
+      if (!mayBeIn) {
+        // An edit that the watch has yet to bring may be ordered before this one.
+        const [oldest] = this.#overlay;
+        const next = edit === oldest ? this.seq + 1 : 0;
+        const rightAt = this.#model.isGuarded?.(ops) ? undefined : next;
+        edit.inverses.set(this.#board, { inverse: copy.inverse(ops), rightAt });
+      }
       copy.apply(ops, seq ?? -edit.id);
       return undefined;
     } catch (error) {

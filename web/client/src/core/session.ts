@@ -60,6 +60,7 @@ export class Session implements Client {
       onOutcome: (edit, outcome) => tellEach(fleet.environment, this.#listeners, edit, outcome),
       statusOf: (board) => this.#live(board)?.status(),
       caughtUp: (board) => this.#live(board)?.caughtUp(),
+      correct: (undo) => this.#correct(undo),
     });
     this.connection = fleet.connection;
     this.unanswered = this.#outbox.unanswered;
@@ -119,7 +120,7 @@ export class Session implements Client {
     for (const { board } of edit.parts) {
       // Rebasing first also brings a pending edit's inverse up to date.
       const now = this.#live(board)?.signal.current().state;
-      const inverse = (edit as LocalEdit).inverses.get(board);
+      const inverse = (edit as LocalEdit).inverses.get(board)?.inverse;
       const { status } = edit.state;
       if (now === undefined || !inverse || (status !== "pending" && status !== "confirmed")) {
         const message = `this copy of ${board} has not seen the edit applied`;
@@ -132,6 +133,26 @@ export class Session implements Client {
     if (parts.length > 0) return this.#edit(parts, edit as LocalEdit);
     const message = "the edit changed nothing";
     return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
+  }
+
+  /** The watch shows what an edit has really overwritten, which a colleague may just have written. */
+  async #correct(undo: LocalEdit): Promise<Outcome | undefined> {
+    for (const board of undo.guesses.keys()) {
+      const live = undo.undone && this.#live(board);
+      const state = await live?.agreedAt(this.#outbox.seen(board));
+      const undoing = undo.undone?.get(board);
+      const isKnown = state !== undefined && undoing && undoing.rightAt === undefined;
+      const ops = isKnown ? undoing.inverse(state as never) : [];
+      if (!Array.isArray(ops)) return { status: "rejected", board, ...ops };
+      if (ops.length === 0) {
+        const message = "other edits came just before the one that it undoes";
+        return { status: "rejected", board, reason: "changed", message, hit: [] };
+      }
+      undo.parts = undo.parts.map((part) => (part.board === board ? { board, ops } : part));
+      live?.onLocalChange(undo);
+    }
+    undo.guesses.clear();
+    return undefined;
   }
 
   onOutcome(listener: (edit: Edit, outcome: Outcome) => void): () => void {

@@ -21,6 +21,11 @@ export interface StoredEdit {
   readonly name?: Name | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   readonly undoes?: number | undefined;
+  /**
+   * The boards on which an undo was worked out before its edit was seen applied. Each has the `seq`
+   * that this edit must get for the guess to be right, or 0 if no `seq` would prove that.
+   */
+  readonly guesses?: Readonly<Record<string, number>> | undefined;
 }
 
 /** The idempotency key of an edit, which lets the servers recognise a resend. */

@@ -85,7 +85,13 @@ export function indexedDbStore(
 
       tab.setItem(key, JSON.stringify([shelf]));
       for (const edit of edits) shelved.add(edit.id);
-      return edits.map(({ id, parts, name, undoes }) => ({ id, parts, name, undoes }));
+      return edits.map(({ id, parts, name, undoes, guesses }) => ({
+        id,
+        parts,
+        name,
+        undoes,
+        guesses,
+      }));
     },
 
     async write(put, remove) {

@@ -9,6 +9,8 @@ export const berthPlan: Model<Plan, PlanOp> = {
   empty: { berths: [], cranes: [], calls: {} },
   idempotent: true,
   explain,
+  isGuarded: (ops) =>
+    ops.every((op) => op.op === "book" || ("ifVersion" in op && op.ifVersion !== undefined)),
   load(json) {
     const state = json as Omit<Plan, "calls"> & { calls: Record<string, Call> };
     const { berths, cranes, timeZone } = state;
