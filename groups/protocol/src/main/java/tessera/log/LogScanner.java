@@ -18,8 +18,8 @@ import tessera.runtime.Disk;
  * batch says so, it was never acknowledged: it is kept if it is complete, and discarded otherwise.
  *
  * <p>An unreadable sector is read as zeros, and so is judged like any other bad one. But at the end
- * of the log it may hide the very batch that would prove an earlier one synced. If there is room
- * for such a pair, the end counts as lost, and not as torn.
+ * of the log it may hide the very batch that would prove an earlier one synced. If such a pair can
+ * be hidden there, the end counts as lost, and not as torn.
  */
 final class LogScanner {
   /** Receives the content of the log, in order. */
@@ -234,7 +234,7 @@ final class LogScanner {
     long position = last.end();
     long sound = segmentAfterHoles(LogOffset.segment(position), header.segmentBytes());
     List<Long> unreadable = unreadableFrom(position);
-    if (unreadable.size() > (last.isWhole() ? 1 : 0)) {
+    if (unreadable.size() > (last.isWhole() ? 1 : 0) && mayHaveBatchFrom(position)) {
       // The sectors may be readable again later, so no serial number in them may be used again.
       long resumed = LogOffset.of(Math.max(sound, segmentAfter(unreadable)), 0);
       reportBlindFlaw();
@@ -254,6 +254,23 @@ final class LogScanner {
     unreadable.stream().filter(sector -> sector >= resumedAt).forEach(spoiledAhead::add);
     long syncedThrough = last.isWhole() ? last.end() : header.syncedThrough();
     return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
+  }
+
+  /**
+   * Returns false if every place at which the next batch can begin is readable and blank. That
+   * batch was then never synced, and so no later one was begun.
+   */
+  private boolean mayHaveBatchFrom(long position) {
+    long segment = LogOffset.segment(position);
+    int offset = LogOffset.offset(position);
+    return !isBlank(segment, offset + Math.floorMod(-offset, disk.sectorBytes()))
+        || segments.stream().anyMatch(later -> later > segment && !isBlank(later, 0));
+  }
+
+  private boolean isBlank(long segment, int offset) {
+    byte[] header = readIfThere(LogOffset.of(segment, offset), BatchHeader.BYTES);
+    return skipZeros(header, 0) == header.length
+        && !disk.unreadableSectors(segment).contains(offset);
   }
 
   /** Returns the positions of the unreadable sectors in which the log will continue. */

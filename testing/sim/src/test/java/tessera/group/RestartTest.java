@@ -17,12 +17,14 @@ import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.View;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /**
@@ -190,6 +192,33 @@ final class RestartTest extends GroupScenario {
     recover();
 
     assertThat(board.on(E).appliedEdits()).startsWith(edit.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same unreadable sectors could hide a confirmed batch and its seal",
+      withExceptions = AssertionError.class)
+  void aBoardGoesOnAfterAPowerLossThatLeavesTheNextWriteOfEveryReplicaUnreadable() {
+    begin(THREE);
+    confirmVia(E);
+    fleet.runFor(AGES);
+    for (var member : board.roster()) {
+      fleet.crash(member);
+      SimulatedDisk disk = fleet.server(member).disk();
+      byte[] log = disk.readNow(0, 0, disk.sizeOf(0));
+      int last = log.length - 1;
+      while (log[last] == 0) {
+        last--;
+      }
+      disk.spoilSector(0, last + disk.sectorBytes());
+      disk.spoilSector(0, last + 2 * disk.sectorBytes());
+    }
+
+    board.roster().forEach(fleet::restart);
+    var edit = submitVia(D);
+    fleet.runFor(AGES);
+
+    assertThat(edit.isConfirmed()).isTrue();
   }
 
   @Test

@@ -48,6 +48,41 @@ final class LogRecoveryTest {
   }
 
   @Test
+  void unreadableSectorsOfAWriteWhoseFirstSectorIsBlankAreATornWrite() {
+    appendAndSync(1, "kept");
+    int sector = rig.disk.sectorBytes();
+    int next = (LogOffset.offset(rig.find("kept")) / sector + 1) * sector;
+    rig.disk.crash();
+    rig.disk.spoilSector(0, next + sector);
+    rig.disk.spoilSector(0, next + 2 * sector);
+    rig.disk.spoilSector(0, next + 5 * sector);
+
+    rig.restart();
+    assertThat(rig.group(1).wasDamaged()).isFalse();
+    appendAndSync(1, "next");
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("kept", "next");
+    assertThat(rig.group(1).wasDamaged()).isFalse();
+  }
+
+  @Test
+  void unreadableSectorsAtTheStartOfTheNextSegmentAreDamage() {
+    rig.settle();
+    while (rig.disk.readNow(1, 0, 1)[0] == 0) {
+      appendAndSync(1, "x".repeat(rig.disk.sectorBytes()));
+    }
+    rig.settle();
+    for (int i = 0; i < 4; i++) {
+      rig.disk.spoilSector(1, i * rig.disk.sectorBytes());
+    }
+
+    rig.restart();
+
+    assertThat(rig.group(1).wasDamaged()).isTrue();
+  }
+
+  @Test
   void unreadableSectorsThatCouldHideABatchAndItsSealAreDamage() {
     appendAndSync(1, "kept");
     appendAndSync(1, "confirmed");
