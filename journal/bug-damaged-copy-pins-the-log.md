@@ -10,7 +10,7 @@ After one bit of a set-aside copy had flipped, the server reclaimed no segment a
 
 ## Fix
 
-The owner is told. The damaged part of a copy is erased, and `salvage` exports what comes before it, with a warning. The mirror is written again from memory.
+The owner is told. The damaged part of a copy is erased, and `salvage` exports what comes before it, and exits 1. The mirror is written again from memory.
 A group makes a new checkpoint as soon as its state is confirmed, and meanwhile only the damaged step is read again.
 
 ## Test
@@ -20,3 +20,7 @@ A group makes a new checkpoint as soon as its state is confirmed, and meanwhile 
 ## Cost
 
 None. A group whose log is damaged, and whose state no peer can confirm, still pins the log until a peer returns: its memory then has the only good copy.
+
+## The attempt to break it
+
+The bit was flipped in a live, idle board instead, on each member in turn, with and without restarts. [That could still pin a full disk](bug-idle-board-pins-a-full-disk.md), although the peers were up.

@@ -30,7 +30,11 @@ public enum Cursor {
   /** The last of this replica's own messages that was sent to the member. */
   SENT_SEQ,
   /** The member holds the entries up to here, some of which this replica lacked. */
-  HELD;
+  HELD,
+  /**
+   * The position of the last state hash that was reported to the member while its disk was full.
+   */
+  TOLD_HASH;
 
   static final int COUNT = values().length;
 }
