@@ -23,3 +23,7 @@ There is a new file of 1 MiB in each data folder. Actions are refused while the 
 ## What is left
 
 If no disk takes the record of `vouch` or `accept-loss`, it is lost with the process. That is on purpose.
+
+## The attempt to break it
+
+Every way in which a record can fail to become durable was read for lasting refusals. [One unreadable journal](bug-unreadable-audit-journal.md) caused them.

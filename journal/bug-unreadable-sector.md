@@ -23,3 +23,16 @@ one that follows a bad batch. Every ledger then counts as damaged, and the log g
 
 Availability: if one power loss leaves several unreadable sectors at the end of the log on a majority of a board's servers, the board waits for an operator.
 A last batch that was synced, and whose only sector goes bad before the log is sealed 100 ms later, cannot be told from a torn write, as with a flipped bit.
+
+## The attempt to break it
+
+Several bad sectors marked every ledger as damaged even if the place where the next batch must begin was readable and blank, so that nothing after it can have been synced.
+That is now a torn write (`LogRecoveryTest.unreadableSectorsOfAWriteWhoseFirstSectorIsBlankAreATornWrite`). The audit log had [a sibling](bug-unreadable-audit-journal.md).
+
+## What is left
+
+If a torn write leaves its first sector and another one unreadable, the disk holds exactly what it would if a confirmed batch and its seal had gone bad, so no recovery can tell the two apart.
+Calling it torn would make that disk an old one, of which a board tolerates only one. So if this happens to a majority, the board waits
+(`RestartTest.aBoardGoesOnAfterAPowerLossThatLeavesTheNextWriteOfEveryReplicaUnreadable`).
+On three real servers with three such sectors each, `board accept-loss --lost s2,s3` brought back the directory and the board, with its edit.
+A fix needs a second write, far from the first, in every sync. It has not been tried.

@@ -61,7 +61,12 @@ final class JournalFiles {
         for (Path path : paths) {
           long journal =
               HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, NAME_CHARS);
-          found.put(journal, recover(journal));
+          try {
+            found.put(journal, recover(journal));
+          } catch (IOException e) {
+            // Later actions must not wait for it. A peer's copy has the same bytes, and mends it.
+            LOG.error("{} is left out until a peer sends it again: {}", path, e.toString());
+          }
         }
       }
       syncFolder();

@@ -164,6 +164,23 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
+  void aJournalThatNoServerCanReadDoesNotStopLaterActions() throws IOException {
+    for (String name : List.of("a", "b", "c")) {
+      Path folder = cluster.servers.get(name).folder;
+      Files.createDirectory(folder.resolve("0123456789abcdef.audit")); // Reading it fails.
+      cluster.start(name, folder);
+    }
+    Server restarted = cluster.servers.get("a");
+    network.runMillis(2_000);
+
+    restarted.ask(new AdminAction("ines", "create", "north", ""), DONE);
+    network.runMillis(3_000);
+
+    assertThat(restarted.started).containsExactly("north");
+    assertThat(cluster.holdersOf("north")).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void aBoardCanBeDeletedWhenNoServerCanWrite() throws IOException {
     for (Server server : cluster.servers.values()) {
       Files.delete(server.folder);
