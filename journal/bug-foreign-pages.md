@@ -23,3 +23,8 @@ A page that is opened over plain HTTP, under a name that no server advertises, n
 ## What is left
 
 Such a site can still GET what needs no token: the page, `/healthz`, `/readyz` and the API's description.
+
+## The attempt to break it
+
+A program that sends `Accept-Language`, as a phone's HTTP library does, was taken for a rebound page when it called a plain server by name. A browser sends its origin with everything but a GET or a HEAD,
+so other requests are accepted again (`SecurityConfigTest.aPostWithALanguageAndNoOriginIsNotFromAPage`). Such a program's GET still needs `--allow-origin http://NAME`, since it cannot be told from a page's.

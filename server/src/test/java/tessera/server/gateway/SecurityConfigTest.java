@@ -105,6 +105,19 @@ final class SecurityConfigTest {
     }
   }
 
+  /** A browser sends an origin with every POST, so this is a program, such as a phone's app. */
+  @Test
+  void aPostWithALanguageAndNoOriginIsNotFromAPage() throws IOException {
+    try (var socket = new RawSocket(server.port())) {
+      socket.send(
+          "POST /v1/edits HTTP/1.1\r\nConnection: close\r\nHost: balancer.example\r\n"
+              + "Accept-Language: en\r\nContent-Length: 2\r\nAuthorization: Bearer "
+              + planner.token()
+              + "\r\n\r\n{}");
+      socket.expect("HTTP/1.1 400");
+    }
+  }
+
   @Test
   void aPageFromAnotherOfTheClustersServersMayCall() throws Exception {
     assertThat(headOf(UPGRADE, "http://10.0.0.2:7400")).startsWith("HTTP/1.1 403");

@@ -123,6 +123,7 @@ public final class OriginPolicy {
     HttpHeaders headers = request.headers();
     boolean isOwnPagesCall =
         !hasTls
+            && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD))
             && !headers.contains(ORIGIN)
             && headers.contains(AUTHORIZATION)
             && headers.contains(ACCEPT_LANGUAGE)
