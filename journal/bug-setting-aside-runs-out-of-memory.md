@@ -25,3 +25,8 @@ A copy of format 7 is divided in the same way. `salvage` holds the checkpoint an
 
 Two new kinds of frame in disk format 8. Until its frames are first moved, a copy keeps eight bytes of heap for each record, as the replica did.
 A copy shares its frames with the log of the replica, so it no longer gets fresh sectors when it is made.
+
+## The attempt to break it
+
+A real server with 400 MB of heap and 40 documents of 2 MB returned after `server remove`. It set all of them aside, and the one that was salvaged had its last state.
+A new random test sets several copies of one group aside among power losses, flipped bits and reclaiming, and lost nothing unnoticed. But [`salvage` exited 0 on a damaged copy](bug-salvage-of-a-damaged-copy.md).

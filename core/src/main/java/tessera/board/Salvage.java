@@ -25,8 +25,11 @@ import tessera.log.Log;
 public final class Salvage {
   /**
    * The board's state at the end of the copy. Multi-board edits that were only held are left out.
+   *
+   * @param isWhole false if damage may have cost the copy its latest edits
    */
-  public record Result(String app, Event.Snapshot snapshot, DedupWatermarks judged) {}
+  public record Result(
+      String app, Event.Snapshot snapshot, DedupWatermarks judged, boolean isWhole) {}
 
   private final AppRegistry apps;
   private @Nullable BoardStateMachine machine;
@@ -43,8 +46,9 @@ public final class Salvage {
    */
   public static Optional<Result> of(SetAsideCopy copy, Log log, List<App> apps) {
     var salvage = new Salvage(apps);
-    SetAsideReader.replay(copy, log, salvage::restore, salvage::deliver, salvage::onView);
-    return Optional.ofNullable(salvage.machine).map(Salvage::resultOf);
+    boolean isWhole =
+        SetAsideReader.replay(copy, log, salvage::restore, salvage::deliver, salvage::onView);
+    return Optional.ofNullable(salvage.machine).map(machine -> resultOf(machine, isWhole));
   }
 
   /** Reads what {@link Board#snapshot} wrote. */
@@ -103,7 +107,7 @@ public final class Salvage {
     }
   }
 
-  private static Result resultOf(BoardStateMachine machine) {
+  private static Result resultOf(BoardStateMachine machine, boolean isWhole) {
     BoardContent content = machine.content();
     return new Result(
         content.app().name(),
@@ -114,6 +118,7 @@ public final class Salvage {
             0,
             content.state().toJson(),
             List.of()),
-        machine.dedupTable().judged(machine.decisions().all()));
+        machine.dedupTable().judged(machine.decisions().all()),
+        isWhole);
   }
 }

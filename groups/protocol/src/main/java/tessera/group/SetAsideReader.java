@@ -3,8 +3,6 @@ package tessera.group;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -24,8 +22,6 @@ import tessera.log.UnreadableLogException;
  * the checkpoint in memory, but only a few of the records at a time.
  */
 public final class SetAsideReader {
-  private static final Logger LOG = LoggerFactory.getLogger(SetAsideReader.class);
-
   private final SetAsideCopy copy;
   private final Consumer<byte[]> snapshot;
   private final ObjLongConsumer<byte[]> messages;
@@ -50,18 +46,19 @@ public final class SetAsideReader {
   /**
    * Passes the application's last checkpoint, if there is one, and then each application message
    * that was logged after it, with its position. The last of those messages may never have become
-   * safe. If the copy is damaged, it passes what comes before the damage, and logs a warning. This
-   * method blocks on disk reads.
+   * safe. If the copy is damaged, it passes what comes before the damage. This method blocks on
+   * disk reads.
    *
+   * @return false if the copy is damaged, or its replica was, so that later messages may be missing
    * @throws UnreadableLogException if nothing comes before the damage
    */
-  public static void replay(
+  public static boolean replay(
       SetAsideCopy copy, Log log, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
-    replay(copy, log, snapshot, messages, unused -> {});
+    return replay(copy, log, snapshot, messages, unused -> {});
   }
 
   /** Like the other form, but passes the views among the messages too. */
-  public static void replay(
+  public static boolean replay(
       SetAsideCopy copy,
       Log log,
       Consumer<byte[]> snapshot,
@@ -78,9 +75,8 @@ public final class SetAsideReader {
     }
     if (!isWhole && !reader.hasPassedAnything) {
       throw new UnreadableLogException("copy " + copy.number() + " is damaged at its beginning");
-    } else if (!isWhole) {
-      LOG.warn("Copy {} is damaged, so its latest edits may be missing", copy.number());
     }
+    return isWhole && copy.wasIntact();
   }
 
   private boolean readUndivided(Log log) {

@@ -129,6 +129,11 @@ final class SalvageCommand implements Callable<Integer> {
     } else {
       write(board, out, apps);
     }
+    if (!board.isWhole()) {
+      throw new StartupException(
+          "copy %d is damaged or incomplete: it was exported up to seq %d, and any later edits are missing; try another server's copy"
+              .formatted(wanted, board.snapshot().seq()));
+    }
   }
 
   private static void write(Salvage.Result board, Path file, List<App> apps) throws IOException {

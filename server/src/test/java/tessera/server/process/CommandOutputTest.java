@@ -1,5 +1,6 @@
 package tessera.server.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
@@ -53,6 +54,32 @@ final class CommandOutputTest {
       try (var salvage = shell("LC_ALL=C $0 salvage --copy 1 --data " + s1.data)) {
         assertThat(salvage.exitCode()).isZero();
         assertThat(salvage.out()).contains("Kaj Å");
+      }
+    }
+  }
+
+  @Test
+  void salvageExportsWhatIsLeftOfADamagedCopyAndFails() throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.found();
+      ProcessCluster.Server s1 = cluster.server("s1");
+      createAndAwait(s1, "north");
+      String op = "{'op': 'add', 'path': '/-', 'value': 'doomed'}";
+      s1.http.insist(
+          "POST", "/v1/edits", "{'client': 'late', 'n': 1, 'boards': {'north': [" + op + "]}}");
+      s1.http.insist("DELETE", "/v1/boards/north", "");
+      Await.until(
+          "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
+      createAndAwait(s1, "south");
+      s1.kill();
+      Path segment = s1.data.resolve("000000000000.log");
+      Files.writeString(
+          segment, Files.readString(segment, ISO_8859_1).replace("doomed", "rotten"), ISO_8859_1);
+
+      try (var salvage = shell("$0 salvage --copy 1 --data " + s1.data)) {
+        assertThat(salvage.exitCode()).isOne();
+        assertThat(salvage.out()).contains("Kaj").doesNotContain("doomed", "rotten");
+        assertThat(salvage.err()).contains("later edits are missing");
       }
     }
   }

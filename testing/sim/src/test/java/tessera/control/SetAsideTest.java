@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.group.api.SetAsideCopy.Cause.DECLARED_LOST;
 import static tessera.group.api.SetAsideCopy.Cause.DELETED;
@@ -87,6 +88,28 @@ class SetAsideTest extends FleetScenario {
     await(() -> fleet.server(D).disk().segments().get(0) > newest);
 
     assertSalvaged(D, DELETED);
+  }
+
+  @Test
+  void theCopyOfAReplicaThatWasDamagedIsNotCalledWhole() {
+    makeBoard(6);
+    addBerth(D);
+    fleet.runFor(NOTICED);
+    fleet.crash(F);
+    SimulatedDisk disk = fleet.server(F).disk();
+    String text = new String(disk.readNow(0, 0, disk.sizeOf(0)), ISO_8859_1);
+    disk.flipBit(0, text.indexOf("\"N2\""));
+    fleet.requestDeletion(board, A);
+    await(() -> !board.isOn(D) && !board.isOn(E));
+
+    fleet.restart(F);
+    await(() -> fleet.server(F).metric("set_aside_copies") == 1);
+    fleet.runFor(NOTICED);
+
+    Log log = logOf(F);
+    Salvage.Result salvaged = Salvage.of(SetAsideCopy.allIn(log).get(0), log, APPS).orElseThrow();
+    assertThat(salvaged.snapshot().seq()).isLessThan(seq);
+    assertThat(salvaged.isWhole()).isFalse();
   }
 
   @Test
@@ -306,10 +329,12 @@ class SetAsideTest extends FleetScenario {
     List<SetAsideCopy> copies =
         SetAsideCopy.allIn(log).stream().filter(copy -> copy.name().equals("north")).toList();
     assertThat(copies).extracting(SetAsideCopy::cause).containsExactly(cause);
+    Salvage.Result salvaged = Salvage.of(copies.get(0), log, APPS).orElseThrow();
+    assertThat(salvaged.isWhole()).isTrue();
     var records = new ArrayList<byte[]>();
     BackupManifest manifest =
         SalvagedBoard.backUp(
-            Salvage.of(copies.get(0), log, APPS).orElseThrow(),
+            salvaged,
             record -> {
               records.add(record);
               return records.size() - 1;

@@ -167,6 +167,49 @@ final class SetAsideCopiesTest {
     }
   }
 
+  @Test
+  void aCopyThatIsCalledWholeHasEveryEditWhateverHappensToTheLog() {
+    for (int run = 0; run < Integer.getInteger("log.seeds", 10); run++) {
+      rig = new LogFixture(rig.random.nextLong(), SETTINGS);
+      copies = open();
+      boolean hasDamage = run % 2 == 0;
+      int made = 0;
+      for (int i = 0; i < 800; i++) {
+        if (i % 200 == 0) {
+          rig.group(1).erase();
+          writeReplica(1);
+          setAside(1);
+          rig.sync();
+          made++;
+        }
+        if (rig.log.hasRoom()) {
+          writeHistory();
+        }
+        rig.runFor(rig.random.nextLong(MILLISECONDS.toNanos(20)));
+        if (hasDamage && rig.random.nextInt(100) == 0) {
+          rig.disk.flipBit();
+        }
+        if (rig.random.nextInt(25) == 0) {
+          restart();
+          List<SetAsideCopy> found = SetAsideCopy.allIn(rig.log);
+          if (hasDamage) {
+            found.stream().filter(this::isCalledWhole).forEach(this::assertWhole);
+          } else {
+            assertThat(found).hasSize(made).allSatisfy(this::assertWhole);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isCalledWhole(SetAsideCopy copy) {
+    try {
+      return SetAsideReader.replay(copy, rig.log, unused -> {}, (edit, unused) -> {});
+    } catch (UnreadableLogException e) {
+      return false;
+    }
+  }
+
   private void assertPrefix(SetAsideCopy copy) {
     List<String> salvaged;
     try {
@@ -231,7 +274,7 @@ final class SetAsideCopiesTest {
   }
 
   private void setAside(int group) {
-    copies.add(new GroupId(group), "north", SetAsideCopy.Cause.DELETED);
+    copies.add(new GroupId(group), "north", SetAsideCopy.Cause.DELETED, true);
     rig.group(group).erase();
   }
 
@@ -288,6 +331,7 @@ final class SetAsideCopiesTest {
 
   private void assertWhole(SetAsideCopy copy) {
     List<String> salvaged = salvage(copy);
+    assertThat(isCalledWhole(copy)).isTrue();
     assertThat(salvaged.get(0)).isEqualTo(state);
     assertThat(salvaged.subList(1, salvaged.size())).isEqualTo(edits);
   }

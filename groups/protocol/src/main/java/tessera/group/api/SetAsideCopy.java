@@ -19,6 +19,7 @@ import tessera.log.Log;
  * @param isPacked whether the copy is of disk format 7, which packed the replica's checkpoint and
  *     records into one checkpoint
  * @param parts the number of parts, or 0 if the copy has not been divided
+ * @param wasIntact false if the replica's own log was damaged, or was still being filled
  */
 public record SetAsideCopy(
     int number,
@@ -29,7 +30,8 @@ public record SetAsideCopy(
     long hour,
     long bytes,
     boolean isPacked,
-    int parts) {
+    int parts,
+    boolean wasIntact) {
   /** Why the replica was erased. */
   public enum Cause {
     /** The group was deleted. */
@@ -66,7 +68,8 @@ public record SetAsideCopy(
   }
 
   public SetAsideCopy dividedInto(int count) {
-    return new SetAsideCopy(number, group, name, cause, wallMillis, hour, bytes, isPacked, count);
+    return new SetAsideCopy(
+        number, group, name, cause, wallMillis, hour, bytes, isPacked, count, wasIntact);
   }
 
   public static Ledger ledgerOf(int number, Log log) {
@@ -83,11 +86,12 @@ public record SetAsideCopy(
         in.number(),
         in.number(),
         in.remaining() == 0 || in.flag(),
-        in.remaining() == 0 ? 0 : in.int31());
+        in.remaining() == 0 ? 0 : in.int31(),
+        in.remaining() == 0 || in.flag());
   }
 
   public void write(Encoder out) {
     out.number(number).number(group.number()).string(name).choice(cause);
-    out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts);
+    out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts).flag(wasIntact);
   }
 }

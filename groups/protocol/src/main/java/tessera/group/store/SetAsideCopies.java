@@ -76,12 +76,21 @@ public final class SetAsideCopies {
   }
 
   /** Keeps the content of the group's ledger, which the caller then erases. */
-  public void add(GroupId group, String name, SetAsideCopy.Cause cause) {
+  public void add(GroupId group, String name, SetAsideCopy.Cause cause, boolean isIntact) {
     Ledger replica = log.ledger(Log.Namespace.GROUP, group.number());
     int number = numbers.nextClearBit(1);
     var copy =
         new SetAsideCopy(
-            number, group, name, cause, clock.wallMillis(), hour, replica.contentBytes(), false, 0);
+            number,
+            group,
+            name,
+            cause,
+            clock.wallMillis(),
+            hour,
+            replica.contentBytes(),
+            false,
+            0,
+            isIntact);
     SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
     track(copy);
     added.increment();
