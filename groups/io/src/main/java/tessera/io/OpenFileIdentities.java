@@ -22,7 +22,8 @@ final class OpenFileIdentities {
     keys.put(file, keyOf(file));
   }
 
-  void onClosed(Path file) {
+  /** Call this before the file is deleted. It waits for a check that is under way. */
+  synchronized void onClosed(Path file) {
     keys.remove(file);
   }
 
@@ -42,6 +43,12 @@ final class OpenFileIdentities {
 
   void checkAll() throws IOException {
     for (Path file : keys.keySet()) {
+      checkIfOpen(file);
+    }
+  }
+
+  private synchronized void checkIfOpen(Path file) throws IOException {
+    if (keys.containsKey(file)) {
       check(file);
     }
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,32 @@ final class ReplacedFolderTest {
       Files.move(folder(), parent.resolve("moved"));
 
       assertThat(nextEvent()).contains(FAILURE);
+    }
+  }
+
+  /** The periodic check runs on a thread of its own, beside the one that deletes segments. */
+  @Test
+  void aFileThatTheServerItselfDeletesIsNotMissed() throws Exception {
+    var identities = new OpenFileIdentities();
+    var deleter =
+        new FutureTask<Void>(
+            () -> {
+              for (int i = 0; i < 5_000; i++) {
+                Path file = Files.createFile(parent.resolve(i + ".log"));
+                identities.onOpened(file);
+                Thread.yield();
+                identities.onClosed(file);
+                Files.delete(file);
+              }
+              return null;
+            });
+    new Thread(deleter).start();
+    try {
+      while (!deleter.isDone()) {
+        identities.checkAll();
+      }
+    } finally {
+      deleter.get();
     }
   }
 
