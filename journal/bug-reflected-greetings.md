@@ -12,7 +12,7 @@ A greeting that was redirected to another seed had the same effect on two.
 ## Fix
 
 `SeedProber` keeps greeting a seed while it seems to be this server under another address, or the same server as another seed, and a real answer replaces a reflection.
-A founding needs a different server at each seed address. A sole seed must be listed by the address that it advertises, because nobody else can confirm an alias. The `server` command lists it so if both resolve alike.
+A founding needs a different server at each seed address. A sole seed must be listed by the address that it advertises, because nobody else can confirm an alias. The `server` command lists it so if the alias names its own socket.
 
 ## Test
 
@@ -25,3 +25,4 @@ A server that is listed by an alias sends itself a hello every 2 s. `init` refus
 ## What is left
 
 A network that cuts off every server with data, and delivers a wiped seed's greetings to as many other *empty* servers as there are seeds, can still let `init` found a cluster on those.
+`WhichClusterTest.initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers` is expected to fail. Refusing aliases would end it, but host names and NAT need them.

@@ -23,4 +23,5 @@ An optional field in the directory, and one more kind of edit. After a restore h
 
 ## What is left
 
-A cluster that was founded by `init` before the restore has no such flag.
+A cluster that was founded by `init` before the restore has no such flag. Setting it later would not take back the 404s given since `init`.
+`WhichClusterTest.noBoardIsSaidToBeMissingDuringARestoreThatFollowsInit` is expected to fail.

@@ -12,7 +12,7 @@ A server compared its cluster with its seeds' only until it had joined.
 
 `ClusterCheck` compares them for as long as the server runs. So that an outdated list of seeds cannot stop a healthy fleet, foreign seeds count only if they show that the server's own cluster is the wrong one:
 
-- Their cluster was restored from this one. A backup records its cluster's id, and the restored cluster keeps the upper half of it (`ClusterIds`). This works even if the survivors hold the old directory.
+- Their cluster was restored from this one. A backup records its cluster's id, and the restored cluster keeps the upper half of it (`ClusterIds`). If the survivors hold a working directory, the new seeds must also have the old names.
 - Their cluster has taken the addresses of a majority of this one's directory. This covers older backups.
 - They were [never seen in this cluster](bug-wrong-cluster-joined.md).
 
@@ -24,8 +24,9 @@ A seed that was removed from the cluster never counts.
 
 ## Cost
 
-A backup's manifest has one more field. A trial restore with the production secret, on seeds that were not removed from the production cluster, stops that cluster if its directory does not call them back first.
+A backup's manifest has one more field. A trial restore with the production secret, under the names of seeds that were not removed from the production cluster, stops that cluster if the two were cut off when it began. Nothing tells it from a real one.
 
 ## What is left
 
 Survivors confirm edits while they are cut off, and until one of their hellos reaches the new seeds. They cannot learn of a cluster at other addresses or with another secret. The old cluster must still be kept down.
+`WhichClusterTest.survivorsThatAreStillCutOffServeNoBoardAfterARestore` is expected to fail.

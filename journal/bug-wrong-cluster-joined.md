@@ -18,7 +18,7 @@ A server records on disk when it has seen most of its seeds in its own cluster. 
 
 ## Cost
 
-One more field in the server's identity. A server with only an excerpt, whose list of seeds was already outdated when it joined, is stopped too if those addresses go to another cluster with the same secret.
+One more field in the server's identity.
 
 ## What is left
 

@@ -131,9 +131,14 @@ public sealed interface Answer
    * @param servers the servers that may hold boards
    * @param apps the apps that every server has
    * @param cluster the cluster's id
+   * @param isRestoring whether a restore is under way, so that more boards may be to come
    */
   record Listing(
-      List<Listing.Entry> boards, List<ServerId> servers, List<String> apps, long cluster)
+      List<Listing.Entry> boards,
+      List<ServerId> servers,
+      List<String> apps,
+      long cluster,
+      boolean isRestoring)
       implements Answer {
     /** One board. The roster lets the caller contact its replicas directly. */
     public record Entry(BoardSpec spec, List<ServerId> roster) {}

@@ -72,7 +72,8 @@ public final class AnswerCodec {
       out.choice(Kind.LISTING).list(listing.boards(), AnswerCodec::writeListed);
       out.list(listing.servers(), ServerId::write)
           .list(listing.apps(), (app, to) -> to.string(app))
-          .fixed64(listing.cluster());
+          .fixed64(listing.cluster())
+          .flag(listing.isRestoring());
     } else if (answer instanceof Answer.Batch batch) {
       out.choice(Kind.BATCH).list(batch.answers(), AnswerCodec::write);
     } else {
@@ -117,7 +118,8 @@ public final class AnswerCodec {
               in.list(AnswerCodec::readListed),
               in.list(ServerId::read),
               in.list(Decoder::string),
-              in.fixed64());
+              in.fixed64(),
+              in.flag());
       case REPORT -> FleetJson.readReport(in.bytes());
     };
   }

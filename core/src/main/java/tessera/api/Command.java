@@ -106,6 +106,9 @@ public sealed interface Command extends Request {
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 
+  /** Asks for the {@link Report.Roll}, which also names the servers that were removed. */
+  record ListServers() implements Inquiry {}
+
   /** Asks for the page of {@link Report.Rosters} that follows the given name. */
   record ListRosters(String after) implements Inquiry {}
 

@@ -58,9 +58,9 @@ public final class Backup {
 
   private int rounds;
 
-  /** The reason why this round must be repeated, or empty. */
   private long clusterId;
 
+  /** The reason why this round must be repeated, or empty. */
   private String retryReason = "";
 
   /**
@@ -110,6 +110,9 @@ public final class Backup {
     BoardLister.gather(
         cluster,
         listing -> {
+          if (listing.isRestoring()) {
+            throw new BackupException("the cluster is being restored, and may lack some boards");
+          }
           clusterId = listing.cluster();
           var known = new TreeMap<>(boardBackups);
           boardBackups.clear();

@@ -106,7 +106,8 @@ public final class BackupRequestHandler {
             .map(FleetPosition::id)
             .toList(),
         appsEverywhere(),
-        mirror.directory().cluster());
+        mirror.directory().cluster(),
+        mirror.directory().isRestoring());
   }
 
   private static Answer.Listing.Entry describe(BoardEntry board) {

@@ -12,21 +12,27 @@ final class BoardLister {
 
   /** Lists every board that was founded before the call and not deleted before the answer. */
   static void gather(ClusterClient cluster, Consumer<Answer.Listing> done) {
-    gather(cluster, new ArrayList<>(), done);
+    gather(cluster, new ArrayList<>(), false, done);
   }
 
   private static void gather(
-      ClusterClient cluster, List<Answer.Listing.Entry> boards, Consumer<Answer.Listing> done) {
+      ClusterClient cluster,
+      List<Answer.Listing.Entry> boards,
+      boolean wasRestoring,
+      Consumer<Answer.Listing> done) {
     String after = boards.isEmpty() ? "" : boards.get(boards.size() - 1).spec().name();
     cluster.ask(
         new BackupRequest.ListBoards(after),
         answer -> {
           var page = BackupException.expect(Answer.Listing.class, answer, "the directory");
           boards.addAll(page.boards());
+          boolean isRestoring = wasRestoring || page.isRestoring();
           if (page.boards().size() < BackupRequestHandler.BOARDS_PER_PAGE) {
-            done.accept(new Answer.Listing(boards, page.servers(), page.apps(), page.cluster()));
+            done.accept(
+                new Answer.Listing(
+                    boards, page.servers(), page.apps(), page.cluster(), isRestoring));
           } else {
-            gather(cluster, boards, done);
+            gather(cluster, boards, isRestoring, done);
           }
         });
   }

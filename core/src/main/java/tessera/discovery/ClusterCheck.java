@@ -1,12 +1,17 @@
 package tessera.discovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
 import tessera.base.Address;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
@@ -20,28 +25,43 @@ import tessera.runtime.Clock;
  * cluster and that shows its own to be the wrong one. There are three such cases:
  *
  * <ul>
- *   <li>The seeds' cluster was restored from a backup of this one.
  *   <li>The seeds' cluster has taken the places of most of this one's directory.
+ *   <li>The seeds' cluster was restored from a backup of this one, and either runs under the names
+ *       of this one's servers, or this one's directory does not answer.
  *   <li>These seeds were never seen in this cluster. The data folder is a stray, or this server
  *       joined on the word of a wrong seed while the right ones were silent.
  * </ul>
  *
  * <p>Otherwise the list of seeds is merely out of date, which must not stop a healthy fleet. A seed
- * that the operator has removed from this cluster counts in none of the cases.
+ * that the operator has removed from this cluster counts in none of the cases. An excerpt does not
+ * show which those are, so its server first asks a keeper.
  */
 public final class ClusterCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCheck.class);
   private static final long STARTING_POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(250);
 
+  /**
+   * How long this server's own directory has to answer, once the seeds are seen to be foreign. The
+   * former seeds may have been its keepers, and it takes a while to find others.
+   */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
+
+  private static final long CALL_NANOS = SECONDS.toNanos(3);
+
   private final ServerIdentity identity;
   private final ServerRegistration registration;
   private final SeedList seeds;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final DirectoryForwarder forwarder;
+  private final Clock clock;
   private final Consumer<String> fatal;
   private final Clock.Timer timer;
-  private boolean hasWarned;
+
+  /** The present doubt, for as long as most seeds are foreign. */
+  private @Nullable Inquiry inquiry;
 
   public ClusterCheck(
       ServerIdentity identity,
@@ -49,6 +69,8 @@ public final class ClusterCheck {
       SeedList seeds,
       DatagramLinks links,
       DirectoryMirror mirror,
+      DirectoryClient directory,
+      DirectoryForwarder forwarder,
       Clock clock,
       Consumer<String> fatal) {
     this.identity = identity;
@@ -56,8 +78,24 @@ public final class ClusterCheck {
     this.seeds = seeds;
     this.links = links;
     this.mirror = mirror;
+    this.directory = directory;
+    this.forwarder = forwarder;
+    this.clock = clock;
     this.fatal = fatal;
     this.timer = clock.timer(this::poll);
+  }
+
+  /** Lists the servers of a copy of the directory. */
+  public static Report.Roll rollOf(Directory copy) {
+    var members = new ArrayList<Report.Site>();
+    var removed = new ArrayList<Report.Site>();
+    for (FleetPosition position : copy.positions()) {
+      (position.duty() == FleetPosition.Duty.REMOVED ? removed : members)
+          .add(
+              new Report.Site(
+                  position.id(), position.server().address(), position.server().zone()));
+    }
+    return new Report.Roll(members, removed);
   }
 
   public void start() {
@@ -67,11 +105,18 @@ public final class ClusterCheck {
   private void poll() {
     boolean hasJoined = registration.hasJoined();
     timer.setAfter(hasJoined ? POLL_NANOS : STARTING_POLL_NANOS);
+    if (hasJoined && identity.seenSeeds() == ServerIdentity.SEEDS_UNRECORDED) {
+      identity.onSeedsSeen(seeds.digest());
+    }
     List<Address> foreign = seeds.foreign();
     if (seeds.areMost(foreign)) {
       onForeign(foreign);
-    } else if (hasJoined && !hasSeenSeeds()) {
-      if (seeds.areMost(seeds.others().stream().filter(this::isOurs).toList())) {
+      return;
+    }
+    inquiry = null;
+    if (hasJoined && !hasSeenSeeds()) {
+      Report.Roll roll = rollOf(mirror.directory());
+      if (seeds.areMost(seeds.others().stream().filter(seed -> isOurs(seed, roll)).toList())) {
         identity.onSeedsSeen(seeds.digest());
       } else if (mirror.isWhole()) {
         seeds.hurry(); // Keepers are few, and a wrong choice should end soon.
@@ -80,23 +125,18 @@ public final class ClusterCheck {
   }
 
   private void onForeign(List<Address> foreign) {
-    if (seeds.areMost(foreign.stream().filter(this::disprovesOwnCluster).toList())) {
+    List<Long> clusters = foreign.stream().map(links::clusterAt).toList();
+    if (inquiry == null || !inquiry.clusters.equals(clusters)) {
+      inquiry = new Inquiry(clusters);
+      LOG.warn("The seeds at {} belong to another cluster; check --seeds", foreign);
+    }
+    if (seeds.areMost(foreign.stream().filter(inquiry::disprovesOwnCluster).toList())) {
       timer.cancel();
       fatal.accept(
           "the data folder belongs to another cluster than the seeds at " + foreign + " do");
-    } else if (!hasWarned) {
-      hasWarned = true;
-      LOG.warn("The seeds at {} now belong to another cluster; update --seeds", foreign);
+    } else {
+      inquiry.ask();
     }
-  }
-
-  private boolean disprovesOwnCluster(Address seed) {
-    FleetPosition listed = listedAt(seed);
-    if (listed != null && listed.duty() == FleetPosition.Duty.REMOVED) {
-      return false;
-    }
-    return ClusterIds.lineageOf(links.clusterAt(seed)) == ClusterIds.lineageOf(identity.cluster())
-        || (listed == null ? !hasSeenSeeds() : isDirectoryTaken());
   }
 
   private boolean isDirectoryTaken() {
@@ -113,19 +153,76 @@ public final class ClusterCheck {
     return identity.seenSeeds() == seeds.digest();
   }
 
-  private boolean isOurs(Address seed) {
-    return links.clusterAt(seed) == identity.cluster() || listedAt(seed) != null;
+  private boolean isOurs(Address seed, Report.Roll roll) {
+    return links.clusterAt(seed) == identity.cluster()
+        || isAmong(seed, roll.members())
+        || isAmong(seed, roll.removed());
   }
 
-  /** An address may have had several servers, of which all but the last were removed. */
-  private @Nullable FleetPosition listedAt(Address address) {
-    FleetPosition listed = null;
-    for (FleetPosition position : mirror.directory().positions()) {
-      if (position.server().address().equals(address)
-          && (listed == null || listed.duty() == FleetPosition.Duty.REMOVED)) {
-        listed = position;
+  private boolean isAmong(Address seed, List<Report.Site> sites) {
+    Address advertised = links.advertisedAt(seed);
+    return sites.stream()
+        .anyMatch(site -> site.address().equals(seed) || site.address().equals(advertised));
+  }
+
+  /** Finds out whether this server's own directory works, and which servers it lists. */
+  private final class Inquiry {
+    private final List<Long> clusters;
+    private final long deadlineNanos = clock.nanos() + PATIENCE_NANOS;
+    private Report.@Nullable Roll answer;
+    private boolean isAsking;
+
+    Inquiry(List<Long> clusters) {
+      this.clusters = clusters;
+    }
+
+    boolean disprovesOwnCluster(Address seed) {
+      Report.Roll roll = answer == null || mirror.isWhole() ? rollOf(mirror.directory()) : answer;
+      boolean isMember = isAmong(seed, roll.members());
+      boolean isUnanswered = answer == null && clock.nanos() >= deadlineNanos;
+      if (!isMember && isAmong(seed, roll.removed())) {
+        return false; // An address may have had several servers, of which only the last counts.
+      } else if (isMember && (isDirectoryTaken() || isSuccessor(seed, roll))) {
+        return true;
+      } else if (answer == null && !isUnanswered && !mirror.isWhole()) {
+        return false;
+      }
+      return (!isMember && !hasSeenSeeds())
+          || isSuccessor(seed, roll)
+          || (isUnanswered && isRestoredFromOurs(seed));
+    }
+
+    private boolean isRestoredFromOurs(Address seed) {
+      return ClusterIds.lineageOf(links.clusterAt(seed))
+          == ClusterIds.lineageOf(identity.cluster());
+    }
+
+    /** A working directory would have called its namesake back, had it not been cut off. */
+    private boolean isSuccessor(Address seed, Report.Roll roll) {
+      return isRestoredFromOurs(seed)
+          && roll.members().stream().anyMatch(site -> site.server().equals(links.serverAt(seed)));
+    }
+
+    void ask() {
+      if (answer == null && !isAsking && clock.nanos() < deadlineNanos) {
+        isAsking = true;
+        directory.catchUp(clock.nanos() + CALL_NANOS, this::onCaughtUp, this::onAnswer);
       }
     }
-    return listed;
+
+    private void onCaughtUp() {
+      if (mirror.isWhole()) {
+        onAnswer(rollOf(mirror.directory()));
+      } else {
+        forwarder.refer(new Command.ListServers(), clock.nanos() + CALL_NANOS, this::onAnswer);
+      }
+    }
+
+    private void onAnswer(Answer outcome) {
+      isAsking = false;
+      if (outcome instanceof Report.Roll roll) {
+        answer = roll;
+      }
+    }
   }
 }

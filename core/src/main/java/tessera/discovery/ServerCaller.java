@@ -35,6 +35,10 @@ public final class ServerCaller implements DirectoryMirror.Listener {
   private final BoardTable boards;
   private final Clock.Timer timer;
   private final TreeSet<ServerId> down = new TreeSet<>();
+
+  /** A seed that has been down since this server started has not answered, but is listed. */
+  private final TreeSet<ServerId> atSeedAddresses = new TreeSet<>();
+
   private ServerId lastCalled;
   private long periods;
 
@@ -67,6 +71,11 @@ public final class ServerCaller implements DirectoryMirror.Listener {
     } else {
       down.remove(position.id());
     }
+    if (seeds.others().contains(position.server().address())) {
+      atSeedAddresses.add(position.id());
+    } else {
+      atSeedAddresses.remove(position.id());
+    }
   }
 
   /** A removed server is not claimed, because its machine may rightly go to another cluster. */
@@ -92,7 +101,9 @@ public final class ServerCaller implements DirectoryMirror.Listener {
     if (!hasWorkingDirectory()) {
       return;
     }
-    seeds.answered().servers().forEach(this::call);
+    var called = new TreeSet<>(seeds.answered().servers());
+    called.addAll(atSeedAddresses);
+    called.forEach(this::call);
     if (++periods % PERIODS_PER_DOWN_SERVER == 0 && !down.isEmpty()) {
       ServerId next = down.higher(lastCalled);
       lastCalled = next == null ? down.first() : next;

@@ -12,6 +12,7 @@ import tessera.control.CreateBoardHandler;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.AddressDistributor;
 import tessera.discovery.BoardResolver;
+import tessera.discovery.ClusterCheck;
 import tessera.discovery.DirectoryForwarder;
 import tessera.discovery.DirectoryUplink;
 import tessera.discovery.ExcerptPublisher;
@@ -85,6 +86,8 @@ record DirectoryRequestHandler(
               : RoutingRefusals.catchingUp("that excerpt is not fed from here"));
     } else if (request instanceof Command.ListSites) {
       answer.accept(new Report.Sites(inspector.sites()));
+    } else if (request instanceof Command.ListServers) {
+      answer.accept(ClusterCheck.rollOf(mirror.directory()));
     } else if (request instanceof Command.ListRosters list) {
       answer.accept(inspector.rostersAfter(list.after()));
     } else {

@@ -8,6 +8,7 @@ import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
 import tessera.discovery.ServerRegistration;
 import tessera.group.ServerIdentity;
 import tessera.group.api.Group;
@@ -23,7 +24,8 @@ import tessera.group.replica.ReplicaManager;
  * and the directory's rosters do not show them all. It waits for the boards that are moving to it,
  * which may have admitted it already, and for those that an accepted loss has left with too few
  * copies. Once it has been ready it no longer does, or one board could take a whole fleet out of
- * its load balancer.
+ * its load balancer. Any other disk may be old or damaged, so its server waits for such a board if
+ * it has held a copy of it.
  *
  * <p>The sets are updated at each change, so that a probe or a scrape never visits every replica.
  */
@@ -68,6 +70,14 @@ final class Readiness implements DirectoryMirror.Listener {
     review(board.group());
   }
 
+  /** The replicas on the disk are opened after the mirror has been read from it. */
+  @Override
+  public void onPositionChanged(FleetPosition position) {
+    if (position.id().equals(self)) {
+      boards.all().forEach(replica -> review(replica.group().id()));
+    }
+  }
+
   @Override
   public void onAdvanced(Event event) {
     noteIfFilled();
@@ -97,7 +107,7 @@ final class Readiness implements DirectoryMirror.Listener {
   }
 
   private boolean isAwaited(BoardEntry board) {
-    if (identity.isDiskNew() && board.isExposedWithout(self)) {
+    if (board.isExposedWithout(self) && (identity.isDiskNew() || hasHeld(board.group()))) {
       return true;
     }
     boolean needsReplica =
@@ -105,6 +115,10 @@ final class Readiness implements DirectoryMirror.Listener {
             ? !hasLeft(board)
             : identity.isDiskNew() && board.target().contains(self);
     return needsReplica && !isCaughtUpIn(board.group());
+  }
+
+  private boolean hasHeld(GroupId group) {
+    return boards.get(group) != null || groups.rosterInTombstone(group).isPresent();
   }
 
   /** Whether the group has let this server go, and the directory has yet to hear of it. */

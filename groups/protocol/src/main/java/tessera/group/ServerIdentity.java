@@ -9,6 +9,8 @@ import tessera.log.Log;
 
 /** What a server keeps on its own disk about itself: its name, and its cluster's. */
 public final class ServerIdentity {
+  /** Stands for the seeds of a server that joined before they were recorded. No digest is even. */
+  public static final long SEEDS_UNRECORDED = 2;
 
   private final Ledger ledger;
   private final ServerId owner;
@@ -32,7 +34,7 @@ public final class ServerIdentity {
     cluster = in.fixed64();
     // Disk formats 6 and 7 end here.
     isDiskNew = in.remaining() > 0 && in.flag();
-    seenSeeds = in.remaining() > 0 ? in.fixed64() : 0;
+    seenSeeds = in.remaining() > 0 ? in.fixed64() : cluster == 0 ? 0 : SEEDS_UNRECORDED;
     if (ledger.wasDamaged()) {
       save();
     }

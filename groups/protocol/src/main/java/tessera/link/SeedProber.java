@@ -28,8 +28,8 @@ import tessera.runtime.Clock;
  * once.
  */
 final class SeedProber {
-  /** The server that answered at an address. */
-  record Occupant(ServerId server, long cluster) {}
+  /** The server that answered at an address, which may be an alias of the one it advertises. */
+  record Occupant(ServerId server, long cluster, Address advertised) {}
 
   /** The latest claim that a server of some cluster has made on this one. */
   private record Claimant(long cluster, long nanos) {}
@@ -109,7 +109,7 @@ final class SeedProber {
     this.isMet = isMet;
     this.sayHello = sayHello;
     this.timer = clock.timer(this::greetUnmet);
-    occupants.put(advertised, new Occupant(self, 0));
+    occupants.put(advertised, new Occupant(self, 0, advertised));
   }
 
   void add(Address address) {
@@ -158,7 +158,7 @@ final class SeedProber {
    * for, or zero.
    */
   void onAnswer(Hello hello, int greeting) {
-    var occupant = new Occupant(hello.sender().server(), hello.cluster());
+    var occupant = new Occupant(hello.sender().server(), hello.cluster(), hello.advertised());
     boolean isForSeed = greeting >= 1 && greeting <= seeds.size();
     if (isForSeed && !occupants.containsKey(seeds.get(greeting - 1).address())) {
       // A seed's first answer lets the next one be greeted at once, with no longer a pause.
@@ -195,7 +195,8 @@ final class SeedProber {
   void onOwnGreeting(int greeting) {
     if (greeting >= 1
         && greeting <= seeds.size()
-        && occupants.putIfAbsent(seeds.get(greeting - 1).address(), new Occupant(self, 0))
+        && occupants.putIfAbsent(
+                seeds.get(greeting - 1).address(), new Occupant(self, 0, advertised))
             == null) {
       review();
     }

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -73,6 +74,32 @@ final class ReadinessTest extends FleetScenario {
       fleet.runFor(ofSeconds(4));
       assertThat(isReady(E)).isFalse();
       assertThat(isReady(G)).as("a server that has kept its disk is ready").isTrue();
+    }
+
+    fleet.heal();
+    fleet.runUntil(() -> isReady(E));
+    assertThat(north.roster().size() == 3 || north.roster().contains(E)).isTrue();
+  }
+
+  /** A disk that is old or damaged may have lost as much as one that is new. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 64})
+  void aServerWhoseCopyWasDeclaredLostWaitsUntilTheBoardHasGrownAgain(int keepers) {
+    begin(4, 7, keepers);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.runFor(ofSeconds(1));
+    fleet.crash(E, F);
+    fleet.runFor(ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    fleet.runUntil(() -> recordedRoster("north").equals(List.of(D)));
+    fleet.isolate(D);
+
+    for (int start = 0; start < 2; start++) {
+      fleet.restart(E);
+      for (int i = 0; i < 200; i++) {
+        fleet.runFor(ofMillis(20));
+        assertThat(isReady(E)).as("after %d ms of start %d", 20 * i, start).isFalse();
+      }
     }
 
     fleet.heal();

@@ -20,6 +20,7 @@ import tessera.api.Request;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
+import tessera.control.FleetSettings;
 import tessera.group.GroupNode;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
@@ -35,12 +36,25 @@ final class Machines {
   /** The destination of a datagram that is dropped. */
   static final int NOWHERE = 0;
 
+  /** Machine 4 is also reached at the address of number 104, as by a host name. */
+  static final int ALIAS = 100;
+
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
   private static final String NETWORK = "10.0.0.";
 
   private final World world = new World(ScenarioSeed.replacing(1), null);
   private final Map<Integer, Machine> machines = new TreeMap<>();
   private IntBinaryOperator routing = (from, to) -> to;
+
+  private final FleetSettings settings;
+
+  Machines(int keepers) {
+    this.settings = FleetSettings.DEFAULT.withKeepers(keepers);
+  }
+
+  Machines() {
+    this(FleetSettings.DEFAULT.keepers());
+  }
 
   Machine get(int number) {
     return requireNonNull(machines.get(number));
@@ -50,7 +64,15 @@ final class Machines {
   void startEmpty(List<Integer> seeds, int... numbers) {
     for (int number : numbers) {
       var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
-      machines.put(number, new Machine(number, seeds, disk));
+      machines.put(number, new Machine(number, name(number), seeds, disk));
+    }
+  }
+
+  /** Like {@link #startEmpty}, but machine 4 runs the server t4. */
+  void startRenamed(List<Integer> seeds, int... numbers) {
+    for (int number : numbers) {
+      var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+      machines.put(number, new Machine(number, new ServerId("t" + number), seeds, disk));
     }
   }
 
@@ -58,7 +80,7 @@ final class Machines {
     for (int number : numbers) {
       Machine former = get(number);
       former.kill();
-      machines.put(number, new Machine(number, former.seeds, former.disk));
+      machines.put(number, new Machine(number, former.name, former.seeds, former.disk));
     }
   }
 
@@ -108,25 +130,28 @@ final class Machines {
     final Node node;
     final List<String> lastWords = new ArrayList<>();
     private final int number;
+    private final ServerId name;
     private final List<Integer> seeds;
     private final SimulatedDisk disk;
     private final long startNanos = world.nanos();
     private boolean isKilled;
 
-    private Machine(int number, List<Integer> seeds, SimulatedDisk disk) {
+    private Machine(int number, ServerId name, List<Integer> seeds, SimulatedDisk disk) {
+      this.name = name;
       this.number = number;
       this.seeds = seeds;
       this.disk = disk;
       var config =
           new NodeConfig(
-              name(number),
-              address(number),
-              "",
-              seeds.stream().map(Machines::address).toList(),
-              new byte[32],
-              List.of(new BerthPlanApp()),
-              LogSettings.small(),
-              GroupSettings.DEFAULT);
+                  name,
+                  address(number),
+                  "",
+                  seeds.stream().map(Machines::address).toList(),
+                  new byte[32],
+                  List.of(new BerthPlanApp()),
+                  LogSettings.small(),
+                  GroupSettings.DEFAULT)
+              .with(settings);
       var stack =
           new GroupNode(
               config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
@@ -173,7 +198,7 @@ final class Machines {
     }
 
     private void send(Address to, byte[] datagram) {
-      int wanted = Integer.parseInt(to.host().substring(NETWORK.length()));
+      int wanted = Integer.parseInt(to.host().substring(NETWORK.length())) % ALIAS;
       int actual = routing.applyAsInt(number, wanted);
       world.after(
           TURN_NANOS,

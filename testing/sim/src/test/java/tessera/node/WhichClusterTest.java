@@ -1,6 +1,7 @@
 package tessera.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.api.Request.FoundCluster.Step.BEGIN_RESTORE;
 import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
 import static tessera.node.Machines.NOWHERE;
@@ -17,6 +18,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
 import tessera.discovery.ClusterIds;
@@ -230,6 +232,26 @@ final class WhichClusterTest {
         .containsExactly(name(1), name(2), name(3));
   }
 
+  /** It would hold only some boards, or none, and would replace the file that is being restored. */
+  @Test
+  void noBackupIsMadeDuringARestore() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0))).isEqualTo(FOUNDED);
+    var made = new ArrayList<BackupManifest>();
+    var backup =
+        new Backup(
+            (request, answer) -> answer.accept(machines.get(2).ask(request)),
+            record -> 0,
+            1,
+            made::add);
+
+    assertThatThrownBy(backup::start).hasMessageContaining("being restored");
+
+    machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0));
+    backup.start();
+    assertThat(made).hasSize(1);
+  }
+
   @Test
   void aBackupSaysWhichClusterItIsFrom() {
     SimulatedFleet fleet = SimulatedFleet.withSeed(1);
@@ -269,6 +291,49 @@ final class WhichClusterTest {
     machines.runSeconds(10);
 
     assertThat(machines.get(7).isReady()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "boards must work without the directory, and a cut-off server hears of no restore",
+      withExceptions = AssertionError.class)
+  void survivorsThatAreStillCutOffServeNoBoardAfterARestore() {
+    foundSix();
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    beginRestore();
+    machines.runSeconds(5);
+
+    assertThat(machines.get(4).read("north")).isNotInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "init has founded an ordinary cluster, in which the board does not exist",
+      withExceptions = AssertionError.class)
+  void noBoardIsSaidToBeMissingDuringARestoreThatFollowsInit() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.get(1).init();
+
+    machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
+
+    assertThat(machines.get(2).read("north")).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a seed may be listed by an alias, so any empty server can pass for it",
+      withExceptions = AssertionError.class)
+  void initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers() {
+    foundSix();
+    machines.route(
+        (from, to) ->
+            from >= 2 && from <= 6
+                ? (to >= 2 && to <= 6 ? to : NOWHERE)
+                : to == 2 || to == 3 ? to + 5 : to >= 4 && to <= 6 ? NOWHERE : to);
+    machines.startEmpty(SEEDS, 1, 7, 8);
+
+    assertThat(machines.get(1).init()).isNotEqualTo(FOUNDED);
   }
 
   /** The seeds hold the directory, and the other three hold north. */
