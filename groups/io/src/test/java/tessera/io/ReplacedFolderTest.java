@@ -70,7 +70,6 @@ final class ReplacedFolderTest {
               for (int i = 0; i < 5_000; i++) {
                 Path file = Files.createFile(parent.resolve(i + ".log"));
                 identities.onOpened(file);
-                Thread.yield();
                 identities.onClosed(file);
                 Files.delete(file);
               }
