@@ -23,3 +23,7 @@ A voter remembers one outcome for each part, as a decider does. A release carrie
 ## What is left
 
 A late request for an edit that was *rejected* can still make a hold until the first reminder, since the voter may never have heard of that edit.
+
+## The attempt to break it
+
+The memory of parts was reviewed against `settled`, restores and the replay of old logs, and nothing was found. It ends after ten minutes, so [a decider does not rely on it](bug-lost-decision-answered-rejected.md) for older edits.

@@ -20,3 +20,7 @@ A voter that no longer exists counts the same, but only once the decider is bein
 ## Cost
 
 A decider whose voter was given up asks for it once in five seconds, until it is deleted.
+
+## The attempt to break it
+
+On real servers, a voter lost its parts of 135 committed moves, and later had a second loss. The decider was then deleted, and backups before and after that succeeded.

@@ -25,8 +25,9 @@ The random simulator no longer restarts its watchers after a loss, and checks th
 
 A field in views and in a board's snapshot. Clients must keep `seq` in 64 bits.
 
-## What is left
+## The attempt to break it
 
-The entries that a survivor had logged but not delivered are applied before the jump. They may have been confirmed at those `seq`s, or the lost servers may have put other edits there, and the survivor cannot tell which.
-Renumbering them would break the first case, where later entries name their versions. So in the second case such a `seq` still means two edits. Watchers and history searches are safe from that, but an `ifVersion` is not.
-`SurvivorsTailTest.aVersionFromALostEditMatchesNoEditThatTheSurvivorHadLogged` shows it.
+On real servers, a board lost two of its three disks twice in a row. Its history was read in small pages across the jumps, on every replica, and again after a restart of all of them. Watchers resumed before, inside and after the first gap.
+The board was then backed up and restored. Nothing broke. Wrong clocks were not tried.
+
+The entries that a survivor had logged but not delivered are applied before the jump, which left [a version that means two things](bug-version-means-two-things.md).

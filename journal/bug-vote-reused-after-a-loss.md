@@ -21,3 +21,10 @@ A decider that has lost its decision may be asked again for an edit that a voter
 ## Cost
 
 Two new kinds of step, each longer by the edit's name.
+
+## The attempt to break it
+
+On real servers, 135 moves that a loss had cut short were resent among 200 new edits that their decider rejects. None of those was applied, and each resend was `expired`.
+
+The checkers excused too much: any answer at all to any move that was sent before a loss and not kept. That hid [a rejection of a move that a voter had applied](bug-lost-decision-answered-rejected.md).
+They now excuse only a move that was in the lost entries, and never a rejection of one that is applied. A confirmation may name only `seq`s that its parts really had.

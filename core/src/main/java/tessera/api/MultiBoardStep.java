@@ -50,6 +50,7 @@ public sealed interface MultiBoardStep extends Request {
               in.number());
       case 5 -> new Commit(board, EditId.read(in), in.number(), in.number());
       case 6 -> new Release(board, EditId.read(in), in.number(), in.number());
+      case 7 -> new Inquire(board, EditId.read(in));
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -124,6 +125,17 @@ public sealed interface MultiBoardStep extends Request {
         id.write(out.number(6).string(board));
         out.number(vote).number(settled);
       }
+    }
+  }
+
+  /**
+   * Asks a voter whether an edit is committed there. The answer is {@link Answer.Reached} if it is,
+   * and otherwise {@link Answer.Verdict#RELEASE}. It changes nothing.
+   */
+  record Inquire(String board, EditId id) implements MultiBoardStep {
+    @Override
+    public void write(Encoder out) {
+      id.write(out.number(7).string(board));
     }
   }
 

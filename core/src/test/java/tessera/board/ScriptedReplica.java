@@ -152,7 +152,8 @@ final class ScriptedReplica implements Group {
             view.number() + 1,
             List.of(new Member(A, 1), new Member(B, 1)),
             Configuration.of(roster()),
-            eraBeganMillis);
+            eraBeganMillis,
+            eraBeganMillis == 0 ? 0 : board.progress());
     board.onView(++position, view);
   }
 

@@ -10,12 +10,13 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.SizedState;
 import tessera.app.StateHash;
+import tessera.app.VersionedState;
 
 /**
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan implements SizedState, Format7Reasons {
+final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -92,6 +93,19 @@ final class BerthPlan implements SizedState, Format7Reasons {
       holds = new Holds();
     }
     return new HeldPart(ops, footprint, holds);
+  }
+
+  @Override
+  public void renewVersionsAfter(long certainSeq, long version) {
+    // The ids are copied, because they point into memory that an edit may move.
+    List<Utf8Text> ids =
+        calls.inOrderOfId().stream()
+            .filter(call -> call.version() > certainSeq)
+            .map(call -> Utf8Text.of(call.id().toString()))
+            .toList();
+    for (Utf8Text id : ids) {
+      var unused = apply(List.of(new Op.Amend(id, OptionalLong.empty(), Op.Fields.NONE)), version);
+    }
   }
 
   /** Format 7 looked only at the windows of the operations that had run. */

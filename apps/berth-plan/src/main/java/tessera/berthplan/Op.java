@@ -53,6 +53,9 @@ sealed interface Op {
     /** This is outside the range of {@link Limits#MAX_INTEGER}, so no edit can give it. */
     static final long ABSENT = Long.MIN_VALUE;
 
+    static final Fields NONE =
+        new Fields(null, null, null, null, ABSENT, ABSENT, null, null, ABSENT);
+
     boolean hasText() {
       return vessel != null || berth != null || cranes != null || note != null || fields != null;
     }

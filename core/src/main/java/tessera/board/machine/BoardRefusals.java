@@ -70,7 +70,7 @@ public final class BoardRefusals {
    * The outcome of a multi-board edit of which an accepted loss took a part or the decision. It is
    * neither confirmed nor rejected, and this answer sends a client to the histories.
    */
-  static Answer partlyLost() {
+  public static Answer partlyLost() {
     return new Answer.Invalid(
         Answer.Invalid.Reason.EXPIRED,
         "one of its boards has lost edits since; their histories tell where it is applied");

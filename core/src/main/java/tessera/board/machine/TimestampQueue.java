@@ -98,6 +98,11 @@ public final class TimestampQueue {
     return byId.containsKey(id);
   }
 
+  boolean isCommitted(EditId id) {
+    PreparedEdit prepared = byId.get(id);
+    return prepared != null && prepared.isCommitted();
+  }
+
   /** The edits that hold something here, oldest first. */
   public Stream<PreparedEdit> pending() {
     return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);

@@ -5,6 +5,7 @@ import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.ifVersion;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -24,6 +25,7 @@ class SurvivorsTailTest extends FleetScenario {
   private static final Duration NOTICED = Duration.ofSeconds(3);
 
   private SimulatedBoard board;
+  private SimulatedBoard decider;
 
   @Test
   void aVersionFromALostEditMatchesNoLaterEdit() {
@@ -36,9 +38,6 @@ class SurvivorsTailTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a survivor cannot tell whether the last entries of its log kept their positions",
-      withExceptions = AssertionError.class)
   void aVersionFromALostEditMatchesNoEditThatTheSurvivorHadLogged() {
     cutOffTheSequencer();
     fleet.planner("omar").via(D).withAttempts(1).submit(board, annotate("aurora", 1));
@@ -48,8 +47,35 @@ class SurvivorsTailTest extends FleetScenario {
         .isTrue();
   }
 
+  @Test
+  void aVersionThatNoLostEditCanHaveHadStillMatches() {
+    cutOffTheSequencer();
+    fleet.planner("omar").via(D).withAttempts(1).submit(board, book("borealis", "B1", 20, 30));
+    loseAnEdit();
+
+    assertThat(finish(D, ifVersion(1, annotate("aurora", 3))).isConfirmed()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a held call cannot be given a new version, since its hold may name the old one",
+      withExceptions = AssertionError.class)
+  void aVersionFromALostEditMatchesNoCallThatWasHeldDuringTheLoss() {
+    cutOffTheSequencer();
+    var omar = fleet.planner("omar").via(D).withAttempts(1);
+    omar.submit(board, annotate("aurora", 1));
+    fleet.runFor(Duration.ofMillis(10));
+    omar.submit(decider.part(), board.part(annotate("aurora", 4)));
+    long lostVersion = loseAnEdit();
+    fleet.runFor(NOTICED);
+
+    assertThat(finish(D, ifVersion(lostVersion, annotate("aurora", 3))).isRejectedAs("changed"))
+        .isTrue();
+  }
+
   private void cutOffTheSequencer() {
     begin(1, 6);
+    decider = fleet.createBoard("east", D, A, B);
     board = fleet.createBoard("north", D, E, F);
     finish(D, book("aurora", "B1", 0, 10));
     fleet.runFor(NOTICED);

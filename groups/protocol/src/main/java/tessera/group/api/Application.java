@@ -51,6 +51,14 @@ public interface Application {
   /** Delivers a view, in order with the messages. */
   void onView(long position, View view);
 
+  /**
+   * Returns a number that grows with the deliveries, in terms of the application's choice. The
+   * first view after an accepted loss carries its coordinator's, as {@link View#certainProgress}.
+   */
+  default long progress() {
+    return 0;
+  }
+
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 

@@ -14,9 +14,15 @@ import tessera.base.Member;
  *     this view installs, if any
  * @param eraBeganMillis the coordinator's wall clock if this is the first view of its {@linkplain
  *     Roster#era era}, and otherwise 0. It is always 0 in a log of disk format 7 or earlier
+ * @param certainProgress in such a view, the {@link Application#progress} of what the coordinator
+ *     had delivered. The lost servers may have had other entries in place of the later ones
  */
 public record View(
-    long number, List<Member> members, Configuration configuration, long eraBeganMillis) {
+    long number,
+    List<Member> members,
+    Configuration configuration,
+    long eraBeganMillis,
+    long certainProgress) {
   /** Written before the number, which is never negative, to signal that a time follows. */
   private static final long BEGINS_ERA = -1;
 
@@ -28,19 +34,21 @@ public record View(
   }
 
   public View(long number, List<Member> members, Configuration configuration) {
-    this(number, members, configuration, 0);
+    this(number, members, configuration, 0, 0);
   }
 
   public static View read(Decoder in) {
     long first = in.number();
     long eraBeganMillis = first == BEGINS_ERA ? in.number() : 0;
+    long certainProgress = first == BEGINS_ERA ? in.number() : 0;
     long number = first == BEGINS_ERA ? in.number() : first;
-    return new View(number, in.list(Member::read), Configuration.read(in), eraBeganMillis);
+    return new View(
+        number, in.list(Member::read), Configuration.read(in), eraBeganMillis, certainProgress);
   }
 
   public void write(Encoder out) {
     if (beginsEra()) {
-      out.number(BEGINS_ERA).number(eraBeganMillis);
+      out.number(BEGINS_ERA).number(eraBeganMillis).number(certainProgress);
     }
     configuration.write(out.number(number).list(members, Member::write));
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.group.api.Configuration;
@@ -53,6 +54,7 @@ final class CoordinatingPhase implements MembershipPhase {
   private final HardState hardState;
   private final GroupLog groupLog;
   private final StateTransferReceiver transferReceiver;
+  private final LongSupplier progress;
   private final StepTrigger trigger;
   private final GroupCounters counters;
   private final ViewChangeReports reports;
@@ -76,6 +78,7 @@ final class CoordinatingPhase implements MembershipPhase {
     this.hardState = components.hardState();
     this.groupLog = components.groupLog();
     this.transferReceiver = components.transferReceiver();
+    this.progress = components.progress();
     this.trigger = components.trigger();
     this.counters = resources.counters();
     this.number = nextNumber(peers, components.hardState().promise());
@@ -228,9 +231,10 @@ final class CoordinatingPhase implements MembershipPhase {
   private Optional<View> viewOf(Configuration configuration, List<Member> present) {
     boolean beginsEra = configuration.latest().era() > groupLog.logged().view().roster().era();
     long eraBeganMillis = beginsEra ? Math.max(1, trigger.wallMillis()) : 0;
+    long certainProgress = beginsEra ? progress.getAsLong() : 0;
     return configuration
         .installersAmong(present)
-        .map(members -> new View(number, members, configuration, eraBeganMillis));
+        .map(members -> new View(number, members, configuration, eraBeganMillis, certainProgress));
   }
 
   private LogEntry.ViewStart logView(View view, ViewChangeReports.Cut decided) {

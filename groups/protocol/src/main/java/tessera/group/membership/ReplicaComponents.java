@@ -1,5 +1,6 @@
 package tessera.group.membership;
 
+import java.util.function.LongSupplier;
 import tessera.group.api.GroupId;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.message.Viewstamp;
@@ -24,6 +25,7 @@ public record ReplicaComponents(
     ReadBarriers barriers,
     DivergenceDetector divergenceDetector,
     StateTransferReceiver transferReceiver,
+    LongSupplier progress,
     StepPriority priority,
     StepTrigger trigger) {
   /** Describes this replica's log to the coordinator of the proposal with this number. */

@@ -51,7 +51,7 @@ public record MemberStatus(
       out.number(start.position()).number(start.previousView()).number(start.viewNumber());
       out.list(start.view().members(), (member, to) -> members.write(member, to, Member::write));
       write(start.view().configuration(), out);
-      out.number(start.view().eraBeganMillis());
+      out.number(start.view().eraBeganMillis()).number(start.view().certainProgress());
     }
 
     private Configuration readConfiguration(Decoder in) {
@@ -66,6 +66,7 @@ public record MemberStatus(
               in.number(),
               in.list(from -> members.read(from, Member::read)),
               readConfiguration(in),
+              in.number(),
               in.number()));
     }
   }

@@ -5,6 +5,7 @@ import static tessera.sim.check.Violation.require;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -66,7 +67,8 @@ final class ConfirmedEditsAreDurable implements Observer {
   }
 
   @Override
-  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
+  public void onEraBegun(
+      ReplicaId copy, View view, long keptSeq, long seq, List<Event.Held> holds) {
     if (furthestSeq.getOrDefault(copy.group(), 0L) == keptSeq) {
       furthestSeq.put(copy.group(), seq);
     }

@@ -47,6 +47,15 @@ public final class ReferenceHistory implements Observer {
     /** The highest {@code seq} that it has had, even if that was lost. */
     long highestEver;
 
+    /** The plan after each of those jumps. */
+    final Map<Long, NaivePlan> planAfterJump = new HashMap<>();
+
+    /** The highest {@code seq} that no lost edit has had, since the last jump. */
+    long certainSeq = Long.MAX_VALUE;
+
+    /** The position of the latest message that carried each edit. */
+    final Map<Tag, Long> lastPositions = new HashMap<>();
+
     final Map<Tag, Long> seqByTag = new HashMap<>();
     final TreeMap<Long, Installed> views = new TreeMap<>();
     final TreeMap<Long, Long> viewByPosition = new TreeMap<>();
@@ -102,7 +111,13 @@ public final class ReferenceHistory implements Observer {
   }
 
   @Override
-  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
+  public void onMessage(ReplicaId copy, long position, byte[] message) {
+    past(copy.group()).lastPositions.merge(Tag.firstIn(message), position, Math::max);
+  }
+
+  @Override
+  public void onEraBegun(
+      ReplicaId copy, View view, long keptSeq, long seq, List<Event.Held> holds) {
     Past past = past(copy.group());
     if (expectsRivalOrders
         || boardOf(copy.group()).isEmpty()
@@ -117,6 +132,17 @@ public final class ReferenceHistory implements Observer {
         copy,
         seq,
         past.highestEver);
+    require(
+        Math.min(view.certainProgress(), keptSeq) <= past.certainSeq,
+        "no version means two things",
+        "%s keeps the versions up to %d, but lost edits had those after %d",
+        copy,
+        view.certainProgress(),
+        past.certainSeq);
+    past.certainSeq = Long.MAX_VALUE;
+    NaivePlan kept = plan(boardOf(copy.group()).orElseThrow(), keptSeq);
+    List<byte[]> heldOps = holds.stream().map(Event.Held::opsJson).toList();
+    past.planAfterJump.put(seq, kept.renewed(view.certainProgress(), seq, heldOps));
     past.highestEver = seq;
     past.jumps.add(seq);
     past.views.computeIfPresent(view.number(), (unused, was) -> new Installed(was.members(), seq));
@@ -125,6 +151,12 @@ public final class ReferenceHistory implements Observer {
   @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     Past past = past(group);
+    if (past.steps.higherKey(seq) != null) {
+      past.certainSeq = Math.min(past.certainSeq, seq);
+    }
+    var touched = new HashSet<Tag>();
+    past.steps.tailMap(seq, false).values().forEach(step -> touched.add(step.tag()));
+    past.lastPositions.forEach((tag, last) -> touched.add(last > position ? tag : Tag.NONE));
     past.steps.tailMap(seq, false).clear();
     past.jumps.tailSet(seq, false).clear();
     past.seqByTag.values().removeIf(lost -> lost > seq);
@@ -132,12 +164,9 @@ public final class ReferenceHistory implements Observer {
     Map<Long, Long> lostViews = past.viewByPosition.tailMap(position, false);
     lostViews.values().forEach(past.views::remove);
     lostViews.clear();
-    String board = boardOf(group).orElse("");
     sent.forEach(
         (tag, edit) -> {
-          if (edit.parts().size() > 1
-              && boardsOf(edit).contains(board)
-              && !past.seqByTag.containsKey(tag)) {
+          if (edit.parts().size() > 1 && touched.contains(tag) && !past.seqByTag.containsKey(tag)) {
             caughtByLoss.add(tag);
           }
         });
@@ -234,8 +263,8 @@ public final class ReferenceHistory implements Observer {
   }
 
   /**
-   * Whether this multi-board edit was sent before one of its boards lost entries, and is not among
-   * those that the board kept. Only such an edit may be applied on some of its boards.
+   * Whether this multi-board edit was in the entries that one of its boards lost, and is not among
+   * the edits that the board kept. Only such an edit may be applied on some of its boards.
    */
   boolean isCaughtByLoss(Tag edit) {
     return caughtByLoss.contains(edit);
@@ -268,11 +297,11 @@ public final class ReferenceHistory implements Observer {
   }
 
   NaivePlan plan(String board, long seq) {
-    Long last =
-        past(board).jumps.contains(seq) ? past(board).steps.floorKey(seq) : Long.valueOf(seq);
-    return last == null
-        ? requireNonNull(initialPlans.get(board))
-        : step(board, last).outcome().plan();
+    if (past(board).jumps.contains(seq)) {
+      return requireNonNull(
+          seq == 0 ? initialPlans.get(board) : past(board).planAfterJump.get(seq));
+    }
+    return step(board, seq).outcome().plan();
   }
 
   @Nullable StateHash hash(String board, long seq) {

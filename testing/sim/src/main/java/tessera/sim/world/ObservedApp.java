@@ -10,6 +10,7 @@ import tessera.app.Rejection;
 import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.app.VersionedState;
 import tessera.sim.check.Tag;
 import tessera.sim.check.Violation;
 
@@ -52,7 +53,7 @@ public final class ObservedApp implements App {
   }
 
   /** One replica's state. */
-  static final class ObservedState implements SizedState {
+  static final class ObservedState implements SizedState, VersionedState {
     private final State state;
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
@@ -112,6 +113,13 @@ public final class ObservedApp implements App {
           note(Optional.empty(), 0);
         }
       };
+    }
+
+    @Override
+    public void renewVersionsAfter(long certainSeq, long version) {
+      if (state instanceof VersionedState versioned) {
+        versioned.renewVersionsAfter(certainSeq, version);
+      }
     }
 
     @Override
