@@ -1,5 +1,6 @@
 package tessera.sim.check;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
@@ -33,8 +34,18 @@ final class ExactlyOnce implements Observer {
     /** Where each group first delivered it. */
     final Map<GroupId, Long> positions = new HashMap<>();
 
+    /** The parts that were applied in an order that is lost, by board and {@code seq}. */
+    final Set<Map.Entry<String, Long>> lostParts = new HashSet<>();
+
     boolean wasHeld;
     @Nullable Answer outcome;
+
+    /** A decider goes on giving the {@code seq} of a part that its voter has lost since. */
+    boolean explains(Map<String, Long> claimed) {
+      return claimed.keySet().containsAll(appliedAt.keySet())
+          && claimed.entrySet().stream()
+              .allMatch(part -> appliedAt.entrySet().contains(part) || lostParts.contains(part));
+    }
   }
 
   private final ReferenceHistory reference;
@@ -64,16 +75,20 @@ final class ExactlyOnce implements Observer {
   @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     String board = reference.boardOf(group).orElse("");
-    for (Fate fate : fates.values()) {
+    for (Map.Entry<Tag, Fate> entry : fates.entrySet()) {
+      Fate fate = entry.getValue();
       // A part's hold may have been kept, and its application lost.
-      fate.appliedAt.computeIfPresent(board, (unused, applied) -> applied > seq ? null : applied);
+      if (fate.appliedAt.getOrDefault(board, 0L) > seq) {
+        long lostSeq = requireNonNull(fate.appliedAt.remove(board));
+        if (reference.isCaughtByLoss(entry.getKey())) {
+          fate.lostParts.add(Map.entry(board, lostSeq));
+        }
+      }
       if (fate.positions.getOrDefault(group, 0L) > position) {
         fate.positions.remove(group);
         fate.appliedAt.remove(board);
         fate.outcome = null;
         fate.possibleCauses.addAll(fate.attempts);
-      } else if (fate.appliedAt.getOrDefault(board, 0L) > seq) {
-        fate.appliedAt.remove(board); // Its hold was kept, and only the commit was lost.
       }
     }
   }
@@ -87,7 +102,7 @@ final class ExactlyOnce implements Observer {
     long first = fate.appliedAt.computeIfAbsent(board, unused -> seq);
     require(first == seq, PROMISE, "%s applied %s at seq %d, after seq %d", copy, edit, seq, first);
     require(
-        !(fate.outcome instanceof Answer.Rejected) || reference.isCaughtByLoss(edit),
+        !(fate.outcome instanceof Answer.Rejected),
         PROMISE,
         "%s applied %s after %s",
         copy,
@@ -130,11 +145,11 @@ final class ExactlyOnce implements Observer {
           call,
           answer,
           fate.appliedAt);
-    } else if (!(answer instanceof Answer.Unknown) && !reference.isCaughtByLoss(Tag.of(edit))) {
+    } else if (!(answer instanceof Answer.Unknown)) {
       Map<String, Long> claimed =
           answer instanceof Answer.Confirmed confirmed ? confirmed.seqs() : Map.of();
       require(
-          claimed.equals(fate.appliedAt),
+          claimed.equals(fate.appliedAt) || (!claimed.isEmpty() && fate.explains(claimed)),
           PROMISE,
           "%s got %s, but was applied at %s",
           call,
