@@ -116,6 +116,21 @@ describe.each([true, false])("on a slow link, with discovery %s,", (discover) =>
 
     await world.until(() => notes.current().status.kind === "live", 10 * ms);
   });
+
+  test.each(["its own", "the answer's"] as const)(
+    "a watch that resumes with a snapshot in %s frame catches up",
+    async (frame) => {
+      const notes = await openNotes(discover);
+      setAll("dead");
+      const edit = { board: "notes", subject: "omar", client: "o", n: 1, ops: [APPEND], with: [] };
+      cluster.board("notes").apply(edit);
+      cluster.snapshotMillis = 14_000;
+      cluster.snapshotFrame = frame;
+      setAll("up");
+
+      await world.until(() => notes.current().seq === 1 && !notes.current().readOnly, 300_000);
+    },
+  );
 });
 
 test("a board that is in doubt is live again after an outage", async () => {

@@ -101,6 +101,30 @@ describe("undoing an edit that was ordered just after a colleague's", () => {
     expect(north.current().state.calls.get("aurora")?.note).toBe("Two tugs");
   });
 
+  test("keeps the colleague's note if a guarded edit follows one without a guard", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    omarEdits("north", amend(AURORA, { note: "Two tugs" }));
+
+    const first = north.edit({ op: "amend", id: "aurora", set: { end: 20 } });
+    const second = north.edit(cancel({ ...AURORA, version: -first.id }));
+    await outcomeOf(ines.undo(second));
+
+    expect(north.current().state.calls.get("aurora")?.note).toBe("Two tugs");
+  });
+
+  test("is rejected if a pending edit without a guard hid the colleague's change", async () => {
+    const north = ines.open("north", berthPlan);
+    await world.run(20);
+    const first = north.edit(amend(AURORA, { note: "mine" }));
+    await world.run(20);
+    omarEdits("north", { op: "amend", id: "aurora", set: { note: "Two tugs" } });
+
+    north.edit({ op: "amend", id: "aurora", set: { end: 20 } });
+
+    expect(await outcomeOf(ines.undo(first))).toMatchObject({ reason: "changed" });
+  });
+
   test("books a cancelled call with the colleague's note", async () => {
     const north = ines.open("north", berthPlan);
     await world.run(20);

@@ -71,13 +71,16 @@ export class LocalEdit implements Edit {
     return this.undoes === undefined ? ids : [...ids, this.undoes];
   }
 
-  /** Makes this edit the undo of another, whose present inverses gave its operations. */
-  undo(edit: LocalEdit): void {
+  /**
+   * Makes this edit the undo of another, whose present inverses gave its operations.
+   *
+   * @param showsGuess tells whether they were given for a state that is itself a guess
+   */
+  undo(edit: LocalEdit, showsGuess: (board: string) => boolean): void {
     if (edit.seqs.size < edit.parts.length) this.undoes = edit.id;
     this.undone = edit.inverses;
     for (const board of this.boards) {
-      // The inverse of a guess is a guess too.
-      const rightAt = edit.guesses.has(board) ? 0 : edit.inverses.get(board)?.rightAt;
+      const rightAt = showsGuess(board) ? 0 : edit.inverses.get(board)?.rightAt;
       if (rightAt !== undefined && rightAt !== edit.seqs.get(board))
         this.guesses.set(board, rightAt);
     }

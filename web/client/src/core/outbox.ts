@@ -23,6 +23,8 @@ export interface OutboxOwner {
   statusOf(board: string): BoardStatus | undefined;
   /** Resolves once the board's copy can show its confirmed edits. Is undefined if it can now. */
   caughtUp(board: string): Promise<void> | undefined;
+  /** Whether the state that the board shows is a guess, and not through this edit alone. */
+  showsGuessBesides(board: string, edit: LocalEdit): boolean;
   /** Replaces an undo's guesses with the right operations, or gives its rejection. */
   correct(undo: LocalEdit): Promise<Outcome | undefined>;
 }
@@ -90,7 +92,7 @@ export class Outbox implements Names {
   add(parts: readonly Part[], outcome?: Outcome, undone?: LocalEdit): Edit {
     // Copy through JSON: that is what the server will see, and the caller may change its objects.
     const edit = new LocalEdit({ id: ++this.#lastId, parts: JSON.parse(JSON.stringify(parts)) });
-    if (undone) edit.undo(undone);
+    if (undone) edit.undo(undone, (board) => this.#owner.showsGuessBesides(board, undone));
     edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
     const early = outcome ?? this.#objection();
     if (early === undefined) {

@@ -25,6 +25,8 @@ export class Replica<State, Op> {
   readonly #unsure = new WeakSet<LocalEdit>();
   /** The agreed state as it was at `seq`, with confirmed edits on top. */
   #ahead: { seq: number; copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
+  /** Copies with an edit on them whose result depends on edits that the watch has yet to bring. */
+  readonly #guessed = new WeakSet<Copy<State, Op>>();
   #rebased: { shown: Copy<State, Op>; pending: PendingPart<Op>[] } | undefined;
 
   constructor(board: string, model: Model<State, Op>) {
@@ -100,12 +102,19 @@ export class Replica<State, Op> {
     this.showConfirmed();
     const ahead = this.#ahead;
     const shown = this.#overlay.size === 0 ? this.#agreed : (ahead?.copy ?? this.#agreed).fork();
+    if (ahead && this.#guessed.has(ahead.copy)) this.#guessed.add(shown);
     const pending = [...this.#overlay].map((edit) => {
       const conflict = ahead?.edits.has(edit) ? undefined : this.#put(edit, shown);
       return { edit, ops: edit.opsOn(this.#board) as readonly Op[], conflict };
     });
     this.#rebased = { shown, pending };
     return this.#rebased;
+  }
+
+  /** Whether the state that is shown is a guess, and not through this edit alone. */
+  showsGuessBesides(edit: LocalEdit): boolean {
+    const others = this.#overlay.size - (this.#overlay.has(edit) ? 1 : 0);
+    return others > 0 && this.#guessed.has(this.rebased().shown);
   }
 
   /** Applies one of this client's edits to a copy, unless it conflicts. */
@@ -117,11 +126,11 @@ export class Replica<State, Op> {
     try {
       const conflict = copy.check(ops);
       if (conflict) return conflict;
+      if (edit.guesses.size > 0 || !this.#model.isGuarded?.(ops)) this.#guessed.add(copy);
       if (!mayBeIn) {
-        // An edit that the watch has yet to bring may be ordered before this one.
         const [oldest] = this.#overlay;
-        const next = edit === oldest ? this.seq + 1 : 0;
-        const rightAt = this.#model.isGuarded?.(ops) ? undefined : next;
+        const next = edit === oldest && edit.guesses.size === 0 ? this.seq + 1 : 0;
+        const rightAt = this.#guessed.has(copy) ? next : undefined;
         edit.inverses.set(this.#board, { inverse: copy.inverse(ops), rightAt });
       }
       copy.apply(ops, seq ?? -edit.id);

@@ -60,6 +60,8 @@ export class Session implements Client {
       onOutcome: (edit, outcome) => tellEach(fleet.environment, this.#listeners, edit, outcome),
       statusOf: (board) => this.#live(board)?.status(),
       caughtUp: (board) => this.#live(board)?.caughtUp(),
+      showsGuessBesides: (board, edit) =>
+        this.#live(board)?.replica.showsGuessBesides(edit) ?? true,
       correct: (undo) => this.#correct(undo),
     });
     this.connection = fleet.connection;

@@ -69,6 +69,8 @@ export class ModelCluster {
   dialMillis = 1;
   /** How long a message that holds a board's state keeps its connection busy. */
   snapshotMillis = 0;
+  /** Where the snapshot is put with which a watch that is behind begins, if it gets one. */
+  snapshotFrame: "the answer's" | "its own" | undefined;
 
   readonly #world: World;
   clockErrorMillis = 0;
@@ -206,6 +208,15 @@ export class ModelCluster {
       ok(board.snapshot(Math.max(atLeast, board.seq - Math.floor(3 * this.#world.random()))));
     } else if (type === "history") {
       ok({ events: board.events.filter((event) => event.seq > request.after).slice(0, 2) });
+    } else if (type === "watch" && this.snapshotFrame && request.after < board.seq) {
+      const snapshot = { type: "snapshot", board: id, ...board.snapshot() };
+      if (this.snapshotFrame === "its own") {
+        ok();
+        this.#world.after(2, () => this.#send(connection, snapshot));
+      } else {
+        ok({ state: "delays the frame" });
+        this.#send(connection, snapshot);
+      }
     } else if (type === "watch") {
       ok();
       connection.watches.set(id, request.after);
