@@ -351,6 +351,9 @@ public final class BoardResolver {
       failed.accept(RoutingRefusals.catchingUp("board " + name + " is being founded"));
     } else if (mirror.directory().whyIncomplete().isPresent()) {
       failed.accept(RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow()));
+    } else if (mirror.directory().cluster() == 0) {
+      // The directory answers before its first edit, which says whether this is a restore.
+      failed.accept(RoutingRefusals.catchingUp("the cluster is being founded"));
     } else if (mirror.directory().isRestoring()) {
       failed.accept(restoring());
     } else {

@@ -207,6 +207,20 @@ final class WhichClusterTest {
   }
 
   @Test
+  void noBoardIsSaidToBeMissingWhileARestoreFoundsTheCluster() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.runSeconds(10);
+
+    // The request has time to start the directory's group, but not to make its first edit.
+    machines.get(1).node.service().submit(new Request.FoundCluster(BEGIN_RESTORE, 0), 20, it -> {});
+    machines.runSeconds(5);
+
+    assertThat(machines.get(2).cluster()).isZero();
+    assertThat(machines.get(2).read("north")).isInstanceOf(Answer.Refused.class);
+    assertThat(machines.get(2).ask(new Request.FoundCluster(BEGIN_RESTORE, 0))).isEqualTo(FOUNDED);
+  }
+
+  @Test
   void noBoardIsSaidToBeMissingOrIsMadeUntilARestoreHasEnded() {
     machines.startEmpty(SEEDS, 1, 2, 3);
     assertThat(machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0))).isEqualTo(FOUNDED);
