@@ -21,3 +21,7 @@ told to have a look.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -20,3 +20,7 @@ Once a token that cannot be renewed has been turned down for 5 s, and no server 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -21,3 +21,7 @@ logged, and one from an older log gets its former reason (`Format7Reasons`).
 ## Cost
 
 Disk format 8 marks an edit's timestamps differently, in the same number of bytes.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -20,3 +20,7 @@ The last two tests of `web/client/test/own-edits.test.ts`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

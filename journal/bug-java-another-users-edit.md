@@ -20,3 +20,7 @@ The search of the history for an expired edit did not compare the subject, altho
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -19,3 +19,7 @@ A call on the session's own thread ran at once, ahead of those that other thread
 ## Cost
 
 Two atomic operations for each call from another thread.
+
+## The attempt to break it
+
+Six sessions made 42,000 edits under faults, from a thread of their own and from callbacks, in an order that a lock gave. The boards' histories have none out of order.

@@ -21,3 +21,8 @@ each attempt of a request gets more time than all before it, which covers a slow
 ## Cost
 
 A distant server that dies is given up two round trips later than before.
+
+## The attempt to break it
+
+Three sessions ran against real servers under faults, through a proxy that raised the round trip of open connections to as much as 900 ms, held all bytes for up
+to 6 s, and cut connections. All 7,600 edits had their outcomes, and no watch had a gap.

@@ -20,3 +20,7 @@ such a server, also mark the placement as stale.
 ## Cost
 
 While a board has no majority, its clients also ask other servers, and fetch the placement at most every 10 s.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

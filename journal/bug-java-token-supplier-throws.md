@@ -20,3 +20,7 @@ The last two tests of `RenewalTest`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Six sessions ran for 200 s against failing servers, with a supplier that threw at one call in ten. Every edit had its outcome.

@@ -19,3 +19,7 @@ The same test, in `web/client/test/models.test.ts`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The new oracle was checked against RFC 6902, and compares the same results for the same stories. `models.test.ts` passed 40 runs on fresh seeds.

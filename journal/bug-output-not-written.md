@@ -19,3 +19,7 @@ Onto a full disk, `salvage --copy` and `audit --json` wrote nothing and reported
 ## Cost
 
 A command whose reader stops early, as `head` does, now exits with 1.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -21,3 +21,8 @@ A name stays unsettled until the write that removes or replaces it has succeeded
 ## Cost
 
 Servers forget an outcome one write of the store later. If a write fails, that client's `settled` no longer advances, and its outcomes are forgotten by time.
+
+## The attempt to break it
+
+`faults.test.ts` passed 4,800 more stories, and a run with added outages of 40 and 310 s. Against real servers under faults, six users with stores were restarted at
+random moments. Each applied edit was reported as confirmed in the end, and none was applied twice.

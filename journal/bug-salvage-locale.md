@@ -20,3 +20,7 @@ All commands print UTF-8. An argument that the locale could not decode is refuse
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -21,3 +21,7 @@ Only a replica with a majority refuses as `in_doubt`, so that refusal ends the s
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -21,3 +21,7 @@ both kinds.
 ## Cost
 
 To use a link's token, a planner signs out first.
+
+## The attempt to break it
+
+The change was reviewed by reading only, and no other route was found.

@@ -22,3 +22,8 @@ unchanged.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Both changes were reviewed. The checker takes its note only after the rule has been checked, and only for a replica that was really declared lost. The scenarios keep
+their assertions, including the one that shows that a mirror was mended.

@@ -20,3 +20,7 @@ The model records the removed names in order, and reports the earliest call that
 ## Cost
 
 None.
+
+## The attempt to break it
+
+`servers.test.ts` passed eight runs on fresh seeds.

@@ -11,13 +11,14 @@ Until an edit's event arrives, its inverse is worked out on the state that is sh
 
 ## Fix
 
-Such an undo is marked as a guess. The guess stands if the edit got the very next `seq`, or if its operations are guarded (`Model.isGuarded`), as the page's
-edits of calls are. Otherwise the undo waits for the watch, and is worked out again from what the edit really overwrote. If the copy never sees that event,
+Such an undo is marked as a guess. The guess stands if the edit got the very next `seq`, or if its operations and those of all other pending edits are
+guarded (`Model.isGuarded`), as the page's edits of calls are. Otherwise the undo waits for the watch, and is worked out again from what the edit really overwrote. If the copy never sees that event,
 because of a reload or a snapshot, the undo is rejected as `changed`.
 
 ## Test
 
-`web/client/test/own-edits.test.ts`, "undoing an edit that was ordered just after a colleague's".
+`web/client/test/own-edits.test.ts`, "undoing an edit that was ordered just after a colleague's". Random stories of two users, with undo and redo on two boards,
+broke the first two forms of this fix. Both cases are in that test, and the final form held for 15,000 undos.
 
 ## Cost
 

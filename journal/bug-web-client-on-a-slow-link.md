@@ -24,3 +24,9 @@ a read.
 
 A server that drops packets is dialled again after 10 s instead of 0.7 s. A read that follows a long silence takes longer to give up on a server that has
 answered its hello and then freezes.
+
+## The attempt to break it
+
+In simulated time, a watch that resumes with a snapshot of 3 to 120 s caught up, whether the snapshot had its own frame or shared that of the answer
+(`outages.test.ts`, "a watch that resumes"). Against real servers, a proxy added up to 900 ms to the round trip, held all bytes for up to 6 s, and cut connections. Every
+edit had its outcome, and every copy ended live with the server's hash.
