@@ -127,7 +127,7 @@ public final class Load implements AutoCloseable {
   }
 
   /** Chooses a board to be deleted. It is still edited, read and watched as before. */
-  public String chooseBoardToDelete() {
+  public String chooseBoardToDelete() throws InterruptedException {
     var board =
         clients.loop.ask(
             () -> {
@@ -136,7 +136,14 @@ public final class Load implements AutoCloseable {
               toDelete.toDelete = true;
               return toDelete;
             });
-
+    if (workload.briefWatches()) {
+      long seq = clients.loop.ask(() -> board.seq);
+      await(
+          () ->
+              localWatchers.stream().anyMatch(watcher -> watcher.hasYetToShow(board, seq))
+                  ? List.of("the watches of " + board.id)
+                  : List.of());
+    }
     return board.id;
   }
 

@@ -80,9 +80,22 @@ final class Watcher implements Socket.Listener {
     }
   }
 
-  /** Ends every open watch, and resumes each at a random moment in the next several seconds. */
+  /**
+   * Ends every open watch, and resumes each at a random moment in the next several seconds. A board
+   * that is to be deleted stays watched, since its edits cannot be read back afterwards.
+   */
   void unwatchAll() {
-    openWatches().forEach(watch -> unwatch(watch, clients.random.nextLong(REST, LONGEST_REST)));
+    openWatches().stream()
+        .filter(watch -> !watch.board.toDelete)
+        .forEach(watch -> unwatch(watch, clients.random.nextLong(REST, LONGEST_REST)));
+  }
+
+  /** Whether this server has a replica of the board whose watch is closed, or short of that seq. */
+  boolean hasYetToShow(Board board, long seq) {
+    var watch = watches.get(board.id);
+    return watch != null
+        && board.roster.contains(server)
+        && (watch.state != State.OPEN || watch.seq < seq);
   }
 
   private List<Watch> openWatches() {
