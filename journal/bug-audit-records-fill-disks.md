@@ -23,3 +23,7 @@ A job with such a token that repeats over 10,000 requests for boards that exist 
 ## What is left
 
 Such a token can still cause 24 MiB a day on each server, under its own name, until it expires. A restart renews the ration.
+
+## The attempt to break it
+
+By reading only. A PUT of a board that exists counts against the ration, so a program without an admin's token that repeats it some 10,000 times is slowed to about 2,500 an hour on each server.

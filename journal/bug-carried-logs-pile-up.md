@@ -20,3 +20,8 @@ and keeps its progress on a full disk. About one batch, or 256 frames, is in fli
 ## Cost
 
 One new kind of frame in disk format 8.
+
+## The attempt to break it
+
+`LogModelTest` passed on 1,500 seeds in each mode. On a real server with a disk of 230 MB, two copies that the previous release had set aside and a new one were carried forward
+while the server was killed eight times. `salvage` then gave the last state of each.

@@ -19,3 +19,9 @@ Every message is charged at least its encoded size. Before a good hello, a socke
 ## Cost
 
 A budget's total is now read for every message. That was not measured.
+
+## The attempt to break it
+
+Nineteen floods ran for 7 s each against a real server with 256 MB of heap, without a token or with a read-only one: pings, tiny and nested frames, fragments, chunks, pipelines, long headers, reads, watches and presence.
+No server died, and no charge was left afterwards. On a busy machine, floods of one-byte chunks or fragments from thousands of sockets kept the gateway from answering for up to 95 s after they had ended.
+SECURITY.md excludes such floods, and nothing was changed for them.
