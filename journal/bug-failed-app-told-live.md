@@ -19,3 +19,8 @@ A stall that a working replica reports is the application's, and only a snapshot
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The change was reviewed by reading only. A watch that begins while the board has no majority seems to get one `live` when the majority returns, before it is
+stalled again for the application. That was not reproduced.
