@@ -8,10 +8,12 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.sim.world.SimulatedServer;
 
@@ -70,6 +72,39 @@ class ReplacedServerTest extends GroupScenario {
     wakeBeside(List.of(D), firstE, firstF);
 
     assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
+  void aSuccessorThatLeftTheRosterAndCameBackAtTheSecondAttemptStillDiscountsTheFirstProcess() {
+    begin(THREE);
+    SimulatedServer spare = fleet.addServer();
+    fleet.runUntil(() -> spare.service().isReady());
+    confirmVia(D);
+    SimulatedServer first = freeze(D, false);
+    fleet.ask(new Command.Drain(D), A);
+    fleet.runUntil(() -> board.hasView(E, F, G) && !board.roster().contains(D));
+    restart(D);
+    restart(F);
+    fleet.ask(new Command.Undrain(D), A);
+
+    // D is flushed into a view that would add it, and which F and G then pass over.
+    fleet.runUntil(() -> board.hasSequencer(E));
+    fleet.order(new Command.Drain(G), A, 1);
+    runUntilNext(E, ROSTERS_PROPOSED);
+    network.partition(List.of(D, E));
+    fleet.runUntil(() -> board.hasView(F, G));
+    network.heal();
+    network.partition(List.of(D));
+    fleet.runFor(AGES);
+
+    // D is so far away that no view change waits for its report, which would show its admission.
+    network.heal();
+    List.of(E, F, G).forEach(other -> network.delay(D, other, MOMENT.toNanos()));
+    fleet.runUntil(() -> !board.isOn(G) && board.hasView(D, E, F));
+
+    wakeBeside(List.of(F), first);
+
+    assertOnlyOneSideWorks(E, F, first);
   }
 
   @Test
@@ -143,11 +178,16 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   /** Returns the frozen machine, which will not listen when it is told to stop. */
-  private SimulatedServer replace(ServerId server, boolean copiesDisk) {
+  private SimulatedServer freeze(ServerId server, boolean copiesDisk) {
     SimulatedServer first = fleet.server(server).replace(copiesDisk);
     first.ignoreNotices();
     first.pause();
     network.confine(first, List.of());
+    return first;
+  }
+
+  private SimulatedServer replace(ServerId server, boolean copiesDisk) {
+    SimulatedServer first = freeze(server, copiesDisk);
     restart(server);
     return first;
   }

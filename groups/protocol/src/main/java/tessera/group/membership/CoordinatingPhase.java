@@ -91,9 +91,9 @@ final class CoordinatingPhase implements MembershipPhase {
       Member incarnation = peer.incarnation();
       if (incarnation != null) {
         invited.put(peer, incarnation);
-        MemberStatus status = peer.memberStatus();
+        long promise = peer.memberStatus().promise();
         hardState.adopt(
-            hardState.admissions().admit(incarnation, status.voter(), status.promise(), number));
+            hardState.admissions().admit(incarnation, peers.voterOf(peer), promise, number));
       }
     }
     hardState.promise(number);

@@ -51,7 +51,7 @@ public enum QuorumRule {
       standing.write(out.choice(trust).flag(hasMessages));
     }
 
-    Voter withTrust(LogTrust other) {
+    public Voter withTrust(LogTrust other) {
       return new Voter(other, hasMessages, standing);
     }
   }
