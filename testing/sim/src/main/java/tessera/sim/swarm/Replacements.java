@@ -5,6 +5,7 @@ import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.sim.world.SimulatedServer;
 
@@ -29,6 +30,9 @@ final class Replacements {
   /** The machines that are awake in an {@link #ambush}. */
   private final List<SimulatedServer> ambushing = new ArrayList<>();
 
+  /** The one server that those machines can reach. */
+  private @Nullable ServerId witness;
+
   Replacements(FaultContext context) {
     this.context = context;
   }
@@ -46,6 +50,12 @@ final class Replacements {
     List.copyOf(counted).forEach(this::end);
     ambushing.forEach(SimulatedServer::crash);
     ambushing.clear();
+    if (witness != null) {
+      // Until it noticed their death, it would have the group admit them in place of their
+      // successors, whose disks count as good.
+      context.fleet.restart(witness);
+      witness = null;
+    }
   }
 
   void endAll() {
@@ -124,6 +134,7 @@ final class Replacements {
         1 * SECONDS,
         () -> {
           context.network().partition(List.of(witness));
+          this.witness = witness;
           ambushing.addAll(asleep);
           asleep.clear();
           ambushing.forEach(former -> context.network().confine(former, List.of(witness)));
