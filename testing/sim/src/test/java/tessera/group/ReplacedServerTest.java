@@ -76,13 +76,7 @@ class ReplacedServerTest extends GroupScenario {
 
   @Test
   void aSuccessorThatLeftTheRosterAndCameBackAtTheSecondAttemptStillDiscountsTheFirstProcess() {
-    begin(THREE);
-    SimulatedServer spare = fleet.addServer();
-    fleet.runUntil(() -> spare.service().isReady());
-    confirmVia(D);
-    SimulatedServer first = freeze(D, false);
-    fleet.ask(new Command.Drain(D), A);
-    fleet.runUntil(() -> board.hasView(E, F, G) && !board.roster().contains(D));
+    SimulatedServer first = beginWithGInPlaceOfFrozenD();
     restart(D);
     restart(F);
     fleet.ask(new Command.Undrain(D), A);
@@ -103,6 +97,25 @@ class ReplacedServerTest extends GroupScenario {
     fleet.runUntil(() -> !board.isOn(G) && board.hasView(D, E, F));
 
     wakeBeside(List.of(F), first);
+
+    assertOnlyOneSideWorks(E, F, first);
+  }
+
+  @Test
+  void theFirstProcessMakesNoMajorityOfALaterRosterWithAPeerThatOnlyHeardOfThatRoster() {
+    SimulatedServer first = beginWithGInPlaceOfFrozenD();
+    restart(F);
+    network.partition(List.of(F));
+    restart(D);
+    fleet.ask(new Command.Undrain(D), A);
+    fleet.ask(new Command.Drain(G), A);
+    fleet.runUntil(() -> !board.isOn(G) && board.roster().equals(List.of(E, F, D)));
+
+    // F has missed both changes, and learns their outcome from the tombstone on G.
+    network.partition(List.of(F, G));
+    network.repair(F, G);
+    fleet.runUntil(() -> board.on(F).replica().group().roster().contains(D));
+    wakeBeside(List.of(F, G), first);
 
     assertOnlyOneSideWorks(E, F, first);
   }
@@ -175,6 +188,17 @@ class ReplacedServerTest extends GroupScenario {
 
     confirmVia(E);
     recover();
+  }
+
+  private SimulatedServer beginWithGInPlaceOfFrozenD() {
+    begin(THREE);
+    SimulatedServer spare = fleet.addServer();
+    fleet.runUntil(() -> spare.service().isReady());
+    confirmVia(D);
+    SimulatedServer first = freeze(D, false);
+    fleet.ask(new Command.Drain(D), A);
+    fleet.runUntil(() -> board.hasView(E, F, G) && !board.roster().contains(D));
+    return first;
   }
 
   /** Returns the frozen machine, which will not listen when it is told to stop. */

@@ -14,6 +14,10 @@ import tessera.group.api.Roster;
  * <p>Each rule for recovery needs, beside any member that is not proven, reports from a majority of
  * other servers, or else from all of them. {@link Admissions} relies on that, and judges each voter
  * before these rules count it.
+ *
+ * <p>Each also needs one member that has been flushed under this roster, and so has taken over the
+ * admissions that were made under earlier ones. A majority was flushed to install the roster, so
+ * only a set that relies on a replaced process lacks such a member.
  */
 public enum QuorumRule {
   /**
@@ -70,13 +74,15 @@ public enum QuorumRule {
     if (roster.isDecreed()) {
       return everyone ? Optional.of(FORCED_RECONFIGURATION) : Optional.empty();
     }
-    if (proven >= roster.majority()) {
+    boolean knowsAdmissions =
+        voters.stream().anyMatch(each -> each.standing().flushedEpoch() >= roster.epoch());
+    if (knowsAdmissions && proven >= roster.majority()) {
       return Optional.of(PROVEN_MAJORITY);
     }
-    if (intact >= roster.majority() + 1) {
+    if (knowsAdmissions && intact >= roster.majority() + 1) {
       return Optional.of(INTACT_MAJORITY_PLUS_ONE);
     }
-    if (everyone && intact >= roster.majority()) {
+    if (knowsAdmissions && everyone && intact >= roster.majority()) {
       return Optional.of(WHOLE_ROSTER);
     }
     if (everyone && founding && voters.stream().noneMatch(Voter::hasMessages)) {

@@ -26,6 +26,9 @@ public final class HardState {
   /** The identity of every log that was created before disk format 8. */
   private static final long UNNAMED_COPY = -1;
 
+  /** The flushed epoch of such a log until its first flush. It has no admissions to miss. */
+  private static final long ANY_EPOCH = Long.MAX_VALUE;
+
   private final Ledger ledger;
   private Roster roster;
   private long promise;
@@ -35,6 +38,7 @@ public final class HardState {
   private boolean isVouched;
   private long copy;
   private long flushedView;
+  private long flushedEpoch;
   private Admissions admissions = Admissions.NONE;
   private boolean wasForcedHere;
 
@@ -59,9 +63,11 @@ public final class HardState {
       intact = in.flag() && !ledger.wasDamaged();
       isDeclaredLost = in.remaining() > 0 && in.flag(); // Disk format 6 lacks it.
       copy = UNNAMED_COPY;
+      flushedEpoch = ANY_EPOCH;
       if (in.remaining() > 0) {
         copy = in.fixed64();
         flushedView = in.number();
+        flushedEpoch = in.number();
         admissions = Admissions.read(in);
       }
     }
@@ -143,7 +149,7 @@ public final class HardState {
 
   /** Describes this replica to the quorum rules. */
   public QuorumRule.Voter asVoter(boolean hasMessages) {
-    return new QuorumRule.Voter(trust(), hasMessages, new Standing(copy, flushedView, isVouched));
+    return new QuorumRule.Voter(trust(), hasMessages, new Standing(copy, flushedView, flushedEpoch, isVouched));
   }
 
   /** Returns the admissions that this replica knows of. None has a number above its promise. */
@@ -183,6 +189,7 @@ public final class HardState {
     intact = true;
     isVouched = false;
     flushedView = view.number();
+    flushedEpoch = view.roster().epoch();
     admissions = admissions.retain(view.configuration()::includes);
     save();
   }
@@ -191,7 +198,7 @@ public final class HardState {
     var out = new Encoder();
     roster.write(out);
     out.number(promise).flag(intact).flag(isDeclaredLost);
-    admissions.write(out.fixed64(copy).number(flushedView));
+    admissions.write(out.fixed64(copy).number(flushedView).number(flushedEpoch));
     ledger.putState(out.toBytes());
   }
 }

@@ -35,7 +35,7 @@ class AdmissionsTest {
   @Test
   void aRestartThatWasAdmittedButNeverFlushedCostsTheNextNothing() {
     Admissions restarted = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 5, 8);
-    var vouched = new QuorumRule.Voter(PROVEN, true, new Standing(OLD_LOG, 5, true));
+    var vouched = new QuorumRule.Voter(PROVEN, true, new Standing(OLD_LOG, 5, 0, true));
 
     assertThat(restarted.judge(THIRD, voter(INTACT, OLD_LOG, 5)).trust()).isEqualTo(INTACT);
     assertThat(restarted.judge(THIRD, vouched).trust()).isEqualTo(PROVEN);
@@ -64,6 +64,6 @@ class AdmissionsTest {
   }
 
   private static QuorumRule.Voter voter(LogTrust trust, long copy, long flushedView) {
-    return new QuorumRule.Voter(trust, true, new Standing(copy, flushedView, false));
+    return new QuorumRule.Voter(trust, true, new Standing(copy, flushedView, 0, false));
   }
 }
