@@ -1,5 +1,6 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import tessera.base.ServerId;
  */
 final class DuplicateNameDetector {
   private static final long GRACE_NANOS = SECONDS.toNanos(1);
+  private static final long QUESTION_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
   enum Decision {
     /** The incumbent has yet to answer. */
@@ -30,11 +32,13 @@ final class DuplicateNameDetector {
   private static final class Claim {
     final Member rival;
     final long sinceNanos;
+    long nextQuestionNanos;
     boolean contested;
 
     Claim(Member rival, long sinceNanos) {
       this.rival = rival;
       this.sinceNanos = sinceNanos;
+      this.nextQuestionNanos = sinceNanos;
     }
   }
 
@@ -53,6 +57,19 @@ final class DuplicateNameDetector {
       return Decision.NAME_TAKEN;
     }
     return nowNanos - claim.sinceNanos < GRACE_NANOS ? Decision.UNDECIDED : Decision.ADMITTED;
+  }
+
+  /**
+   * Returns whether the incumbent may be asked about an undecided claim now. The question may reach
+   * the rival instead, whose answer is another hello, so not every hello may cause one.
+   */
+  boolean takeQuestion(ServerId name, long nowNanos) {
+    Claim claim = claims.get(name);
+    if (claim == null || nowNanos < claim.nextQuestionNanos) {
+      return false;
+    }
+    claim.nextQuestionNanos = nowNanos + QUESTION_INTERVAL_NANOS;
+    return true;
   }
 
   /**

@@ -260,7 +260,8 @@ final class HandshakeProtocol {
     }
     DuplicateNameDetector.Decision decision =
         duplicateNames.onRivalHello(hello.sender(), clock.nanos());
-    if (decision == DuplicateNameDetector.Decision.UNDECIDED) {
+    if (decision == DuplicateNameDetector.Decision.UNDECIDED
+        && duplicateNames.takeQuestion(hello.sender().server(), clock.nanos())) {
       ask(
           session.address(),
           DuplicateNameDetector.challengeAbout(hello.sender()),

@@ -190,6 +190,26 @@ final class HandshakeTest {
   }
 
   @Test
+  void aServerThatStillListensAtItsFormerAddressCausesNoStormOfHellos() {
+    deliver(b, a);
+    network.kill(b);
+    TestServer moved = network.start("b", new Address("elsewhere", 1), SECRET);
+    network.blocked =
+        sent -> {
+          if (sent.to().equals(b.address)) {
+            network.inject(new Datagram(sent.from(), moved.address, sent.bytes()));
+          }
+          return false;
+        };
+    network.sent.clear();
+
+    moved.links.greet(a.address);
+    network.runUntil(() -> a.sessions.contains(moved.member), 5_000);
+
+    assertThat(network.sent.size()).isLessThan(500);
+  }
+
+  @Test
   void aSessionOutlastsAnHourLongPartition() {
     deliver(a, b);
     network.loss = 1;
