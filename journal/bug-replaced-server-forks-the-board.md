@@ -24,7 +24,8 @@ Why that is enough, for a roster of n with majority m:
 4. If that server has since been replaced itself, its successor took the admissions over when it was flushed, and counted for nothing before. If it is present as its own predecessor,
    apply the argument to whichever of the two admissions came first.
 5. A rule that counts disks that may be old needs one more member, so the sets share two, of which one remembers.
-6. Neighbouring rosters' majorities intersect too, and never in the admitted server, which is not among the m. The flush carries the admissions along the chain of rosters.
+6. Neighbouring rosters' majorities intersect too, and never in the admitted server, which is not among the m. The flush carries the admissions along the chain of rosters,
+   and a quorum [needs a member that was flushed under its roster](bug-replaced-server-skips-rosters.md).
 
 The admission has to be logged with the promise. If it were only in the view, the successor and one peer could install that view while the other peer had not logged it; the model's `LOG_ONLY_WITH_VIEW` shows the fork.
 

@@ -149,7 +149,8 @@ public final class HardState {
 
   /** Describes this replica to the quorum rules. */
   public QuorumRule.Voter asVoter(boolean hasMessages) {
-    return new QuorumRule.Voter(trust(), hasMessages, new Standing(copy, flushedView, flushedEpoch, isVouched));
+    return new QuorumRule.Voter(
+        trust(), hasMessages, new Standing(copy, flushedView, flushedEpoch, isVouched));
   }
 
   /** Returns the admissions that this replica knows of. None has a number above its promise. */
