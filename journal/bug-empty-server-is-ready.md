@@ -29,3 +29,8 @@ An excerpt contains one board with too few copies for as long as there is any, s
 
 While a board cannot grow again after `accept-loss`, no server with a new disk becomes ready, even one that is new to the fleet. Such servers work
 all the same, and servers that have been ready before are not affected. The server's identity on disk has one more flag.
+
+## The attempt to break it
+
+`RollingWipeTest` replaces each disk the moment that the last server is ready, among resizes, drains, automatic replacement and restarts while filling, with and without excerpts.
+On 150 seeds every server became ready, and every board went on. A server with a disk that is not empty [was ready too soon](bug-lost-server-is-ready-too-soon.md) after `accept-loss`; that is fixed.

@@ -26,3 +26,8 @@ A server that then starts on its former folder has an old disk. Since each admis
 One `stat` after each sync, and one for each segment twice a second. It was not measured.
 
 A file that is overwritten in place keeps its inode, and is not noticed by this check.
+
+## The attempt to break it
+
+Real servers ran under load on a symbolic link, a bind mount and an overlay, also with the log in its lower layer. Their folders were copied, hard-linked, archived, remounted and linked anew, and none stopped.
+The periodic check [raced with the deletion of segments](bug-folder-check-stops-a-healthy-server.md); that is fixed.

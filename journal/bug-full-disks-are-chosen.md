@@ -20,3 +20,7 @@ and a drain does not count on it. It reports room once it has had some for 5 s. 
 ## Cost
 
 A new kind of edit and an optional field in the directory. Old logs have neither, and replay as before. Replicas that a full server already holds stay there.
+
+## The attempt to break it
+
+The change was read, and its tests were run on 20 seeds. Nothing was found, and no other case was tried.

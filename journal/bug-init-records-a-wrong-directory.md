@@ -19,3 +19,7 @@ The asked server learns the roster from a seed's replica of the group, and recor
 ## Cost
 
 A seed's answer to the request has changed. A cluster that was recorded wrongly before is not corrected until its directory's roster changes.
+
+## The attempt to break it
+
+The change was read, and its tests were run on 20 seeds. Nothing was found, and no other case was tried.

@@ -26,3 +26,7 @@ A server that is listed by an alias sends itself a hello every 2 s. `init` refus
 
 A network that cuts off every server with data, and delivers a wiped seed's greetings to as many other *empty* servers as there are seeds, can still let `init` found a cluster on those.
 `WhichClusterTest.initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers` is expected to fail. Refusing aliases would end it, but host names and NAT need them.
+
+## The attempt to break it
+
+A sole seed that was listed as `localhost` [could no longer found a cluster](bug-sole-seed-cannot-found.md); that is fixed. The redirection under "What is left" was reproduced.

@@ -25,3 +25,8 @@ An optional field in the directory, and one more kind of edit. After a restore h
 
 A cluster that was founded by `init` before the restore has no such flag. Setting it later would not take back the 404s given since `init`.
 `WhichClusterTest.noBoardIsSaidToBeMissingDuringARestoreThatFollowsInit` is expected to fail.
+
+## The attempt to break it
+
+On real servers, a restore gave up waiting, all servers were killed, two more attempts were killed, and it was then run to its end twice. It also ran after `init`. Each time boards could be made afterwards.
+A [backup during the restore](bug-backup-during-a-restore.md) succeeded with no boards; that is fixed.

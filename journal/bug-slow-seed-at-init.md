@@ -21,3 +21,7 @@ The `Rebalancer` does not nominate the directory for a review while one of its m
 ## Cost
 
 If a seed dies for good within that moment, `init` does not succeed until the seed is back or `--replace-after` has passed.
+
+## The attempt to break it
+
+The change was read, and its tests were run on 20 seeds. Nothing was found, and no other case was tried.

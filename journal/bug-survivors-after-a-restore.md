@@ -30,3 +30,7 @@ A backup's manifest has one more field. A trial restore with the production secr
 
 Survivors confirm edits while they are cut off, and until one of their hellos reaches the new seeds. They cannot learn of a cluster at other addresses or with another secret. The old cluster must still be kept down.
 `WhichClusterTest.survivorsThatAreStillCutOffServeNoBoardAfterARestore` is expected to fail.
+
+## The attempt to break it
+
+Trial restores, excerpts, aliases and upgraded folders were tried in the simulator. They [stopped healthy fleets, and let some survivors go on](bug-outdated-seeds-stop-a-healthy-fleet.md); that is fixed.

@@ -29,3 +29,7 @@ One more field in the hello. A few hellos a second from each member of the direc
 ## What is left
 
 Wiped seeds that are cut off from every other server cannot be told from new ones, so `init` founds a cluster on them. A server without seeds is called only once it has been reported down, after 15 s or more.
+
+## The attempt to break it
+
+Seeds that had been down since the directory's members last started [were called too late](bug-outdated-seeds-stop-a-healthy-fleet.md) to prevent a founding; that is fixed. `./tessera dev` still starts.

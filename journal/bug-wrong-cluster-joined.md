@@ -23,3 +23,7 @@ One more field in the server's identity.
 ## What is left
 
 While only the wrong seed answers, the server serves the wrong cluster. Nothing can tell that seed from a right one, except a secret for each cluster.
+
+## The attempt to break it
+
+A server that had joined, or was upgraded, with an outdated list of seeds [was stopped later](bug-outdated-seeds-stop-a-healthy-fleet.md); that is fixed.
