@@ -1,4 +1,4 @@
-# Replacing disks one at a time loses a board's history (open)
+# Replacing disks one at a time loses a board's history
 
 ## How it showed
 
@@ -10,16 +10,18 @@ A replica that is far behind gets a snapshot. The history consists of records th
 
 ## Fix
 
-None has been tried yet. A fix needs three parts:
-
-1. After a snapshot, the replica fetches its peers' earlier events, at a limited rate, into a ledger of dispensable records. It needs the whole events, since it lacks their messages.
-2. `EditHistory` reads from that ledger where its own records begin too late.
-3. `/readyz`, and the removal of a server from a roster, wait until at least the last ten minutes have been copied.
+Once such a replica has joined its group, it reads the latest history from its peers, as a client would (`HistoryCopier`). It stores the whole events as dispensable records (`CopiedHistory`), and serves them to clients, to watchers and to the next replacement.
+A server with a new disk is not ready until that has ended, or 30 seconds have passed.
 
 ## Test
 
-`StateTransferTest.theHistoryOutlivesTheReplacementOfEveryDiskInTurn` is expected to fail.
+`StateTransferTest.theHistoryOutlivesTheReplacementOfEveryDiskInTurn` and `SurvivorsTailTest.theHistoryBeforeAnAcceptedLossOutlivesItsSurvivor`.
 
 ## Cost
 
-None.
+Each snapshot is followed by up to 131,072 edits or about 32 MiB of history, for four boards at a time on a server. They take room in a second ledger of the log's history namespace.
+
+## What is left
+
+Older edits are not copied. A copy is given up if the peers keep refusing, and a move does not wait for it before the next server leaves the roster.
+Nor is it resumed after a restart, so `StateTransferTest.theHistoryOutlivesReplacementsThatRestartAsTheyJoin` is expected to fail.

@@ -72,13 +72,13 @@ public final class EventCodec {
         in.list(EventCodec::readHeld));
   }
 
-  static void writeEdit(Event.Edit edit, Encoder out) {
+  public static void writeEdit(Event.Edit edit, Encoder out) {
     writeHash(edit.hash(), out.string(edit.board()).number(edit.seq()));
     out.number(edit.view()).string(edit.subject()).string(edit.client());
     out.number(edit.n()).bytes(edit.opsJson()).list(edit.with(), (board, to) -> to.string(board));
   }
 
-  static Event.Edit readEdit(Decoder in) {
+  public static Event.Edit readEdit(Decoder in) {
     return new Event.Edit(
         in.string(),
         in.number(),

@@ -6,6 +6,7 @@ import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.HistoryCopier;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -23,9 +24,9 @@ import tessera.group.replica.ReplicaManager;
  * <p>A server with a new disk must also see the copies made good that the old disk may have held,
  * and the directory's rosters do not show them all. It waits for the boards that are moving to it,
  * which may have admitted it already, and for those that an accepted loss has left with too few
- * copies. Once it has been ready it no longer does, or one board could take a whole fleet out of
- * its load balancer. Any other disk may be old or damaged, so its server waits for such a board if
- * it has held a copy of it.
+ * copies. It also waits for the latest history of its boards. Once it has been ready it no longer
+ * does, or one board could take a whole fleet out of its load balancer. Any other disk may be old
+ * or damaged, so its server waits for such a board if it has held a copy of it.
  *
  * <p>The sets are updated at each change, so that a probe or a scrape never visits every replica.
  */
@@ -36,6 +37,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private final DirectoryMirror mirror;
   private final ReplicaManager groups;
   private final BoardTable boards;
+  private final HistoryCopier historyCopier;
   private final Set<GroupId> lagging = new HashSet<>();
 
   Readiness(
@@ -44,13 +46,16 @@ final class Readiness implements DirectoryMirror.Listener {
       ServerRegistration registration,
       DirectoryMirror mirror,
       ReplicaManager groups,
-      BoardTable boards) {
+      BoardTable boards,
+      HistoryCopier historyCopier) {
     this.self = self;
     this.identity = identity;
     this.registration = registration;
     this.mirror = mirror;
     this.groups = groups;
     this.boards = boards;
+    this.historyCopier = historyCopier;
+    historyCopier.setListener(this::noteIfFilled);
     mirror.addListener(this);
     boards.addListener(replica -> onReplicaChanged(replica.group().id()));
     boards.addCloseListener(this::onReplicaChanged);
@@ -91,6 +96,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private void noteIfFilled() {
     if (identity.isDiskNew()
         && lagging.isEmpty()
+        && !historyCopier.isAwaited()
         && registration.hasJoined()
         && !mirror.directory().isRecovering()) {
       identity.onDiskFilled();

@@ -28,7 +28,7 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public Ledger ledger(Namespace namespace, int number) {
-    return this;
+    return number < 0 ? new MemoryHistory(later) : this; // Nothing is copied from peers.
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class EditHistory {
   private final Log log;
   private final HistoryBudget budget;
   private final BoardCounters counters;
+  private final CopiedHistory copied;
   private Ledger batches;
 
   // This is replicated state.
@@ -44,6 +45,7 @@ public final class EditHistory {
     this.group = group;
     this.log = log;
     this.counters = counters;
+    this.copied = new CopiedHistory(log, group.id(), jumps);
     this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
   }
 
@@ -51,9 +53,13 @@ public final class EditHistory {
     return jumps;
   }
 
+  public CopiedHistory copied() {
+    return copied;
+  }
+
   public void onApplied(long seq, HistoryRecord record) {
     record.write(openBatch);
-    long ordinal = seq - jumps.skippedUpTo(seq);
+    long ordinal = jumps.ordinalOf(seq);
     if (ordinal % RECORDS_PER_BATCH == 0) {
       long index = ordinal / RECORDS_PER_BATCH;
       byte[] batch = openBatch.toBytes();
@@ -184,8 +190,12 @@ public final class EditHistory {
             checked.accept(List.of());
             return false;
           }
-          var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
           Consumer<List<Event.Edit>> last = checked.andThen(unused -> budget.onPageRead());
+          if (copied.has(after + 1)) {
+            copied.read(after, count, last);
+            return true;
+          }
+          var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
           new HistoryPageReader(
                   group, batches, open, board, after, jumps.skippedUpTo(after), count, last)
               .read();

@@ -14,9 +14,14 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.group.api.GroupSettings;
+import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
 /** Tests what a version that a client saw before an accepted loss matches afterwards. */
@@ -71,6 +76,26 @@ class SurvivorsTailTest extends FleetScenario {
 
     assertThat(finish(D, ifVersion(lostVersion, annotate("aurora", 3))).isRejectedAs("changed"))
         .isTrue();
+  }
+
+  @Test
+  void theHistoryBeforeAnAcceptedLossOutlivesItsSurvivor() {
+    fleet = SimulatedFleet.withSeed(1, FleetLayout.of(6).withSmallSettings());
+    fleet.foundCluster();
+    board = fleet.createBoard("north", D, E, F);
+    for (long left = 2 * GroupSettings.small().longestTail() + 50; left > 0; left--) {
+      confirm(board, D);
+    }
+    fleet.wipe(E, F);
+    fleet.heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    awaitRoster(board, 3);
+    fleet.runFor(NOTICED);
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+
+    assertThat(ask(new Request.History("north", 0, 10), A)).isInstanceOf(Answer.Edits.class);
   }
 
   private void cutOffTheSequencer() {

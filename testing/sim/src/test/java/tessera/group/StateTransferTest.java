@@ -152,15 +152,41 @@ final class StateTransferTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a snapshot carries no history, and nothing copies it afterwards",
-      withExceptions = AssertionError.class)
   void theHistoryOutlivesTheReplacementOfEveryDiskInTurn() {
     begin(THREE.withSmallSettings());
     confirmManyVia(D, 2 * GroupSettings.small().longestTail() + 50);
 
     for (ServerId server : List.of(F, E, D)) {
       fleet.wipe(server);
+      recover();
+    }
+
+    assertThat(answerTo(fleet.planner("ines").history(board, 0, 1)))
+        .isInstanceOf(Answer.Edits.class);
+
+    fleet.restart(D, E, F);
+    recover();
+    for (long after = 0; after < board.seq(); ) {
+      var page = (Answer.Edits) answerTo(fleet.planner("ines").history(board, after, 100));
+      assertThat(page.events()).isNotEmpty();
+      after += page.events().size();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica that restarts does not resume its copy of the history",
+      withExceptions = AssertionError.class)
+  void theHistoryOutlivesReplacementsThatRestartAsTheyJoin() {
+    begin(THREE.withSmallSettings());
+    confirmManyVia(D, 2 * GroupSettings.small().longestTail() + 50);
+
+    for (ServerId server : List.of(F, E, D)) {
+      fleet.wipe(server);
+      fleet.heal();
+      runUntilNext(server, SNAPSHOTS_INSTALLED);
+      fleet.runUntil(() -> board.on(server).replica().group().status() != Group.Status.CATCHING_UP);
+      fleet.restart(server);
       recover();
     }
 

@@ -79,6 +79,12 @@ public interface Application {
   void restore(byte[] snapshot);
 
   /**
+   * Is called just before the {@link #restore} of a peer's snapshot, whose messages this replica
+   * has not logged. It is not called for the replica's own checkpoint.
+   */
+  default void onMessagesSkipped() {}
+
+  /**
    * Reports that the replica has abandoned its undelivered multicasts, because the group is making
    * no progress and the server needs the memory. Every outstanding ticket becomes invalid, as after
    * a restore. A message that was already sent may still be delivered, without a ticket.
