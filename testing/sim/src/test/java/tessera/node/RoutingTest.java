@@ -236,6 +236,8 @@ class RoutingTest {
       small.runUntil(small.planner("omar").submit(south)::isConfirmed);
     }
     small.restart(C);
+    small.runUntil(() -> south.hasView(A, B, C) && south.isCaughtUp());
+    small.restart(C); // Before it has copied the history.
     small.runUntil(() -> south.isCaughtUp() && small.server(C).service().isReady());
 
     Submission history = small.planner("omar").via(C).withAttempts(1).history(south, 0, 2);
