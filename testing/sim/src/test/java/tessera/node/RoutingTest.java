@@ -232,7 +232,8 @@ class RoutingTest {
     var small = SimulatedFleet.withSeed(2, FleetLayout.of(3).withSmallSettings());
     var south = small.createBoard("south", A, B, C);
     small.wipe(C);
-    for (int i = 0; i < 100; i++) {
+    // These are enough for a snapshot, and few enough for the others' small logs to keep.
+    for (int i = 0; i < 50; i++) {
       small.runUntil(small.planner("omar").submit(south)::isConfirmed);
     }
     small.restart(C);
