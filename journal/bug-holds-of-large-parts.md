@@ -23,3 +23,7 @@ None.
 ## What is left
 
 The largest lawful edit names millions of crane windows, and two of them still stopped other boards for 4 s on a busy machine. A writer can repeat that.
+
+## The attempt to break it
+
+The same work needs no hold and no large edit: [a flood of small ones](bug-expensive-edits-freeze-servers.md) stopped other boards for 30 s.

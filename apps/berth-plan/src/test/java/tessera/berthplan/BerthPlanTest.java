@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.BadInputException;
 import tessera.app.Hold;
 import tessera.app.Rejection;
@@ -293,6 +295,24 @@ class BerthPlanTest {
       hold.release();
     }
     return least;
+  }
+
+  /** The largest edit names a few times as many windows as this one. */
+  @Test
+  @ExpectedToFail(
+      value = "an edit is applied in one piece, however many cranes' windows it moves",
+      withExceptions = AssertionError.class)
+  void anEditOfAMillionWindowsHoldsUpItsServerForNoMoreThanAMoment() {
+    String cranes = many(1_000, i -> "'" + i + "'");
+    String call = "'%d':{'id':'%<d','berth':'B','cranes':[%s],'start':%d,'end':%d}";
+    String calls = many(1_000, i -> call.formatted(i, cranes, 10 * i, 10 * i + 1));
+    plan = create("{'berths':['B'],'cranes':[" + cranes + "],'calls':{" + calls + "}}");
+    byte[] ops = json("[" + many(1_000, i -> amend("" + i, "'end':" + (10 * i + 2))) + "]");
+    long before = System.nanoTime();
+
+    plan.apply(ops, 1);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - before)).isLessThan(Duration.ofMillis(10));
   }
 
   @Test

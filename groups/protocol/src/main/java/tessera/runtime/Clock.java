@@ -1,5 +1,7 @@
 package tessera.runtime;
 
+import java.util.function.LongSupplier;
+
 /**
  * The current time, as last set by the event loop, and the timers that are scheduled against it.
  */
@@ -13,6 +15,7 @@ public final class Clock {
   private long wallMillis;
   private long resumedNanos;
   private long timersSet;
+  private LongSupplier stopwatch = () -> 0;
 
   /** Monotonic time since this server started. */
   public long nanos() {
@@ -30,6 +33,18 @@ public final class Clock {
    */
   public long resumedNanos() {
     return resumedNanos;
+  }
+
+  /**
+   * A time that also runs within a turn, to measure how long some work takes. It stands still
+   * unless the event loop has supplied it, so a simulation stays deterministic.
+   */
+  public long stopwatchNanos() {
+    return stopwatch.getAsLong();
+  }
+
+  public void setStopwatch(LongSupplier nanos) {
+    stopwatch = nanos;
   }
 
   public Timer timer(Runnable action) {

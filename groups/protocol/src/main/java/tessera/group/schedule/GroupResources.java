@@ -35,4 +35,5 @@ public record GroupResources(
     SequencerBalancer balancer,
     HedgePolicy hedgePolicy,
     DeferredDeliveries deferredDeliveries,
+    DeliveryPacer deliveryPacer,
     Encoder scratch) {}

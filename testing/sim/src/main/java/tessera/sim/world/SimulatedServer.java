@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
@@ -158,6 +159,12 @@ public final class SimulatedServer {
   /** Sets the size of the heap from the next start on. */
   public void setHeap(long bytes) {
     config = config.withHeap(bytes);
+  }
+
+  /** Makes the running process measure this much time for each entry that it delivers. */
+  public void setDeliveryNanos(long nanos) {
+    var stopwatch = new AtomicLong();
+    node().stack().clock().setStopwatch(() -> stopwatch.addAndGet(nanos));
   }
 
   public SimulatedDisk disk() {

@@ -1,0 +1,55 @@
+package tessera.group.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import tessera.runtime.Clock;
+
+/**
+ * Keeps a group whose messages are expensive to apply from holding up its whole server. A replica
+ * stops delivering when it has used up a slice of time, and waits for its next turn. Such replicas
+ * take their turns in order, with a rest after each, so that the other groups and the heartbeats
+ * get a third of the time.
+ */
+public final class DeliveryPacer {
+  /** Ordinary messages never fill a slice. A single message may take longer, and is not cut. */
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(50);
+
+  /**
+   * The limit after one long slice, which also looks long if the process was paused in the middle
+   * of it.
+   */
+  private static final long MAX_REST_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Clock clock;
+  private long bookedUntilNanos;
+
+  public DeliveryPacer(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns the start of a slice, for {@link #overrunSince}. */
+  public long beginSlice() {
+    return clock.stopwatchNanos();
+  }
+
+  /** Returns how long the slice has taken if it is used up, and otherwise 0. */
+  public long overrunSince(long start) {
+    long nanos = clock.stopwatchNanos() - start;
+    return nanos > SLICE_NANOS ? nanos : 0;
+  }
+
+  /**
+   * Returns when a replica whose slice took this long may deliver again.
+   *
+   * @param previousNanos what its slice before took, or 0 if that was not used up
+   */
+  public long bookAfter(long sliceNanos, long previousNanos) {
+    // Two long slices in a row are no accident. The members do not rest at the same time, so they
+    // must rest for most of it if another group's messages are to get through.
+    long bothNanos = Math.min(sliceNanos, previousNanos);
+    long restNanos =
+        bothNanos > MAX_REST_NANOS ? 3 * bothNanos : Math.min(sliceNanos / 2, MAX_REST_NANOS);
+    bookedUntilNanos = Math.max(bookedUntilNanos, clock.nanos()) + sliceNanos + restNanos;
+    return bookedUntilNanos;
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.group;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
+
+/** Tests floods of edits that take long to apply. */
+class ExpensiveEditsTest extends GroupScenario {
+  private static final int EDITS = 200;
+
+  @Test
+  void aFloodIsAppliedInSlicesWhileAnotherBoardGoesOn() {
+    begin(THREE);
+    SimulatedBoard bystander = fleet.createBoard("bystander", D, E, F);
+    fleet.runFor(AGES);
+    List<Submission> edits = flood();
+
+    Submission other = fleet.planner("ben").via(D).submit(bystander);
+    fleet.runUntil(other::isConfirmed);
+
+    assertThat(edits.stream().filter(Submission::isConfirmed).count()).isLessThan(EDITS / 2);
+    fleet.runUntil(() -> edits.stream().allMatch(Submission::isConfirmed));
+    recover();
+  }
+
+  @Test
+  void aReadAndAFailoverWaitForWhatIsSafeButNotYetApplied() {
+    begin(THREE);
+    List<Submission> edits = flood();
+
+    fleet.planner("ben").via(E).read(board);
+    fleet.crash(D);
+    fleet.planner("ben").via(F).read(board);
+
+    fleet.runUntil(() -> edits.stream().allMatch(Submission::isConfirmed));
+    assertThat(board.seq()).isEqualTo(EDITS);
+    recover();
+  }
+
+  @Test
+  void editsThatTakeASecondEachLeaveMostOfTheTimeToOthers() {
+    begin(THREE);
+    List.of(D, E, F).forEach(id -> fleet.server(id).setDeliveryNanos(ofSeconds(1).toNanos()));
+    IntStream.range(0, 20).forEach(i -> attemptVia(D));
+
+    fleet.runFor(ofSeconds(12));
+
+    assertThat(board.on(D).seq()).isBetween(2L, 5L);
+  }
+
+  private List<Submission> flood() {
+    List.of(D, E, F).forEach(id -> fleet.server(id).setDeliveryNanos(ofMillis(10).toNanos()));
+    List<Submission> edits = IntStream.range(0, EDITS).mapToObj(i -> submitVia(D)).toList();
+    fleet.runFor(ofMillis(100));
+    return edits;
+  }
+}
