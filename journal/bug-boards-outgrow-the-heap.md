@@ -22,4 +22,8 @@ The server that takes an edit parses it once more. One full member stops the gro
 
 ## What is left
 
-A member that has been gone for many seconds is not waited for, so the others may outgrow its heap meanwhile. A restore from a backup is not checked. A `PUT` that waits for room is not told why. The size of a user's state is a guess from its JSON, and any edit of it counts as growth.
+A member that has been gone for many seconds is not waited for, so the others may outgrow its heap meanwhile. A `PUT` that waits for room is not told why. The size of a user's state is a guess from its JSON, and any edit of it counts as growth.
+
+## The attempt to break it
+
+Copies through all members at once [broke it](bug-members-spend-the-same-room.md), and so did [restores and waiting boards](bug-restores-and-foundings-outside-the-account.md). `bench --scale 0.2` with the default heaps met no refusal, and used a third of the room for states.

@@ -23,3 +23,7 @@ A crowd of watchers catches up a few at a time.
 ## What is left
 
 Readers of one board share its turns, whatever their subjects.
+
+## The attempt to break it
+
+A reader sent frames of 4,000 `history` requests for four boards, over nine connections to two members and a non-member, and read only three of them. With 400 MiB all servers lived, and another board's edits and history were served. One of 35 reads of a flooded board was refused.

@@ -23,3 +23,8 @@ A new kind of log message, and a new field in heartbeats. With 4 GiB, a subject 
 ## What is left
 
 A restart begins the ten minutes again. A table that an earlier build let grow beyond the heap still needs a larger heap, once. A table is written in one turn, which at its limit with 4 GiB is about 130 MB for each subject.
+
+## The attempt to break it
+
+Real servers with 400 MiB were flooded with rejected `json` edits, with long paths and client names and falling numbers, through all members and a non-member at once. That was done by one subject, and by twelve with edits of two boards. A bystander was served, and all restarted together with the same heap.
+Subjects that flood in turn [shut out the others](bug-subjects-in-turn-take-all-room.md).

@@ -39,6 +39,12 @@ final class BoardAccount {
   /** However large the heap, one board's outcomes must fit in a snapshot, which is one array. */
   private static final long MAX_TABLE_BYTES = 2L << 30;
 
+  /** A flood that is spread over more boards than this can pass for many small edits. */
+  private static final int BOARDS_IN_A_FLOOD = 256;
+
+  /** About the most that a state of a built-in app takes. */
+  private static final long LARGEST_STATE_BYTES = 64 << 20;
+
   private final Group group;
   private final BoardMemory memory;
   private final BoardCounters counters;
@@ -47,6 +53,9 @@ final class BoardAccount {
 
   /** The most that the edits in flight from here can add to the state. */
   private long pendingGrowth;
+
+  /** How many of those edits may {@linkplain #multiplies multiply} the state. */
+  private int multiplyingEdits;
 
   /** What is reserved on each server to which the board is moving. */
   private final Map<ServerId, Long> arrivals = new HashMap<>(0);
@@ -97,6 +106,16 @@ final class BoardAccount {
     memory.states().reserve(-bytes);
   }
 
+  /**
+   * Returns a refusal if a restore must wait. It may fill more than edits may, so that a full
+   * cluster's backup fits into servers of the same size.
+   */
+  @Nullable Answer refusalOfRestore() {
+    return memory.states().isOverfullOn(group.roster())
+        ? refuse("boards take half of the heap of one of this board's servers; raise its heap")
+        : null;
+  }
+
   /** See {@link Board#reserveRoomOn}. */
   boolean reserveOn(List<ServerId> newcomers) {
     arrivals.forEach(
@@ -121,7 +140,10 @@ final class BoardAccount {
     DedupTable table = current.dedupTable();
     long room = Math.min(memory.outcomes().roomOn(group.roster()), MAX_TABLE_BYTES - table.bytes());
     long excess = memory.outcomeBytesOf(id.subject()) - room;
-    if (excess <= 0 || isDirectory(current) || excess <= 2 * table.bytesSettledBy(id, settled)) {
+    if (excess <= 0
+        || isDirectory(current)
+        || excess <= 2 * table.bytesSettledBy(id, settled)
+        || (table.bytes() < MAX_TABLE_BYTES && memory.isModest(id.subject(), group.roster()))) {
       return null;
     }
     memory.sweepSoon();
@@ -140,29 +162,63 @@ final class BoardAccount {
       boolean isHeld,
       Consumer<Answer> answer,
       Consumer<Consumer<Answer>> action) {
+    State state = current.content().state();
     long growth =
-        current.content().state() instanceof SizedState sized
+        state instanceof SizedState sized
             ? sized.growthBound(opsJson, sized.memoryBytes() + pendingGrowth)
             : 0;
+    boolean multiplies = state instanceof SizedState sized && multiplies(sized, opsJson, growth);
     long hold = isHeld ? holdBytes(opsJson.length) : 0;
     long own = growth > 0 ? countedBytes : openBytes(current);
     long needed = growth + hold;
     if (needed > 0
-        && needed + (own + needed) / SIZE_PER_FREE_BYTE > memory.states().roomOn(group.roster())) {
+        && needed + (own + needed) / SIZE_PER_FREE_BYTE + unseenGrowth(needed, multiplies)
+            > memory.states().roomOn(group.roster())) {
       answer.accept(
           refuse(
               "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers"));
       return;
     }
-    reserve(growth, hold, 1);
+    reserve(growth, hold, multiplies, 1);
     action.accept(
         given -> {
-          reserve(growth, hold, -1);
+          reserve(growth, hold, multiplies, -1);
           answer.accept(given);
         });
   }
 
-  private void reserve(long growth, long hold, int times) {
+  /**
+   * Returns whether the edits in flight may more than triple the state, and this one's growth
+   * depends on the state's size, as a copy's does. Its bound is then far too low if an edit through
+   * another member enlarges the state first. A single copy is common, and at most doubles that.
+   */
+  private boolean multiplies(SizedState state, byte[] opsJson, long growth) {
+    long before = state.memoryBytes() + pendingGrowth;
+    return growth >= before
+        && before + growth > 3 * state.memoryBytes()
+        && state.growthBound(opsJson, 2 * before) > growth;
+  }
+
+  /**
+   * Returns what the other members may be accepting for the same room at this moment, if they are
+   * as busy as this one. A board answers for that only in proportion to its own edits in flight, so
+   * that a flood does not get small edits refused.
+   */
+  private long unseenGrowth(long needed, boolean multiplies) {
+    int members = group.roster().size();
+    long perMember =
+        Math.min(memory.states().reserved(), BOARDS_IN_A_FLOOD * (pendingGrowth + needed));
+    long otherBoards = multiplies && multiplyingEdits == 0 ? memory.multiplyingBoards() : 0;
+    return (members - 1) * perMember
+        + (members > 1 ? members * otherBoards * LARGEST_STATE_BYTES : 0);
+  }
+
+  private void reserve(long growth, long hold, boolean multiplies, int times) {
+    if (multiplies) {
+      int before = multiplyingEdits;
+      multiplyingEdits += times;
+      memory.addMultiplyingBoards(Integer.signum(multiplyingEdits) - Integer.signum(before));
+    }
     pendingGrowth += times * growth;
     memory.states().reserve(times * (growth + hold));
     memory.outcomes().reserve((long) times * OUTCOME_BYTES);

@@ -81,7 +81,9 @@ final class BoardInitializer {
     }
   }
 
-  /** A restore and the directory never wait, and an app's failure is reported on delivery. */
+  /**
+   * A restore waits later, the directory never does, and an app's failure is reported on delivery.
+   */
   private long bytesOf(BoardMessage.Create create) {
     try {
       return RestoreUpload.awaitedBy(create) == null
@@ -96,8 +98,9 @@ final class BoardInitializer {
 
   void load(BackupRequest.Import step, PendingRequests pendingRequests, Consumer<Answer> answer) {
     Answer settled = RestoreUpload.settled(upload, !holder.isEmpty(), step);
-    if (settled != null) {
-      answer.accept(settled);
+    Answer early = settled != null ? settled : account.refusalOfRestore();
+    if (early != null) {
+      answer.accept(early);
     } else {
       pendingRequests.multicast(new BoardMessage.Imported(step), answer);
     }

@@ -45,6 +45,12 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
    */
   private static final int MAX_FOUNDINGS = 512;
 
+  /**
+   * A founding outlasts its request if a server has no memory for the board, and its replicas take
+   * some meanwhile. Beyond this many unfinished ones, no further board is entered.
+   */
+  static final int MAX_UNFINISHED = 2 * MAX_FOUNDINGS;
+
   static final int MIN_REPLICAS = 3;
   static final int MAX_REPLICAS = 9;
 
@@ -276,6 +282,11 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         fail(directory.outOfReach(BoardResolver.restoring()));
       } else if (mirror.directory().isRestoring()) {
         fail(BoardResolver.restoring());
+      } else if (mirror.directory().foundings() >= MAX_UNFINISHED
+          && mirror.directory().board(request.board()) == null) {
+        fail(
+            RoutingRefusals.overloaded(
+                "too many new boards wait for servers that are down or short of memory; make room, or delete them"));
       } else if (underWay.contains(this) || (queued.isEmpty() && hasRoom())) {
         underWay.add(this);
         asking = true;

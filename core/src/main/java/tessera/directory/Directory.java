@@ -91,6 +91,7 @@ public final class Directory implements State, StreamedState, EraAware {
   private final SerializedTable serializedBoards = new SerializedTable();
   private StateHash positionsHash = StateHash.ZERO;
   private long foundingChars;
+  private int foundings;
   private Observer observer = new Observer() {};
 
   Directory() {
@@ -405,6 +406,11 @@ public final class Directory implements State, StreamedState, EraAware {
     return numbersTaken.nextClearBit(0);
   }
 
+  /** Returns how many of its boards are not yet founded. */
+  public int foundings() {
+    return foundings;
+  }
+
   long foundingChars() {
     return foundingChars;
   }
@@ -500,6 +506,7 @@ public final class Directory implements State, StreamedState, EraAware {
     boardsByApp.merge(
         board.settings().app(), sign, (had, more) -> had + more == 0 ? null : had + more);
     if (board.founding() != null) {
+      foundings += sign;
       foundingChars += (long) sign * board.founding().initJson().length();
     }
   }

@@ -16,6 +16,9 @@ import tessera.app.StateHash;
  * One that would make it negative is rejected with a long message.
  */
 final class BallastApp implements App {
+  /** An edit that doubles the number. */
+  static final String DOUBLE = "\"double\"";
+
   @Override
   public String name() {
     return "ballast";
@@ -38,6 +41,10 @@ final class BallastApp implements App {
     return Long.parseLong(new String(json, UTF_8).strip());
   }
 
+  private static long growthOf(byte[] opsJson, long bytes) {
+    return new String(opsJson, UTF_8).equals(DOUBLE) ? bytes : numberIn(opsJson);
+  }
+
   static final class Ballast implements SizedState {
     int serializations;
     private long bytes;
@@ -48,10 +55,10 @@ final class BallastApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
-      if (bytes + numberIn(opsJson) < 0) {
+      if (bytes + growthOf(opsJson, bytes) < 0) {
         return Optional.of(new Rejection("negative", "x".repeat(900)));
       }
-      bytes += numberIn(opsJson);
+      bytes += growthOf(opsJson, bytes);
       return Optional.empty();
     }
 
@@ -87,7 +94,7 @@ final class BallastApp implements App {
 
     @Override
     public long growthBound(byte[] opsJson, long bytesBefore) {
-      return Math.max(0, numberIn(opsJson));
+      return Math.max(0, growthOf(opsJson, bytesBefore));
     }
   }
 }

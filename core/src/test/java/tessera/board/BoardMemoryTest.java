@@ -14,7 +14,9 @@ import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
@@ -49,6 +51,20 @@ class BoardMemoryTest {
 
     assertOverloaded(south.ask(edit("flood", "c", 1, 0, "0")));
     assertThat(south.ask(edit("other", "c", 1, 0, "0"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void subjectsThatFloodInTurnDoNotShutOutOneThatSettles() {
+    for (int i = 0; i < 40; i++) {
+      String subject = "flood" + i;
+      fill(replica, n -> edit(subject, "c", n, 0, "-1"));
+    }
+
+    for (int n = 1; n <= 100; n++) {
+      assertThat(replica.ask(edit("other", "c", n, n - 1, "1")))
+          .isInstanceOf(Answer.Confirmed.class);
+    }
+    assertThat(replica.metric("outcome_bytes")).isLessThan(HEAP / 3);
   }
 
   @Test
@@ -179,6 +195,54 @@ class BoardMemoryTest {
   }
 
   @Test
+  void editsInFlightLeaveTheOtherMembersTheirShareOfTheRoomAndSmallEditsGoOn() {
+    ScriptedReplica south = neighbour("0");
+    for (int n = 1; n <= 100; n++) {
+      replica.submit(edit("s", "c", n, 0, MEGABYTE));
+    }
+    Answer small = south.ask(edit("other", "c", 1, 0, "1000"));
+    replica.deliverAll();
+
+    assertThat(3 * replica.tally()).isLessThan(HEAP / 5 * 2);
+    assertThat(small).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** An edit through another member may enlarge the board first, and then be doubled too. */
+  @Test
+  void boardsTakeTurnsAtEditsThatMultiplyTheirSize() {
+    ScriptedReplica first = neighbour("1000");
+    ScriptedReplica second = neighbour("1000");
+    first.submit(edit("s", "c", 1, 0, BallastApp.DOUBLE));
+    first.submit(edit("s", "c", 2, 0, BallastApp.DOUBLE));
+    second.submit(edit("s", "c", 1, 0, BallastApp.DOUBLE));
+
+    assertOverloaded(second.ask(edit("s", "c", 2, 0, BallastApp.DOUBLE)));
+    assertThat(second.ask(edit("s", "c", 3, 0, "8000"))).isInstanceOf(Answer.Confirmed.class);
+    first.deliverAll();
+    second.submit(edit("s", "c", 4, 0, BallastApp.DOUBLE));
+    second.ask(edit("s", "c", 5, 0, BallastApp.DOUBLE));
+
+    assertThat(first.tally()).isEqualTo(4_000);
+    assertThat(second.tally()).isEqualTo(40_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "servers that share no board do not know what the others accept",
+      withExceptions = AssertionError.class)
+  void manyServersDoNotSpendOneReportOfACommonMemberAtOnce() {
+    long accepted = 0;
+    for (int server = 0; server < 8; server++) {
+      var roomy = ScriptedReplica.ofBallast(100 * HEAP);
+      roomy.clocks.headrooms.put(ScriptedReplica.C, replica.clocks.announcedHeadroom);
+      roomy.ask(edit("s", "c", 1, 0, String.valueOf(HEAP / 4)));
+      accepted += roomy.tally();
+    }
+
+    assertThat(accepted).isLessThan(HEAP);
+  }
+
+  @Test
   void aPartOfAMultiBoardEditNeedsRoomToo() {
     var id = new EditId("s", "c", 1);
     byte[] ops = String.valueOf(HEAP / 2).getBytes(UTF_8);
@@ -208,6 +272,22 @@ class BoardMemoryTest {
     second.deliverAll();
 
     assertThat(second.board.isCreated()).isTrue();
+  }
+
+  @Test
+  void aRestoreStopsAtHalfOfTheHeap() {
+    ScriptedReplica restored = neighbour(RestoreUpload.initFor(1));
+    var answers = new ArrayList<Answer>();
+    deliverFromElsewhere(replica, edit("s", "c", 1, 0, String.valueOf(HEAP / 20 * 9)));
+    restored.board.archive(new BackupRequest.Load("north", 1, 0, new byte[1]), answers::add);
+    restored.deliverAll();
+
+    deliverFromElsewhere(replica, edit("s", "c", 2, 0, String.valueOf(HEAP / 10)));
+    restored.board.archive(new BackupRequest.Load("north", 1, 1, new byte[1]), answers::add);
+    restored.deliverAll();
+
+    assertThat(answers.get(0)).isEqualTo(new Answer.Reached(1));
+    assertOverloaded(answers.get(1));
   }
 
   @Test

@@ -1,14 +1,18 @@
 package tessera.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -56,6 +60,25 @@ class SmallHeapTest {
     fleet.runFor(Duration.ofMinutes(12));
 
     assertThat(fleet.server(C).metric("outcome_bytes")).isLessThan(bytes - 20_000);
+  }
+
+  @Test
+  void boardsThatWaitForRoomDoNotPileUp() {
+    grow(fleet.createBoard("north", A, B, C), 200);
+    SimulatedClient operator = fleet.planner("operator").withAttempts(1);
+    byte[] init = Ops.INIT.getBytes(UTF_8);
+
+    for (int wave = 0; wave < 14; wave++) {
+      for (int i = 0; i < 125; i++) {
+        String name = "b" + wave + "-" + i;
+        ServerId via = fleet.serverIds().get(i % 4);
+        operator.send(
+            new Request.CreateBoard(name, "berth-plan", 3, "", List.of(A, B, C), init), via);
+      }
+      fleet.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(fleet.server(C).metric("replicas")).isBetween(1_000L, 1_200L);
   }
 
   @Test
