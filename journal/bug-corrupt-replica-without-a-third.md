@@ -21,3 +21,7 @@ It spills its entries when the server's memory is overdrawn.
 
 The replay blocks its server for as long as that replica's recovery would, and the replica loses the history before its checkpoint. An application's `snapshot` is
 now called once when its replica opens, since a log without a checkpoint is replayed from that state.
+
+## The attempt to break it
+
+See [the other use of the replay](bug-two-members-that-differ.md#the-attempt-to-break-it). Nothing broke.

@@ -30,3 +30,7 @@ Two new messages on the wire. A donor sends a receiver one large snapshot at a t
 
 The bound is 10 MiB, plus one response for each receiver, plus two large snapshots, each of which is held whole. Two slow receivers of large snapshots
 make a third wait for its own, or use another donor. A receiver also holds each snapshot whole.
+
+## The attempt to break it
+
+The queue, the reminders and the cancellations were read for a ticket that is never closed and for a wait in a circle. None was found.

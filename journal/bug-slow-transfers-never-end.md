@@ -29,3 +29,7 @@ is left only when the wait for it ends, or after 15 s.
 
 A change of a replica's membership phase still ends its transfer, and a snapshot then starts again from its first byte. So a flush whose only donor is suspected
 more often than its snapshot takes does not end until the link improves.
+
+## The attempt to break it
+
+What is left above is real. `SlowTransferTest.aFlushGetsItsSnapshotThoughItsOnlyDonorIsCutOffMoreOftenThanItTakes` shows it, and is expected to fail. A fix needs snapshots that can be resumed in a later view change, and was not tried.

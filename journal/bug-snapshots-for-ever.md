@@ -19,3 +19,7 @@ A transfer also ends with its second snapshot. The replica then joins the view, 
 ## Cost
 
 Such a replica enters the view further behind than usual, so its flush may take the time of one more snapshot.
+
+## The attempt to break it
+
+It was read for a transfer that ends too early. The second snapshot ends it through the same path as the last entries, so a newcomer's disk must still sync first.

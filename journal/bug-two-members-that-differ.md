@@ -24,3 +24,7 @@ The board is unavailable for those 30 s. Both members replay, with [the costs of
 ## What is left
 
 If the application is not deterministic, the replays may differ again, and the board waits for the third member. The wait between replays doubles.
+
+## The attempt to break it
+
+`ReplayOfAWatchedBoardTest` replays the directory, and a board with watchers and a move under way, and compares the account of memory afterwards. 500 random seeds ran with the waits cut to milliseconds. Nothing broke.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.group.api.GroupSettings;
 import tessera.sim.fleet.SimulatedBoard;
 
@@ -126,6 +127,31 @@ class SlowTransferTest extends GroupScenario {
 
     assertThat(board.on(F).seq()).isEqualTo(board.seq());
     recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each new attempt at a view change begins its snapshot again",
+      withExceptions = AssertionError.class)
+  void aFlushGetsItsSnapshotThoughItsOnlyDonorIsCutOffMoreOftenThanItTakes() {
+    begin(THREE.withSmallSettings());
+    network.partition(List.of(F));
+    for (int i = 0; i < 50; i++) {
+      confirmVia(D, book("c" + i, "B1", 10L * i, 10L * i + 5), annotate("c" + i, 4_000));
+    }
+    fleet.runFor(AGES);
+    fleet.crash(D);
+
+    // The snapshot takes over 10 s.
+    for (int i = 0; i < 20 && board.on(F).seq() < board.seq(); i++) {
+      network.heal();
+      network.narrow(F, 20_000);
+      fleet.runFor(ofSeconds(5));
+      network.partition(List.of(F));
+      fleet.runFor(ofSeconds(2));
+    }
+
+    assertThat(board.on(F).seq()).isEqualTo(board.seq());
   }
 
   private void leaveFBehindIn(int count) {
