@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.group.api.GroupSettings;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.SimulatedServer;
 
 /** Tests transfers that take long: they must end, and must cost their donors little memory. */
 class SlowTransferTest extends GroupScenario {
@@ -26,7 +28,8 @@ class SlowTransferTest extends GroupScenario {
   private static final int NOTE_BYTES = 2_000;
 
   private List<SimulatedBoard> boards = List.of();
-  private long mostBytes;
+  private long mostResponseBytes;
+  private long mostOtherBytes;
 
   @Test
   void aMemberThatReturnsToManyBoardsCostsItsDonorsNoMoreThanTheirBudget() {
@@ -36,7 +39,7 @@ class SlowTransferTest extends GroupScenario {
     network.narrow(F, 20_000);
 
     runUntilAll(each -> each.on(F).seq() == each.seq(), ofSeconds(60));
-    assertThat(mostBytes).isLessThanOrEqualTo(BUDGET);
+    assertWithinBudgets();
   }
 
   @Test
@@ -48,7 +51,7 @@ class SlowTransferTest extends GroupScenario {
     network.narrow(F, 20_000);
 
     runUntilAll(each -> each.hasView(E, F), ofSeconds(60));
-    assertThat(mostBytes).isLessThanOrEqualTo(BUDGET);
+    assertWithinBudgets();
   }
 
   @Test
@@ -173,18 +176,30 @@ class SlowTransferTest extends GroupScenario {
         millis < limit.toMillis() && !boards.stream().allMatch(isDone);
         millis += 10) {
       fleet.runFor(ofMillis(10));
-      mostBytes = Math.max(mostBytes, heldByDonors());
+      for (SimulatedServer donor : donors()) {
+        long responses = donor.metric("group_donation_bytes");
+        mostResponseBytes = Math.max(mostResponseBytes, responses);
+        mostOtherBytes = Math.max(mostOtherBytes, donor.metric("group_unstable_bytes") - responses);
+      }
       boards.forEach(SimulatedBoard::deliverDeferred);
     }
     assertThat(boards.stream().filter(isDone).count()).as("boards done").isEqualTo(boards.size());
   }
 
+  /** The entries of the new views wait for the slow member too, but in a budget of their own. */
+  private void assertWithinBudgets() {
+    assertThat(mostResponseBytes).isPositive().isLessThanOrEqualTo(BUDGET * 3 / 4);
+    assertThat(mostOtherBytes).isLessThanOrEqualTo(BUDGET);
+  }
+
   private long heldByDonors() {
-    return List.of(D, E).stream()
-        .map(fleet::server)
-        .filter(server -> server.isUp())
+    return donors().stream()
         .mapToLong(server -> server.metric("group_unstable_bytes"))
         .max()
         .orElseThrow();
+  }
+
+  private List<SimulatedServer> donors() {
+    return Stream.of(D, E).map(fleet::server).filter(SimulatedServer::isUp).toList();
   }
 }
