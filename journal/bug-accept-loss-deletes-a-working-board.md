@@ -24,3 +24,11 @@ Two new changes of the directory, and a larger record for such a board. A board 
 ## What is left
 
 Between the command and the heal, the board is 404 on the directory's side. If a survivor was in reach, the command makes it go on, and [the other side's edits are set aside](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
+
+A board that holds a part of a multi-board edit drops it once the decider is written off, so the edit is half applied if that decider had committed it and comes back
+(`PartlyLostMoveTest.aMoveIsWholeAfterItsDeciderWasGivenUpByMistake`, expected to fail). The voter cannot tell that case from a true loss, in which the command is what ends its doubt.
+Keeping the hold would need a second command that makes a write-off final.
+
+## The attempt to break it
+
+A decider was written off between its commit and its voter's, which showed the half-applied edit above. By reading, the stale copy of a former member also lists the board again, though with no copy, until the command is repeated.

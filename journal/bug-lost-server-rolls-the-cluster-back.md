@@ -27,8 +27,16 @@ Some 20 bytes in the roster of a board on which an operator has intervened (disk
 ## What is left
 
 If the two servers' clocks differ by more than the time between the two commands, the earlier choice prevails.
-A replica of the later chain that returns without a quorum neither prevails nor yields. Its server must be wiped.
+A replica of the later chain that returns without a quorum neither prevails nor yields. Its server must be wiped, and until then the earlier chain serves the board if it has a quorum (`SoleSurvivorTest.aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood`, expected to fail).
+Yielding would erase the later edits although a quorum may yet return, and prevailing would let one stray disk erase a working board.
 
 Servers that were declared lost, and are a quorum behind a partition, still confirm edits. They see exactly what they would see had no command been given, and then they must work.
 When both sides have confirmed edits, no single order has them all. The other side's edits are only in the copies that are set aside.
 `SoleSurvivorTest.serversThatWereDeclaredLostAndRestartTogetherLoseNoEdit` shows that, and is expected to fail.
+
+## The attempt to break it
+
+Random stories were run in the simulator: five to seven servers, rosters of three and five, and two or three sides in turn, each rescued by `vouch` or `accept-loss`, until all servers came back in a random order.
+They showed that [two sides might never meet](bug-rival-sides-never-meet.md), and that [a later rescue chose the overruled copy](bug-rescue-chose-the-overruled-copy.md). Reading found that [a removal was dated too late](bug-late-removal-outranks-a-loss.md).
+They also showed that the open case needs no partition: four of five servers that restart while the survivor is down confirm edits, and lose them when it returns.
+By reading, the rule for a replaced sole survivor also discards that survivor's edits if the other side has confirmed none.

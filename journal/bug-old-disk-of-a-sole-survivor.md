@@ -25,3 +25,7 @@ which names its server. A replica now counts as lost if the group gets past that
 ## Cost
 
 A sole survivor that restarts before its board has grown needs `vouch`. A group that was founded on one server, such as the directory of a single seed, still restarts by itself, and so must not get an old disk.
+
+## The attempt to break it
+
+In [random stories](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it) with restarts of sole survivors, the wait for `vouch` steered the operator to [the wrong copy](bug-rescue-chose-the-overruled-copy.md). They had no old disks.

@@ -24,3 +24,9 @@ After a loss of the directory, a server that is gone for good must be removed be
 ## What is left
 
 The directory cannot wait for a server that it has never heard of. If all servers of a forgotten board are forgotten too, or are removed, its name can be taken. The board then returns as `recovered-N.NAME`.
+`DirectoryLossTest.aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied` shows that, and is expected to fail.
+
+## The attempt to break it
+
+The operator's commands still said that the board did not exist while its servers were awaited, so a `delete` seemed done. They are now refused too, and the test above sends them.
+An older log replays as before: without `AwaitServers`, a creation is rejected exactly when it was.

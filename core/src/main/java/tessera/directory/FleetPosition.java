@@ -14,6 +14,8 @@ import tessera.base.ServerId;
  * @param isDown whether a neighbour has reported it down, and it has not refuted that since
  * @param isFull true if it has reported its disk full. It is otherwise left out, so that older data
  *     keeps its hash
+ * @param removedMillis when an operator removed it. It is likewise left out if there is no such
+ *     time
  */
 public record FleetPosition(
     ServerEntry server,
@@ -21,7 +23,8 @@ public record FleetPosition(
     int cell,
     Duty duty,
     boolean isDown,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFull) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFull,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long removedMillis) {
   public static final int NONE = -1;
 
   /**
@@ -35,7 +38,7 @@ public record FleetPosition(
   }
 
   public FleetPosition(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
-    this(server, number, cell, duty, isDown, null);
+    this(server, number, cell, duty, isDown, null, null);
   }
 
   /** What the operator wants of a server. */
@@ -63,14 +66,14 @@ public record FleetPosition(
   }
 
   FleetPosition inCell(int other) {
-    return new FleetPosition(server, number, other, duty, isDown, isFull);
+    return new FleetPosition(server, number, other, duty, isDown, isFull, removedMillis);
   }
 
   FleetPosition withDown(boolean down) {
-    return new FleetPosition(server, number, cell, duty, down, isFull);
+    return new FleetPosition(server, number, cell, duty, down, isFull, removedMillis);
   }
 
   FleetPosition withRoom(boolean room) {
-    return new FleetPosition(server, number, cell, duty, isDown, room ? null : true);
+    return new FleetPosition(server, number, cell, duty, isDown, room ? null : true, removedMillis);
   }
 }

@@ -20,7 +20,14 @@ record ServerRules(Directory directory, LoadIndex loads) {
     }
     if (old != null) {
       directory.put(
-          new FleetPosition(server, old.number(), old.cell(), old.duty(), false, old.isFull()));
+          new FleetPosition(
+              server,
+              old.number(),
+              old.cell(),
+              old.duty(),
+              false,
+              old.isFull(),
+              old.removedMillis()));
     } else if (directory.positions().size() < MAX_SERVERS || forgetOneRemoved()) {
       cellAssignment()
           .join(
@@ -74,7 +81,13 @@ record ServerRules(Directory directory, LoadIndex loads) {
               : old.number() == FleetPosition.NONE ? directory.freeNumber() : old.number();
       var position =
           new FleetPosition(
-              old.server(), number, FleetPosition.NONE, assign.duty(), old.isDown(), old.isFull());
+              old.server(),
+              number,
+              FleetPosition.NONE,
+              assign.duty(),
+              old.isDown(),
+              old.isFull(),
+              assign.duty() == FleetPosition.Duty.REMOVED ? assign.orderedMillis() : null);
       if (position.isActive()) {
         cellAssignment().join(position);
       } else {

@@ -17,6 +17,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.directory.ServerEntry;
 import tessera.group.ServerIdentity;
+import tessera.group.api.Mandate;
 import tessera.link.DatagramLinks;
 import tessera.link.NameRegistry;
 import tessera.runtime.Clock;
@@ -28,6 +29,7 @@ import tessera.runtime.Clock;
 public final class ServerRegistration implements DirectoryMirror.Listener, NameRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+  private static final int ERA_BITS = 16;
 
   private final ServerEntry self;
   private final ServerIdentity identity;
@@ -105,7 +107,14 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     ServerEntry entry = recorded(name);
     return entry == null || mirror.needsSnapshot()
         ? Holder.UNKNOWN
-        : new Holder(entry.member().incarnation(), mirror.directory().eraNumber(), mirror.seq());
+        : new Holder(entry.member().incarnation(), history(), mirror.seq());
+  }
+
+  /** Two sides of the directory may be in one era, so the time of the accepted loss is added. */
+  private long history() {
+    Mandate mandate = mirror.directory().roster().mandate();
+    long forcedMillis = mandate == null ? 0 : mandate.forcedMillis();
+    return forcedMillis << ERA_BITS | mirror.directory().eraNumber();
   }
 
   /**
@@ -118,7 +127,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     if (hasJoined()
         && holder.incarnation() != self.member().incarnation()
         && holder.seq() > mirror.seq()
-        && (isShutOut || holder.era() == mirror.directory().eraNumber())) {
+        && (isShutOut || holder.history() == history())) {
       fatal.accept("another server has taken the name " + self.id() + ", says " + peer);
     }
   }

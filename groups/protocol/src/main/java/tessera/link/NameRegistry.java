@@ -26,16 +26,18 @@ public interface NameRegistry {
   /**
    * The incarnation that held a name at one point in the registry's history. The statement stays
    * true however late it arrives, and however often.
+   *
+   * @param history identifies the history within which two values of {@code seq} can be compared
    */
-  record Holder(long incarnation, int era, long seq) {
+  record Holder(long incarnation, long history, long seq) {
     public static final Holder UNKNOWN = new Holder(0, 0, 0);
 
     static Holder read(Decoder in) {
-      return new Holder(in.fixed64(), in.int31(), in.number());
+      return new Holder(in.fixed64(), in.number(), in.number());
     }
 
     void write(Encoder out) {
-      out.fixed64(incarnation).number(era).number(seq);
+      out.fixed64(incarnation).number(history).number(seq);
     }
   }
 

@@ -15,9 +15,11 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -70,7 +72,10 @@ class DirectoryLossTest extends FleetScenario {
     for (Request request :
         List.of(
             creationOf("rotterdam", A, B, C),
-            new Request.Read("rotterdam", OptionalLong.empty()))) {
+            new Request.Read("rotterdam", OptionalLong.empty()),
+            new Command.Describe("rotterdam"),
+            new Command.Resize("rotterdam", 5),
+            new Command.Delete("rotterdam"))) {
       assertThat(ask(request, C))
           .isInstanceOfSatisfying(
               Answer.Refused.class, refused -> assertThat(refused.message()).contains("[D, E, F]"));
@@ -256,6 +261,26 @@ class DirectoryLossTest extends FleetScenario {
    * The checkers expect a survivor to be on the latest roster, so this scenario checks for itself.
    */
   @Test
+  @ExpectedToFail(
+      value = "the directory cannot wait for servers that it has never heard of",
+      withExceptions = AssertionError.class)
+  void aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied() {
+    begin(6, 3);
+    stopC();
+    Stream.generate(fleet::addServer)
+        .limit(3)
+        .toList()
+        .forEach(server -> await(() -> server.service().isReady()));
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.crash(D, E, F);
+    goOnFromC();
+    fleet.runFor(RECOVERY);
+
+    assertThat(ask(new Request.Read("rotterdam", OptionalLong.empty()), C))
+        .isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
   void groupsDoNotRepeatWhenTheSecondSurvivorNeverHeardOfTheFirstLoss() {
     fleet = SimulatedFleet.unchecked(9, FleetLayout.of(6));
     fleet.foundCluster();
@@ -370,6 +395,8 @@ class DirectoryLossTest extends FleetScenario {
     fleet.runFor(RECOVERY);
     assertThat(boardNames()).containsExactly("hamburg", "rotterdam");
     assertThat(seqOf("rotterdam", D)).isOne();
+    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    assertThat(seqOf("rotterdam", A)).isOne();
   }
 
   private void beginWithoutC(long seed, int servers, int keepers) {

@@ -23,9 +23,11 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedDisk;
 
 /**
@@ -174,6 +176,137 @@ class SoleSurvivorTest extends FleetScenario {
     }
   }
 
+  /** No server is on a roster of both sides, and each side takes the other's servers for down. */
+  @Test
+  void twoSidesThatShareNoServerMeetOnAWholeNetwork() {
+    beginUnchecked(7);
+    await(fleet.requestBoard("north", 3, List.of(D, E, F))::isCreated);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.crash(B, E, F);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(B, E, F), Command.ALL_BOARDS, true), D);
+    fleet.runFor(AGES.multipliedBy(2));
+    add("first", D);
+    fleet.network().partition(List.of(B, E, F));
+    fleet.restart(B, E, F);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, C, D, G), Command.ALL_BOARDS, true), B);
+    fleet.runFor(AGES.multipliedBy(2));
+    add("second", E);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).as("through %s", via).contains("before", "second");
+    }
+  }
+
+  /** A accepts three losses and C one, so that both sides reach era 3. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSidesInOneEraMeet(boolean isCChosenLast) {
+    beginUnchecked(3);
+    fleet.createBoard("north", A, B, C);
+    add("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(B);
+    fleet.network().partition(List.of(C));
+    fleet.runFor(NOTICED);
+    for (ServerId side : isCChosenLast ? List.of(A, A, A, C) : List.of(C, A, A, A)) {
+      fleet.restart(side);
+      fleet.runFor(NOTICED);
+      // By commands, A's rosters would have to grow and be lost again each time.
+      for (ObservedReplica replica : fleet.server(side).replicas()) {
+        fleet.server(side).inNextTurn(() -> replica.group().acceptLoss(List.of(side), 0));
+      }
+      fleet.runFor(NOTICED);
+    }
+    add("west", A);
+    add("east", C);
+    fleet.runFor(AGES);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    fleet.restart(B);
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).contains("before", isCChosenLast ? "east" : "west");
+      assertThat(fleet.server(via).service().isReady()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"vouch", "accept-loss"})
+  void aRescueGoesOnFromTheLaterChoiceThoughAFormerSoleSurvivorHasReturned(String rescue) {
+    goOnFromCAndThenFromAAndB();
+    fleet.restart(A, B, C);
+    fleet.runFor(NOTICED);
+
+    assertTurnedDown(
+        new Command.Vouch(C, Command.ALL_BOARDS, true),
+        A,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "has since gone on without the copy on C");
+    if (rescue.equals("vouch")) {
+      order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
+      order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
+    } else {
+      fleet.crash(B);
+      fleet.runFor(NOTICED);
+      order(new Command.AcceptLoss(List.of(B), Command.ALL_BOARDS, true), C);
+      fleet.restart(B);
+    }
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
+    }
+  }
+
+  @Test
+  void aRemovalThatIsCarriedOutLateDoesNotOutrankALossThatWasAcceptedSince() {
+    beginUnchecked(9);
+    fleet.createBoard("north", D, E, F, G, H);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.pause(D, E, F, G);
+    order(new Command.Remove(G), A);
+    fleet.network().partition(List.of(H));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(status(H).silent(), "north", true), H);
+    fleet.runFor(NOTICED);
+    add("survivor", H);
+    fleet.resume(D, E, F, G);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(A)).contains("before", "survivor");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica of the later choice neither yields nor, without a quorum, prevails",
+      withExceptions = AssertionError.class)
+  void aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood() {
+    goOnFromCAndThenFromAAndB();
+    fleet.crash(A, B);
+    fleet.server(C).setClock(-Duration.ofMinutes(1).toMillis());
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+    order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
+
+    fleet.restart(A);
+    fleet.runFor(AGES);
+
+    assertThat(fleet.server(A).replicas())
+        .allMatch(replica -> replica.group().status() == Group.Status.MEMBER);
+  }
+
   @Test
   @ExpectedToFail(
       value = "servers behind a partition cannot know that they were declared lost",
@@ -211,6 +344,27 @@ class SoleSurvivorTest extends FleetScenario {
     confirm(board, F);
     assertThat(board.roster()).containsExactly(F);
     return board;
+  }
+
+  /** Returns with C down, and still on the roster of A and B. */
+  private void goOnFromCAndThenFromAAndB() {
+    beginUnchecked(3);
+    fleet.createBoard("north", A, B, C);
+    add("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
+    fleet.runFor(NOTICED);
+    add("alone", C);
+    fleet.crash(C);
+    fleet.restart(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
+    order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
+    fleet.runFor(NOTICED);
+    add("after", A);
+    fleet.runFor(NOTICED);
   }
 
   private void beginUnchecked(int servers) {

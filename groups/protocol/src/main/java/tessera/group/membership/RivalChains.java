@@ -1,5 +1,7 @@
 package tessera.group.membership;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,9 @@ import tessera.group.peer.GroupPeers;
  * later one. A chain without a quorum cannot renew itself, and so erases nothing.
  */
 final class RivalChains {
+  /** They answer with their roster, which would otherwise have them told again at once. */
+  private static final long TELLING_PAUSE_NANOS = SECONDS.toNanos(1);
+
   private final GroupPeers peers;
 
   /** The peers whose roster this replica refuses, or which refuse this replica's. */
@@ -27,6 +32,11 @@ final class RivalChains {
 
   /** The latest refused roster, until a renewal has overtaken it. */
   private @Nullable Roster rival;
+
+  /** A roster of this era with a later mandate, whose servers have yet to be told of this chain. */
+  private @Nullable Roster superior;
+
+  private long nextTellingNanos;
 
   /** An operator's statement to this replica, which counts once a renewal has recorded it. */
   private long affirmedMillis;
@@ -39,17 +49,28 @@ final class RivalChains {
     affirmedMillis = Math.max(wallMillis, peers.roster().affirmedMillis() + 1);
   }
 
-  /** Returns whether the roster must be refused, and if so remembers to overtake it. */
+  /**
+   * Returns whether the roster must be refused. It then remembers to overtake that roster, or to
+   * tell its servers that they must overtake this one: two chains in one era have given out the
+   * same numbers, so the one that prevails needs a new era.
+   */
   boolean overrule(Roster told) {
     Roster own = peers.roster();
     boolean isEarlier =
         told.affirmedMillis() < own.affirmedMillis()
             || (rival != null && told.affirmedMillis() <= rival.affirmedMillis());
-    if (told.isOfSameChain(own) || told.era() < own.era() || !isEarlier) {
+    if (told.isOfSameChain(own) || told.era() < own.era()) {
       return false;
+    } else if (isEarlier) {
+      rival = rival == null ? told : rival.orLater(told);
+      return true;
+    } else if (told.era() == own.era()
+        && !own.isDecreed()
+        && told.affirmedMillis() > own.affirmedMillis()) {
+      superior = told;
+      return true;
     }
-    rival = rival == null ? told : rival.orLater(told);
-    return true;
+    return false;
   }
 
   /**
@@ -62,6 +83,7 @@ final class RivalChains {
     if (theirs.servers().equals(List.of(sender))
         && theirs.era() > own.era()
         && theirs.lost().contains(peers.identity().server())
+        && own.size() > 1
         && !own.contains(sender)
         && !own.lost().contains(sender)
         && peers.isMajority(
@@ -83,8 +105,14 @@ final class RivalChains {
         : null;
   }
 
-  /** Returns the servers of a rival that has just been overtaken, which must be told. */
-  List<ServerId> takeOvertaken() {
+  /** Returns the servers of a rival that has just been overtaken, or must overtake this chain. */
+  List<ServerId> takeServersToTell(long nowNanos) {
+    Roster later = superior;
+    superior = null;
+    if (later != null && nowNanos >= nextTellingNanos) {
+      nextTellingNanos = nowNanos + TELLING_PAUSE_NANOS;
+      return later.servers();
+    }
     if (rival == null || rival.era() >= peers.roster().era()) {
       return List.of();
     }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import tessera.base.Encoder;
 import tessera.base.Member;
@@ -69,6 +71,7 @@ public final class MembershipBatcher implements Links.Source {
   private final Clock.Timer timer;
   private final ArrayDeque<GroupSlot> highPriority = new ArrayDeque<>();
   private final ArrayDeque<GroupSlot> lingering = new ArrayDeque<>();
+  private final Set<GroupId> groupsWithNotice = new HashSet<>();
   private boolean isDue;
 
   public MembershipBatcher(ServerId recipient, Links links, StepScheduler scheduler, Clock clock) {
@@ -79,6 +82,20 @@ public final class MembershipBatcher implements Links.Source {
 
   public GroupSlot slotFor(GroupId group, MessageSource messageSource) {
     return new GroupSlot(group.number(), messageSource);
+  }
+
+  /** Queues a message for a group that has no slot, unless one is still waiting to be built. */
+  public void postNotice(GroupId group, MessageSource notice) {
+    if (!groupsWithNotice.add(group)) {
+      onLingering();
+      return;
+    }
+    MessageSource once =
+        out -> {
+          groupsWithNotice.remove(group);
+          notice.write(out);
+        };
+    slotFor(group, once).post(false);
   }
 
   @Override
