@@ -180,7 +180,7 @@ class SoleSurvivorTest extends FleetScenario {
   @Test
   void twoSidesThatShareNoServerMeetOnAWholeNetwork() {
     beginUnchecked(7);
-    await(fleet.requestBoard("north", 3, List.of(D, E, F))::isCreated);
+    fleet.createBoard("north", D, E, F);
     add("before", D);
     fleet.runFor(NOTICED);
     fleet.crash(B, E, F);
@@ -188,14 +188,17 @@ class SoleSurvivorTest extends FleetScenario {
     order(new Command.AcceptLoss(List.of(B, E, F), Command.ALL_BOARDS, true), D);
     fleet.runFor(AGES.multipliedBy(2));
     add("first", D);
-    fleet.network().partition(List.of(B, E, F));
+    fleet.crash(A, C, D, G);
     fleet.restart(B, E, F);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(A, C, D, G), Command.ALL_BOARDS, true), B);
     fleet.runFor(AGES.multipliedBy(2));
     add("second", E);
+    fleet.crash(B, E, F);
+    fleet.restart(A, C, D, G);
+    fleet.runFor(AGES);
 
-    fleet.network().heal();
+    fleet.restart(B, E, F);
     fleet.runFor(AGES);
 
     for (ServerId via : fleet.serverIds()) {
