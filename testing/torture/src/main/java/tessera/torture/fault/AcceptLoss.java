@@ -77,7 +77,6 @@ final class AcceptLoss {
                 side.client.ask(
                     Action.COMMAND, "", "s1", "DELETE", "/v1/boards/isolated", Json.object()),
             answer -> answer.is("ok") || answer.http() == 404);
-        Thread.sleep(PHASE_MS); // A server that is killed before it syncs still has the replica.
         for (String server : List.of("s4", "s5", "s6")) {
           salvage(side, server, "isolated");
         }
