@@ -263,4 +263,139 @@ system as it is now, and explains its terms.
 
 ## Bugs
 
-A review of `c04ea8f6` reproduced the bugs below. Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+A review of `c04ea8f6` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
+which test shows it, and what the fix cost.
+
+### Open
+
+- [Some corruption of a replica's memory is never noticed](bug-corruption-that-is-not-compared.md)
+- [After wrong clocks, a board may call new edits `expired`](bug-expired-after-wrong-clocks.md)
+- [Two different JSON arrays can be made to have one hash](bug-json-array-collisions.md)
+- [A server whose keepers are out of reach waits 8 to 16 s](bug-keepers-out-of-reach.md)
+- [A server that is far behind refuses boards that have their majority](bug-slow-server-refuses.md)
+- [A newcomer's stalled disk stops a board that has one member down](bug-stalled-newcomer.md)
+- [A request's timeout starts only when the gateway reads it](bug-timeout-starts-late.md)
+
+### Fixed, except for a case that the README lists as a known issue
+
+- [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
+- [Boards outgrew the heap, at once or at the next restart](bug-boards-outgrow-the-heap.md)
+- [A flood of small but expensive edits froze a board's servers](bug-expensive-edits-freeze-servers.md)
+- [Replacing disks one at a time loses a board's history](bug-history-lost-with-disks.md)
+- [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
+- [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
+- [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
+- [One name meant two boards after a loss of the directory](bug-one-name-means-two-boards.md)
+- [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
+- [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
+- [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
+- [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
+- [A transfer under way could spend the reserve of a full disk](bug-transfer-spends-the-reserve.md)
+- [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
+- [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
+- [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
+- [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
+
+### Fixed
+
+- [A board was 404 in the first moment of a restore](bug-404-as-a-restore-begins.md)
+- [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
+- [An action took effect without an audit record](bug-action-without-audit-record.md)
+- [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
+- [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
+- [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
+- [A backup during a restore held no boards](bug-backup-during-a-restore.md)
+- [A backup believed a server of another cluster, and saved no board](bug-backup-of-another-cluster.md)
+- [A backup gave up before it had tried its `--url`](bug-backup-skips-its-url.md)
+- [A backup that had succeeded could not be restored](bug-backup-too-large-to-restore.md)
+- [A `--backup` token copied boards without an audit record](bug-backup-without-audit-record.md)
+- [A board named `recovered-1.north` took no edits](bug-board-named-recovered.md)
+- [Copies of a ledger that was carried forward piled up](bug-carried-logs-pile-up.md)
+- [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
+- [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
+- [A flood of connections took the descriptors that were kept for the log](bug-connections-take-descriptors.md)
+- [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
+- [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
+- [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
+- [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
+- [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
+- [An erased replica's state stayed on the heap](bug-erased-replicas-stay-on-the-heap.md)
+- [An expired multi-board edit was judged by its first board alone](bug-expired-edit-on-some-boards.md)
+- [The TypeScript client's promises hung once a fixed token had expired](bug-expired-fixed-token.md)
+- [The watcher of a failed application was told `live`](bug-failed-app-told-live.md)
+- [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
+- [The check of the data folder could stop a healthy server](bug-folder-check-stops-a-healthy-server.md)
+- [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
+- [Foreign pages got past the origin check](bug-foreign-pages.md)
+- [Forgetting many clients froze every replica](bug-forgetting-many-clients.md)
+- [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
+- [The gateway's other buffers](bug-gateway-buffers.md)
+- [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
+- [Held `json` patches crashed servers at every restart](bug-held-json-patches.md)
+- [A server that changed its advertised address caused a storm of hellos](bug-hello-storm-at-a-former-address.md)
+- [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
+- [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
+- [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
+- [`init` through a server with other seeds recorded a wrong roster for the directory](bug-init-records-a-wrong-directory.md)
+- [The TypeScript client resent an invalid edit for ever](bug-invalid-edit-resent.md)
+- [The Java client took another user's edit for its own](bug-java-another-users-edit.md)
+- [In the Java client an edit from a callback overtook earlier ones](bug-java-callback-overtakes.md)
+- [The Java client never loaded a large board on a slow link](bug-java-client-on-a-slow-link.md)
+- [The Java client kept to a board's former roster](bug-java-former-roster.md)
+- [One exception from the supplier of tokens killed a Java session](bug-java-token-supplier-throws.md)
+- [The oracle of a JSON Patch test threw on a lawful move](bug-json-patch-oracle.md)
+- [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
+- [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
+- [The library's recipe for changing a roster killed members, and three smaller faults](bug-library-recipe-and-calls.md)
+- [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
+- [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
+- [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
+- [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
+- [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
+- [A genuine token with a new key got 401](bug-new-key-gets-401.md)
+- [A flood of connections could take the descriptors that the log needs](bug-no-descriptor-for-the-log.md)
+- [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
+- [One writer's outcomes filled every replica's heap](bug-outcomes-fill-the-heap.md)
+- [Another use of the former seeds' machines stopped a healthy fleet](bug-outdated-seeds-stop-a-healthy-fleet.md)
+- [Commands exited with 0 although their output was not written](bug-output-not-written.md)
+- [The TypeScript client hid its own confirmed edit](bug-own-confirmed-edit-hidden.md)
+- [Padded tokens ran a server out of memory](bug-padded-tokens.md)
+- [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
+- [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
+- [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
+- [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
+- [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
+- [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
+- [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
+- [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
+- [A server with a full disk kept a retired secret valid](bug-retired-secret-on-a-full-disk.md)
+- [A server that came back to a roster did not discount its first process](bug-returning-learner-is-not-admitted.md)
+- [Two sides of a cluster went on for good on a whole network](bug-rival-sides-never-meet.md)
+- [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
+- [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
+- [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
+- [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
+- [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
+- [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
+- [A test relied on one call of `System.gc()`](bug-single-collection.md)
+- [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
+- [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
+- [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
+- [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
+- [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
+- [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
+- [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
+- [A link with a token replaced the signed-in planner](bug-token-in-a-link.md)
+- [Two seeds failed through faults of their checks](bug-two-checks-at-fault.md)
+- [Two members that differed stopped their board while the third was down](bug-two-members-that-differ.md)
+- [The TypeScript copy and the server named different cranes](bug-two-removed-cranes.md)
+- [Watches of large boards froze a server](bug-unbounded-work-for-watchers.md)
+- [An undo erased a colleague's edit that the watch had not yet brought](bug-undo-erases-a-colleagues-edit.md)
+- [Undoing a pending edit put one ship on two boards](bug-undo-of-a-rejected-edit.md)
+- [Unfinished TLS handshakes killed a server, without a token](bug-unfinished-tls-handshakes.md)
+- [Unread downloads of the page hung the gateway, without a token](bug-unread-downloads.md)
+- [Unread error answers killed a server, without a token](bug-unread-error-answers.md)
+- [One unreadable journal of the audit log refused every later action](bug-unreadable-audit-journal.md)
+- [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
+- [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
+- [A wrong state was not compared while edits kept coming](bug-wrong-state-under-steady-load.md)
