@@ -36,3 +36,7 @@ None.
 ## What is left
 
 The reports of an admin's commands are charged only once they are encoded. One answer of any size may pass while the budget has room, so a read of eight full boards needs about 256 MiB of free heap.
+
+## The attempt to break it
+
+A server with 256 MB of heap answered reads of eight full boards one at a time, but [died of 16 at once](bug-reads-of-large-boards.md).

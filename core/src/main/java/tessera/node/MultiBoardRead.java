@@ -31,6 +31,16 @@ final class MultiBoardRead {
    */
   private static final long STEP_NANOS = SECONDS.toNanos(1);
 
+  /** While other reads hold this much in copies, only a small read may keep its own. */
+  private static final long MAX_OTHERS_BYTES = 16 << 20;
+
+  private static final long SMALL_READ_BYTES = 64 << 10;
+
+  /** Counts the copies that all of a server's reads hold while they wait for their last board. */
+  static final class HeldCopies {
+    private long bytes;
+  }
+
   private final EditId id;
   private final StepSender stepSender;
   private final TimeoutQueue deadlines;
@@ -40,6 +50,8 @@ final class MultiBoardRead {
   private final Map<String, Long> votes = new TreeMap<>();
   private final Map<String, Event.Snapshot> copies = new TreeMap<>();
   private final TimeoutQueue.Deadline deadline;
+  private final HeldCopies held;
+  private long ownBytes;
   private boolean hasFailed;
 
   /** Prepares a read, with an id that no other read or edit has. */
@@ -49,12 +61,14 @@ final class MultiBoardRead {
       StepSender stepSender,
       TimeoutQueue deadlines,
       long deadlineNanos,
+      HeldCopies held,
       Consumer<Answer> answer) {
     this.id = id;
     this.boards = boards;
     this.stepSender = stepSender;
     this.deadlines = deadlines;
     this.deadlineNanos = deadlineNanos;
+    this.held = held;
     this.answer = answer;
     this.deadline =
         deadlines.at(
@@ -86,22 +100,39 @@ final class MultiBoardRead {
   }
 
   private void onCopy(String board, Answer given) {
-    if (given instanceof Answer.Found found) {
-      copies.put(board, found.snapshot());
-      if (copies.size() == boards.size() && !hasFailed) {
-        deadline.cancel();
-        answer.accept(
-            new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList()));
-      }
-    } else {
+    if (!(given instanceof Answer.Found found)) {
       fail(whyNot(board, given));
+    } else if (!hasFailed) {
+      keep(board, found.snapshot());
     }
+  }
+
+  private void keep(String board, Event.Snapshot copy) {
+    copies.put(board, copy);
+    ownBytes += copy.stateJson().length;
+    held.bytes += copy.stateJson().length;
+    if (ownBytes > SMALL_READ_BYTES && held.bytes - ownBytes >= MAX_OTHERS_BYTES) {
+      fail(RoutingRefusals.overloaded("this server is reading too many large boards at once"));
+    } else if (copies.size() == boards.size()) {
+      deadline.cancel();
+      var cut =
+          new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList());
+      dropCopies();
+      answer.accept(cut);
+    }
+  }
+
+  private void dropCopies() {
+    copies.clear();
+    held.bytes -= ownBytes;
+    ownBytes = 0;
   }
 
   private void fail(Answer why) {
     if (!hasFailed) {
       hasFailed = true;
       deadline.cancel();
+      dropCopies();
       votes.forEach(this::release);
       answer.accept(why);
     }

@@ -21,6 +21,7 @@ final class MultiBoardRequestHandler {
   private final StepSender stepSender;
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
+  private final MultiBoardRead.HeldCopies heldCopies = new MultiBoardRead.HeldCopies();
   private long reads;
 
   MultiBoardRequestHandler(
@@ -61,7 +62,8 @@ final class MultiBoardRequestHandler {
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
     // No token has an empty subject, so this id cannot collide with a client's edit.
     var id = new EditId("", Long.toHexString(self.incarnation()), ++reads);
-    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, answer).begin();
+    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, heldCopies, answer)
+        .begin();
   }
 
   /**
