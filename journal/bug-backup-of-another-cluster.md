@@ -19,3 +19,7 @@ Nothing in a request or an answer named the cluster. A foreign 404 would likewis
 ## Cost
 
 One more field in an answer, and one more visit to the protocol thread for each request of a backup.
+
+## The attempt to break it
+
+On real servers, the address of two boards' first replica went to a second cluster with the same secret, which answered 404 for them. The backup still held both boards.

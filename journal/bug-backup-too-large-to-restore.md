@@ -20,3 +20,7 @@ Those entries have a budget of 16 MiB (`WatermarkBudget`). The subjects with the
 ## Cost
 
 Beyond the budget, a resend without `at` is not recognised after a restore. The oldest tombstones lose their names, so an edit stamped during such a flood may be `expired` after a restore although it was never applied.
+
+## The attempt to break it
+
+The code was reviewed, and nothing was found. A user's state of over 64 MiB was not tried on real servers. `LargeBackupTest` shows that it fails the backup before any file is replaced.
