@@ -13,6 +13,7 @@ import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,8 +120,10 @@ class SlowTransferTest extends GroupScenario {
     fleet.wipe(F);
     fleet.restart(F);
 
-    // The snapshot takes over 10 s.
-    for (int i = 0; i < 20 && count(F, SNAPSHOTS_INSTALLED) == 0; i++) {
+    // The snapshot takes over 10 s. A donor may instead send its last checkpoint and then a tail.
+    BooleanSupplier isFilled =
+        () -> count(F, SNAPSHOTS_INSTALLED) > 0 && board.on(F).seq() == board.seq();
+    for (int i = 0; i < 20 && !isFilled.getAsBoolean(); i++) {
       network.narrow(F, 20_000);
       fleet.runFor(ofSeconds(5));
       network.partition(List.of(F));
@@ -128,6 +131,7 @@ class SlowTransferTest extends GroupScenario {
       network.heal();
     }
 
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
     assertThat(board.on(F).seq()).isEqualTo(board.seq());
     recover();
   }
