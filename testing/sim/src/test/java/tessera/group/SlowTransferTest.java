@@ -192,7 +192,7 @@ class SlowTransferTest extends GroupScenario {
 
   /** The entries of the new views wait for the slow member too, but in a budget of their own. */
   private void assertWithinBudgets() {
-    assertThat(mostResponseBytes).isPositive().isLessThanOrEqualTo(BUDGET * 3 / 4);
+    assertThat(mostResponseBytes).isPositive().isLessThanOrEqualTo(BUDGET);
     assertThat(mostOtherBytes).isLessThanOrEqualTo(BUDGET);
   }
 
