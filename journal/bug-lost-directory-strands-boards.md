@@ -20,3 +20,9 @@ A new era begins as after any loss, so the other servers offer whatever that mir
 ## Cost
 
 A survey may carry the directory's roster (wire 5). The directory's remembered outcomes are not in a mirror, but each of its changes is harmless if it is repeated.
+
+## The attempt to break it
+
+The directory was rebuilt behind a partition while the real one worked and made a board: with one server or four on the rebuilding side, with a short or a long partition, with or without excerpts, and with or without a further `accept-loss` on a working board.
+The command is accepted, since cut off and dead look alike. In all 16 simulated runs one directory remained after the heal, both boards could be read through every server, and the edit that was checked was there.
+The test above now also demands that the wiped seeds rejoin, which they do.

@@ -19,3 +19,7 @@ An edit expires only by the clocks of at least two servers, so that one wrong cl
 ## Cost
 
 A sole survivor whose clock is over five minutes fast refuses other servers' edits until it is corrected, or the roster has grown.
+
+## The attempt to break it
+
+The change was read, and its scenarios were run on 16 seeds. Nothing was found.

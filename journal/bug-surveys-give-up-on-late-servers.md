@@ -24,3 +24,7 @@ It then relays through up to 64 of the servers that answered instead of three, a
 
 With a dead server, these commands take half of their timeout (2.4 s by default) until it is marked as down, and `accept-loss` always does.
 A server that is late for all of that time still looks silent.
+
+## The attempt to break it
+
+The change was read, and its scenarios were run on 16 seeds. Nothing was found.
