@@ -245,9 +245,12 @@ final class SimulatedProcess {
       }
       throw new AssertionError("server " + server.id() + " stopped: " + e, e);
     }
-    // A log that is deferring writes leaves the disk idle while changes are still unwritten.
+    // A log that is deferring writes leaves the disk idle while changes are still unwritten, and so
+    // does a server that has stopped itself in this turn.
     boolean isAllSynced =
-        disk.isIdle() && node.metrics().counter("log_changes_held_back", "").value() == 0;
+        disk.isIdle()
+            && node.metrics().counter("log_changes_held_back", "").value() == 0
+            && !node.stack().isStopped();
     replicas.values().forEach(replica -> replica.onTurnEnded(isAllSynced));
     if (!erasures.isEmpty() && isAllSynced && server.metric("log_disk_full") == 0) {
       drain(erasures);
