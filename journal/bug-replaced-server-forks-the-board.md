@@ -45,9 +45,21 @@ There is no further round trip. A server with an empty disk that joins a stalled
 
 ## What is left
 
-- The random faults are off unless `tessera.replacements` is set. About 2,000 seeds have run with them, and none broke the order or lost an edit. One, seed 2606 at the time, ended with a board that waited for the operator.
-  A peer that had been cut off with the first process admitted it again just after it was switched off, so the successor counted as lost, and that peer was then wiped.
-  `Replacements.ambush` assumes that the first process cannot be taken back, which is untrue while the peer has not noticed its death. It should count that server's disk as bad until the successor is flushed again.
+- The random faults are off unless `tessera.replacements` is set.
+- A peer that has not noticed the death of a first process may have the group admit it again. The successor then counts as lost until its next flush, a fraction of a second later.
+  If another disk is lost in that time, the board rightly waits for the operator, since nobody can tell what the first process logged.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one.
 - If a server's disk is wiped twice within one view change, a late proposal may still discount the newer log. That log then counts as lost until its next flush, which is safe.
 - After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).
+
+## The attempt to break it
+
+The argument above was checked against the code for roster changes, foundings, erased replicas, `vouch` and folders of format 7.
+A separate random driver mixed up to four replacements, or one copied disk, with drains, resizes, interrupted roster changes, slow links and sleeping members, on boards of 3, 4, 5 and 9 replicas and on the directory.
+Its first processes ignored all notices and could be taken back.
+
+Two forks were found and fixed, both through roster changes: [a learner that was not admitted again](bug-returning-learner-is-not-admitted.md), and [a process that skipped rosters](bug-replaced-server-skips-rosters.md).
+After those fixes, about 3,000 runs of that driver and 2,000 seeds with `REPLACEMENT` broke no order and lost no edit.
+
+Two faults of the simulator were mended. `Replacements.ambush` now restarts its witness, which could otherwise take a dead process back while the successor's disk counted as good.
+A server that stops itself is no longer taken to have synced that turn's changes.

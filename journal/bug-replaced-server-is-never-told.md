@@ -31,3 +31,11 @@ Wire 5: three more fields in a hello. Refused hellos are now answered, with a da
 ## What is left
 
 A process that reaches no server that knows of its successor cannot be told. A frozen process that wakes after its successor has registered stops even if the successor has stopped too; start it again.
+
+## The attempt to break it
+
+The renewal of sessions was checked by reading, and ran in the random seeds with `REPLACEMENT`. Calls, feeds, the audit log, state transfer and the failure detector reset their state at every new session, and not only for a new incarnation.
+Calls and feeds are numbered for the life of a process, so a late answer matches no later call. A renewal cannot repeat a pair of aliases, and so cannot repeat a key, even if both ends renew or the link was dormant.
+No way was found to stop the rightful process. The seeds found [a storm of hellos](bug-hello-storm-at-a-former-address.md), which is fixed.
+
+One older limit was noticed and not reproduced. A link remembers only 64 retired incarnations, so a frozen process whose successor has restarted more often than that could begin its session again with the same keys, unless the answer to its hello stops it first.

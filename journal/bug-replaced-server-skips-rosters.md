@@ -27,6 +27,7 @@ A log of disk format 7 or earlier passes the test until its first flush.
 ## Cost
 
 One more number in the hard state (disk format 8), and in statuses and reports (wire 5).
+If a majority of a group goes back to disks from before its latest roster change, which is outside the assumptions, the board now waits for `accept-loss`. Before, it went on and lost edits in silence.
 
 ## What is left
 
