@@ -45,7 +45,9 @@ There is no further round trip. A server with an empty disk that joins a stalled
 
 ## What is left
 
-- The random faults are off unless `tessera.replacements` is set.
+- The random faults are off unless `tessera.replacements` is set, because five of 3,500 seeds with them still fail. In three, a board waits for the operator. In the two of those that were traced, a first process
+  had founded the board and was then switched off, so that it lost more disks than the fault had counted. In two others an edit was refused as `expired` after all clocks were set back.
+  Those were not traced; the fault does not set the clock of a former machine.
 - A peer that has not noticed the death of a first process may have the group admit it again. The successor then counts as lost until its next flush, a fraction of a second later.
   If another disk is lost in that time, the board rightly waits for the operator, since nobody can tell what the first process logged.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one.
@@ -59,7 +61,7 @@ A separate random driver mixed up to four replacements, or one copied disk, with
 Its first processes ignored all notices and could be taken back.
 
 Two forks were found and fixed, both through roster changes: [a learner that was not admitted again](bug-returning-learner-is-not-admitted.md), and [a process that skipped rosters](bug-replaced-server-skips-rosters.md).
-After those fixes, about 3,000 runs of that driver and 2,000 seeds with `REPLACEMENT` broke no order and lost no edit.
+After those fixes, about 3,000 runs of that driver and 3,500 seeds with `REPLACEMENT` broke no order and lost no edit.
 
 Two faults of the simulator were mended. `Replacements.ambush` now restarts its witness, which could otherwise take a dead process back while the successor's disk counted as good.
 A server that stops itself is no longer taken to have synced that turn's changes.
