@@ -83,7 +83,7 @@ class SurvivorsTailTest extends FleetScenario {
     fleet = SimulatedFleet.withSeed(1, FleetLayout.of(6).withSmallSettings());
     fleet.foundCluster();
     board = fleet.createBoard("north", D, E, F);
-    for (long left = 2 * GroupSettings.small().longestTail() + 50; left > 0; left--) {
+    for (int left = 2 * GroupSettings.small().longestTail() + 50; left > 0; left--) {
       confirm(board, D);
     }
     fleet.wipe(E, F);
