@@ -23,6 +23,7 @@ A voter remembers one outcome for each part, as a decider does. A release carrie
 ## What is left
 
 A late request for an edit that was *rejected* can still make a hold until the first reminder, since the voter may never have heard of that edit.
+`MoveTest.aMoveThatWasRejectedMakesNoLaterEditHeld` is expected to fail.
 
 ## The attempt to break it
 
