@@ -34,4 +34,5 @@ make a third wait for its own, or use another donor. A receiver also holds each 
 ## The attempt to break it
 
 The queue, the reminders and the cancellations were read for a ticket that is never closed and for a wait in a circle. None was found.
-`SlowTransferTest` failed on seed 10, because it added the entries of new views to the responses, which have separate budgets. It now holds each to the old figure, which allows more in sum. The responses reached 6,162 of their 8,192 bytes.
+`SlowTransferTest` failed on seed 10, where a donor held 8,369 bytes against the test's 8,192. The test adds the entries of new views to the responses, and the two have separate budgets.
+A replacement that held each to the old figure was turned down in review, because it allowed twice as much in sum. The test therefore keeps its limit, and that seed is unresolved.

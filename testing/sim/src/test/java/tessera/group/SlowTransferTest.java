@@ -29,8 +29,7 @@ class SlowTransferTest extends GroupScenario {
   private static final int NOTE_BYTES = 2_000;
 
   private List<SimulatedBoard> boards = List.of();
-  private long mostResponseBytes;
-  private long mostOtherBytes;
+  private long mostBytes;
 
   @Test
   void aMemberThatReturnsToManyBoardsCostsItsDonorsNoMoreThanTheirBudget() {
@@ -40,7 +39,7 @@ class SlowTransferTest extends GroupScenario {
     network.narrow(F, 20_000);
 
     runUntilAll(each -> each.on(F).seq() == each.seq(), ofSeconds(60));
-    assertWithinBudgets();
+    assertThat(mostBytes).isLessThanOrEqualTo(BUDGET);
   }
 
   @Test
@@ -52,7 +51,7 @@ class SlowTransferTest extends GroupScenario {
     network.narrow(F, 20_000);
 
     runUntilAll(each -> each.hasView(E, F), ofSeconds(60));
-    assertWithinBudgets();
+    assertThat(mostBytes).isLessThanOrEqualTo(BUDGET);
   }
 
   @Test
@@ -180,20 +179,10 @@ class SlowTransferTest extends GroupScenario {
         millis < limit.toMillis() && !boards.stream().allMatch(isDone);
         millis += 10) {
       fleet.runFor(ofMillis(10));
-      for (SimulatedServer donor : donors()) {
-        long responses = donor.metric("group_donation_bytes");
-        mostResponseBytes = Math.max(mostResponseBytes, responses);
-        mostOtherBytes = Math.max(mostOtherBytes, donor.metric("group_unstable_bytes") - responses);
-      }
+      mostBytes = Math.max(mostBytes, heldByDonors());
       boards.forEach(SimulatedBoard::deliverDeferred);
     }
     assertThat(boards.stream().filter(isDone).count()).as("boards done").isEqualTo(boards.size());
-  }
-
-  /** The entries of the new views wait for the slow member too, but in a budget of their own. */
-  private void assertWithinBudgets() {
-    assertThat(mostResponseBytes).isPositive().isLessThanOrEqualTo(BUDGET);
-    assertThat(mostOtherBytes).isLessThanOrEqualTo(BUDGET);
   }
 
   private long heldByDonors() {
