@@ -26,6 +26,9 @@ which names its server. A replica now counts as lost if the group gets past that
 
 A sole survivor that restarts before its board has grown needs `vouch`. A group that was founded on one server, such as the directory of a single seed, still restarts by itself, and so must not get an old disk.
 
+That includes a survivor that crashes just after the view that adds its first new member, before it has recorded that the view was installed. Both replicas then report `catching_up`, and wait for nobody.
+Simulator seed 48414 fails in that way at `0ae1ea0f`: the simulated operator takes the board to have grown, and gives no `vouch`. Neither the survivor nor that operator has been changed yet.
+
 ## The attempt to break it
 
 In [random stories](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it) with restarts of sole survivors, the wait for `vouch` steered the operator to [the wrong copy](bug-rescue-chose-the-overruled-copy.md). They had no old disks.
