@@ -204,7 +204,7 @@ final class MajorityLossFault {
 
   /** Vouches for a sole survivor whenever it has restarted, until its board has grown again. */
   private void attendSoleSurvivor(SimulatedBoard board) {
-    if (!board.isDeleted() && board.roster().size() == 1) {
+    if (!board.isDeleted() && board.roster().size() <= 2) {
       vouchIfSoleAndRestarted(board);
       context.fleet.world().after(ORDER_GAP_NANOS, () -> attendSoleSurvivor(board));
     }
@@ -216,11 +216,19 @@ final class MajorityLossFault {
       Roster roster = replica.group().roster();
       ServerId server = replica.copy().server();
       if (roster.servers().equals(List.of(server))
-          && (roster.epoch() > board.epoch() || roster.servers().equals(board.roster()))
-          && replica.group().status() == Group.Status.CATCHING_UP) {
+          && replica.group().status() == Group.Status.CATCHING_UP
+          && (roster.epoch() > board.epoch()
+              || roster.servers().equals(board.roster())
+              || (isUnawareOfGrowth(board) && context.disks.allowsVouching(server)))) {
         context.fleet.order(new Command.Vouch(server, nameOf(board), true), server, 1);
       }
     }
+  }
+
+  /** Whether the survivor crashed before any disk had recorded that the board had grown. */
+  private static boolean isUnawareOfGrowth(SimulatedBoard board) {
+    return board.replicas().size() == board.roster().size()
+        && board.replicas().stream().allMatch(each -> each.group().roster().size() == 1);
   }
 
   private String nameOf(SimulatedBoard board) {
