@@ -270,6 +270,7 @@ which test shows it, and what the fix cost.
 
 - [Some corruption of a replica's memory is never noticed](bug-corruption-that-is-not-compared.md)
 - [After wrong clocks, a board may call new edits `expired`](bug-expired-after-wrong-clocks.md)
+- [A board with one full disk can stall although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Two different JSON arrays can be made to have one hash](bug-json-array-collisions.md)
 - [A server whose keepers are out of reach waits 8 to 16 s](bug-keepers-out-of-reach.md)
 - [A server that is far behind refuses boards that have their majority](bug-slow-server-refuses.md)
@@ -279,10 +280,12 @@ which test shows it, and what the fix cost.
 ### Fixed, except for a case that the README lists as a known issue
 
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
+- [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [Boards outgrew the heap, at once or at the next restart](bug-boards-outgrow-the-heap.md)
 - [A flood of small but expensive edits froze a board's servers](bug-expensive-edits-freeze-servers.md)
 - [Replacing disks one at a time loses a board's history](bug-history-lost-with-disks.md)
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
+- [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [One name meant two boards after a loss of the directory](bug-one-name-means-two-boards.md)
@@ -301,7 +304,6 @@ which test shows it, and what the fix cost.
 - [A board was 404 in the first moment of a restore](bug-404-as-a-restore-begins.md)
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
-- [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
@@ -349,7 +351,6 @@ which test shows it, and what the fix cost.
 - [The library's recipe for changing a roster killed members, and three smaller faults](bug-library-recipe-and-calls.md)
 - [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
 - [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
-- [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)
@@ -362,6 +363,7 @@ which test shows it, and what the fix cost.
 - [Padded tokens ran a server out of memory](bug-padded-tokens.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
+- [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)

@@ -22,3 +22,4 @@ The simulator's checker of outcomes no longer excuses such a rejection.
 ## Cost
 
 A new kind of step. During those ten minutes a rejected move takes one more round, and is `unknown` instead of `aborted` while a voter is out of reach. A replica starts them anew when it loads a snapshot of a board that once had a loss.
+Seed 20092074 shows such an `unknown` where a minority should refuse, and `FailingSeedsTest` replays it as an expected failure.

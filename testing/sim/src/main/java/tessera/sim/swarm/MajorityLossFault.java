@@ -210,7 +210,10 @@ final class MajorityLossFault {
     }
   }
 
-  /** That is true, because {@link DiskAssumption} ages no disk that is a whole current roster. */
+  /**
+   * That is true, because {@link DiskAssumption} ages no disk that is a whole current roster, and
+   * is asked about any other.
+   */
   private void vouchIfSoleAndRestarted(SimulatedBoard board) {
     for (ObservedReplica replica : board.replicas()) {
       Roster roster = replica.group().roster();
@@ -225,7 +228,7 @@ final class MajorityLossFault {
     }
   }
 
-  /** Whether the survivor crashed before any disk had recorded that the board had grown. */
+  /** Whether every member is up, and none of them knows that the board has grown. */
   private static boolean isUnawareOfGrowth(SimulatedBoard board) {
     return board.replicas().size() == board.roster().size()
         && board.replicas().stream().allMatch(each -> each.group().roster().size() == 1);
