@@ -9,7 +9,10 @@ Two of 100,000 fresh seeds failed the check that a board with a working majority
 
 ## Cause
 
-It has not been found. Both have a roster of four, in which a majority needs every member that has room.
+Both have a roster of four, in which a majority needs every member that has room. The first has not been traced further.
+
+The second is probably this, from its trace and the code. The view that removes the leaving server omits it, because the three that stay are a majority of both rosters (`Configuration.installersAmong`).
+One of those three is full and cannot flush, so the view is never installed. `WorkingPhase.admitBeforeInstalled` does not take the leaving server back.
 
 ## Fix
 
