@@ -94,7 +94,7 @@ export class Feed {
   }
 
   /**
-   * Uses a default read, since a watch's own snapshot could be older than what the user has seen.
+   * Reads with `atLeast`, since a watch's own snapshot could be older than what the user has seen.
    */
   async #load(atLeast: number, retries: Retries): Promise<Denial | undefined> {
     const board = this.#board;
