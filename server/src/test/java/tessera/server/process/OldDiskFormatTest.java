@@ -8,19 +8,22 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.server.testing.Http;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Starts this build on the data folders of three servers that wrote disk format 6 and were killed.
- * Their logs hold single-board and multi-board edits, view changes, and a checkpoint of {@code
- * notes}.
+ * Starts this build on the data folders of three servers that wrote an older disk format and were
+ * killed. The logs of format 6 hold single-board and multi-board edits, view changes, and a
+ * checkpoint of {@code notes}.
  */
 final class OldDiskFormatTest {
-  private static final Path FOLDERS = Path.of("src/test/resources/formats/disk-6.zip");
   private static final String SECRET = "the secret of the format 6 fixture";
 
   /** What the old build last answered. */
@@ -39,7 +42,7 @@ final class OldDiskFormatTest {
       throws Exception {
     try (var cluster = new ProcessCluster(dir, 3, SECRET)) {
       for (ProcessCluster.Server server : cluster.servers) {
-        unpack(server);
+        unpack(6, server);
         server.start();
       }
       for (ProcessCluster.Server server : cluster.servers) {
@@ -63,13 +66,44 @@ final class OldDiskFormatTest {
     }
   }
 
+  /**
+   * These logs hold moves, rejected and held edits, a deletion, and an accepted loss of two of the
+   * servers of {@code south}. {@code boards.json} has what the old build last answered.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aLogWithRejectionsAndAnAcceptedLossReplaysToTheSameBoards(
+      int format, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3, SECRET);
+        FileSystem zip = openFolders(format)) {
+      JsonNode boards = Http.json(Files.readString(zip.getPath("boards.json")));
+      for (ProcessCluster.Server server : cluster.servers) {
+        unpack(format, server);
+        server.start();
+      }
+      for (ProcessCluster.Server server : cluster.servers) {
+        server.awaitReady();
+        for (String board : List.of("north", "south", "notes")) {
+          JsonNode answer = read(server, board).json();
+          assertThat(answer.path("seq")).as(board).isEqualTo(boards.path(board).path("seq"));
+          assertThat(answer.path("state")).as(board).isEqualTo(boards.path(board).path("state"));
+        }
+        assertThat(read(server, "gone").field("reason")).isEqualTo("no_such_board");
+      }
+    }
+  }
+
   private static Http.Response read(ProcessCluster.Server server, String board) throws Exception {
     return server.http.insist("GET", "/v1/boards/" + board, "");
   }
 
-  private static void unpack(ProcessCluster.Server server) throws IOException {
+  private static FileSystem openFolders(int format) throws IOException {
+    return FileSystems.newFileSystem(Path.of("src/test/resources/formats/disk-" + format + ".zip"));
+  }
+
+  private static void unpack(int format, ProcessCluster.Server server) throws IOException {
     Files.createDirectory(server.data);
-    try (FileSystem zip = FileSystems.newFileSystem(FOLDERS);
+    try (FileSystem zip = openFolders(format);
         Stream<Path> files = Files.list(zip.getPath(server.name))) {
       for (Path file : files.toList()) {
         Files.copy(file, server.data.resolve(file.getFileName().toString()));
