@@ -18,12 +18,7 @@ A voter remembers each part that it has applied, in its table of outcomes, until
 
 ## Cost
 
-A voter remembers one outcome for each part, as a decider does. A release carries clock readings.
-
-## What is left
-
-A late request for an edit that was *rejected* can still make a hold until the first reminder, since the voter may never have heard of that edit.
-`MoveTest.aMoveThatWasRejectedMakesNoLaterEditHeld` is expected to fail.
+A voter remembers one outcome for each part, as a decider does. A release carries clock readings. The late request of an edit that was *rejected* is [another bug](bug-held-by-a-rejected-move.md).
 
 ## The attempt to break it
 

@@ -130,7 +130,8 @@ public sealed interface MultiBoardStep extends Request {
 
   /**
    * Asks a voter whether an edit is committed there. The answer is {@link Answer.Reached} if it is,
-   * and otherwise {@link Answer.Verdict#RELEASE}. It changes nothing.
+   * {@link Answer.Verdict#WAIT} if it is held and undecided, and otherwise {@link
+   * Answer.Verdict#RELEASE}. It changes nothing.
    */
   record Inquire(String board, EditId id) implements MultiBoardStep {
     @Override

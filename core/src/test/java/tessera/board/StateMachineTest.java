@@ -176,6 +176,27 @@ final class StateMachineTest {
     assertThat(north.board.rememberedEntries()).isBetween(10, 15);
   }
 
+  @Test
+  void aVoterDoesNotSayThatAnEditIsNotCommittedWhileALateCommitCouldApplyIt() {
+    long vote = ((Answer.Voted) deliver(ask(1, "1"))).timestamp();
+    var inquiry = new MultiBoardStep.Inquire("north", id(1));
+
+    assertThat(north.ask(inquiry)).isEqualTo(Answer.Verdict.WAIT);
+
+    north.ask(new MultiBoardStep.Release("north", id(1), vote, 0));
+    assertThat(north.ask(inquiry)).isEqualTo(Answer.Verdict.RELEASE);
+  }
+
+  @Test
+  void aDeciderDoesNotHaveAVoterWaitForAnEditThatHasExpired() {
+    north.pass(Duration.ofMinutes(20));
+
+    var reminder =
+        new MultiBoardStep.Remind("north", id(1), nowMillis, "south", 1, 0, Long.MAX_VALUE);
+
+    assertThat(north.ask(reminder)).isEqualTo(Answer.Verdict.RELEASE);
+  }
+
   private void voteAndApply(long n, long settled) {
     long vote = ((Answer.Voted) deliver(ask(n, "1"))).timestamp();
     north.ask(new MultiBoardStep.Commit("north", id(n), vote, vote));

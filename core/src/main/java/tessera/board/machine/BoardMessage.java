@@ -28,6 +28,11 @@ public sealed interface BoardMessage {
 
   byte[] toBytes();
 
+  /** Returns this message in a form that is not {@linkplain Edit tentative}. */
+  default BoardMessage asFinal() {
+    return this;
+  }
+
   static BoardMessage read(byte[] bytes) {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.ALL)) {
@@ -35,12 +40,8 @@ public sealed interface BoardMessage {
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
       case IMPORT -> Imported.read(in);
-      case EDIT -> Edit.read(in);
-      case DECIDE ->
-          new Decide(
-              Edit.read(in),
-              in.list(Vote::read),
-              in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null);
+      case EDIT -> Edit.read(in).withLastFlag(in);
+      case DECIDE -> Decide.read(in);
       case STEP ->
           new Asked(
               MultiBoardStep.read(in), in.remaining() > 0 ? Timestamps.read(in) : Timestamps.NONE);
@@ -78,16 +79,45 @@ public sealed interface BoardMessage {
     }
   }
 
-  /** One attempt at an edit of this board alone. */
-  record Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson)
+  /**
+   * One attempt at an edit of this board alone.
+   *
+   * @param isTentative whether the message has no effect, and is answered with {@link
+   *     Answer.Verdict#WAIT}, if a hold that may be stale could be why it is held. Logs of disk
+   *     format 8 and earlier lack this flag
+   */
+  record Edit(
+      EditId id,
+      long atMillis,
+      long settled,
+      Timestamps timestamps,
+      byte[] opsJson,
+      boolean isTentative)
       implements BoardMessage {
+    public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
+      this(id, atMillis, settled, timestamps, opsJson, false);
+    }
+
     static Edit read(Decoder in) {
       return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
     }
 
+    private Edit withLastFlag(Decoder in) {
+      return new Edit(id, atMillis, settled, timestamps, opsJson, in.remaining() > 0 && in.flag());
+    }
+
+    @Override
+    public Edit asFinal() {
+      return new Edit(id, atMillis, settled, timestamps, opsJson);
+    }
+
     @Override
     public byte[] toBytes() {
-      return writeAs(Kind.EDIT).toBytes();
+      return endWithFlag(writeAs(Kind.EDIT));
+    }
+
+    private byte[] endWithFlag(Encoder out) {
+      return (isTentative ? out.flag(true) : out).toBytes();
     }
 
     private Encoder writeAs(Kind kind) {
@@ -107,13 +137,26 @@ public sealed interface BoardMessage {
    */
   record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection)
       implements BoardMessage {
+    static Decide read(Decoder in) {
+      Edit own = Edit.read(in);
+      List<Vote> votes = in.list(Vote::read);
+      Answer.Rejected objection =
+          in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
+      return new Decide(own.withLastFlag(in), votes, objection);
+    }
+
+    @Override
+    public Decide asFinal() {
+      return new Decide(own.asFinal(), votes, objection);
+    }
+
     @Override
     public byte[] toBytes() {
       Encoder out = own.writeAs(Kind.DECIDE).list(votes, Vote::write).flag(objection != null);
       if (objection != null) {
         AnswerCodec.write(objection, out);
       }
-      return out.toBytes();
+      return own.endWithFlag(out);
     }
   }
 

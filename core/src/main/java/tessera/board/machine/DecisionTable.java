@@ -68,6 +68,8 @@ public final class DecisionTable {
         return commit(decide, voted.timestamp());
       }
       timestampQueue.release(voted.timestamp());
+    } else if (edit.isTentative() && timestampQueue.mayBeHeldInVain(own)) {
+      return Answer.Verdict.WAIT;
     } else {
       var rejected = (Answer.Rejected) own;
       // A second attempt at an edit is held by its first, and not by the application.

@@ -108,6 +108,21 @@ public final class TimestampQueue {
     return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
   }
 
+  /** The parts that this board has voted for, and whose outcome it has not heard, newest first. */
+  public Stream<PreparedEdit> undecided() {
+    return byVote.descendingMap().values().stream()
+        .filter(prepared -> prepared.decider() != null && !prepared.isCommitted());
+  }
+
+  /**
+   * Returns whether this is a rejection as held, by what may be the hold of an edit that is over.
+   */
+  public boolean mayBeHeldInVain(Answer answer) {
+    return answer instanceof Answer.Rejected rejected
+        && rejected.reason().equals(Rejection.HELD)
+        && undecided().findAny().isPresent();
+  }
+
   Answer onAsk(MultiBoardStep.Ask ask, long position) {
     EditPart part = EditPart.of(ask, position);
     PreparedEdit earlier = byId.get(ask.id());

@@ -48,7 +48,6 @@ public final class InDoubtResolver {
   private final ServerId self;
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
-  private final StepSender stepSender;
   private final BoardCounters counters;
   private final Clock.Timer timer;
 
@@ -68,13 +67,11 @@ public final class InDoubtResolver {
       ServerId self,
       ParticipatingBoard board,
       CommitParticipant participant,
-      StepSender stepSender,
       BoardCounters counters,
       Clock clock) {
     this.self = self;
     this.board = board;
     this.participant = participant;
-    this.stepSender = stepSender;
     this.counters = counters;
     this.timer = clock.timer(this::tick);
   }
@@ -175,7 +172,7 @@ public final class InDoubtResolver {
         (decider, reminders) -> {
           var schedule = schedules.computeIfAbsent(decider, unused -> new ReminderSchedule());
           if (schedule.beginsRound(rank, board.group().view().members().size())) {
-            new ReminderRound(board, participant, stepSender, counters, schedule).begin(reminders);
+            new ReminderRound(participant.reminders(), schedule).begin(reminders);
           }
         });
   }
@@ -194,14 +191,9 @@ public final class InDoubtResolver {
   }
 
   private MultiBoardStep.Remind reminderOf(PreparedEdit prepared, PreparedEdit.Decider decider) {
-    return new MultiBoardStep.Remind(
-        decider.board(),
-        prepared.part().id(),
-        decider.atMillis(),
-        board.name(),
-        prepared.vote(),
-        prepared.seq(),
-        isOlder(prepared, OVERDUE_TICKS) ? 0 : decider.view());
+    return participant
+        .reminders()
+        .of(prepared, isOlder(prepared, OVERDUE_TICKS) ? 0 : decider.view());
   }
 
   /** The entry is a fence, or this board's own part of an edit that it has committed. */
