@@ -25,7 +25,9 @@ A server that is listed by an alias sends itself a hello every 2 s. `init` refus
 ## What is left
 
 A network that cuts off every server with data, and delivers a wiped seed's greetings to as many other *empty* servers as there are seeds, can still let `init` found a cluster on those.
-`WhichClusterTest.initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers` is expected to fail. Refusing aliases would end it, but host names and NAT need them.
+`WhichClusterTest.initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers` is expected to fail. New seeds that are listed by their addresses in front of a NAT exchange exactly the same datagrams, and P88 demands a founding there.
+
+Once the network heals, the old cluster [reclaims its seed](bug-wiped-seeds.md), which stops (`aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsStops`). The other servers of that founding were never the old cluster's, and must be wiped by hand.
 
 ## The attempt to break it
 

@@ -11,20 +11,17 @@ Watchers of the old cluster got `no_such_board` during a restore, and ended for 
 ## Fix
 
 `restore` founds the cluster with a flag in the directory's header, and clears it once every board is open. While it is set, a request for an unknown board is refused instead of being 404.
-So is the creation of a board, which could take a name from the backup.
+So is the creation of a board, which could take a name from the backup, and a command that names an unknown board.
+If `init` has founded the cluster, `restore` sets the flag as its first step (`SetRestoring`), unless the cluster has boards. Before that step it is an ordinary empty cluster, whose 404s are true.
 
 ## Test
 
-`WhichClusterTest.noBoardIsSaidToBeMissingOrIsMadeUntilARestoreHasEnded`.
+`WhichClusterTest.noBoardIsSaidToBeMissingOrIsMadeUntilARestoreHasEnded`, `noBoardIsSaidToBeMissingDuringARestoreThatFollowsInit`,
+`aRestoreThatFollowsInitHoldsOffBackupsCreationsAndCommandsUntilItEnds` and `aRestoreThatIsAimedAtAClusterWithBoardsDoesNotHinderIt`.
 
 ## Cost
 
-An optional field in the directory, and one more kind of edit. After a restore has stopped, no board can be made until it has been run again to its end, or the servers have been wiped.
-
-## What is left
-
-A cluster that was founded by `init` before the restore has no such flag. Setting it later would not take back the 404s given since `init`.
-`WhichClusterTest.noBoardIsSaidToBeMissingDuringARestoreThatFollowsInit` is expected to fail.
+An optional field in the directory, and two more kinds of edit. After a restore has stopped, no board can be made until it has been run again to its end, or the servers have been wiped.
 
 ## The attempt to break it
 

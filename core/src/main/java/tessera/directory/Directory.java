@@ -37,7 +37,7 @@ public final class Directory implements State, StreamedState, EraAware {
    * The part of the state that is neither a server nor a board.
    *
    * @param era left out until edits have been lost, so that older data keeps its hash
-   * @param isRestoring true during a restore, and otherwise left out
+   * @param isRestoring true during a restore, false after it, and otherwise left out
    */
   record Header(
       long cluster,
@@ -246,7 +246,12 @@ public final class Directory implements State, StreamedState, EraAware {
                 recovering, awaitedServers().size(), awaitedServers().stream().limit(8).toList()));
   }
 
-  /** Whether a restore has founded the cluster and has not finished, so boards are yet to come. */
+  /** Whether the cluster takes its boards from a backup, or has done so. */
+  public boolean isRestored() {
+    return header.isRestoring() != null;
+  }
+
+  /** Whether a restore has begun and has not finished, so boards are yet to come. */
   public boolean isRestoring() {
     return Boolean.TRUE.equals(header.isRestoring());
   }
@@ -302,7 +307,9 @@ public final class Directory implements State, StreamedState, EraAware {
     } else if (cluster() == 0) {
       return ChangeRejection.UNFOUNDED.because("the cluster is not founded: run tessera init");
     } else if (change instanceof DirectoryChange.EndRestore) {
-      return endRestore();
+      return setRestoring(null);
+    } else if (change instanceof DirectoryChange.SetRestoring set) {
+      return setRestoring(set.isRestoring());
     } else if (change instanceof DirectoryChange.Register register) {
       return new ServerRules(this, loads).register(register);
     } else if (change instanceof DirectoryChange.Assign assign) {
@@ -465,11 +472,15 @@ public final class Directory implements State, StreamedState, EraAware {
     return Optional.empty();
   }
 
-  private Optional<Rejection> endRestore() {
-    if (!isRestoring()) {
+  private Optional<Rejection> setRestoring(@Nullable Boolean isRestoring) {
+    if (Boolean.TRUE.equals(isRestoring)) {
+      if (isRestoring() || boards.size() > 1) {
+        return ChangeRejection.STALE.because("a restore is under way, or the cluster has boards");
+      }
+    } else if (!isRestoring()) {
       return ChangeRejection.STALE.because("no restore is under way");
     }
-    header = new Header(cluster(), nextGroup(), header.era(), null);
+    header = new Header(cluster(), nextGroup(), header.era(), isRestoring);
     return Optional.empty();
   }
 

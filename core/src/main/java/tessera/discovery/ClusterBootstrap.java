@@ -62,12 +62,16 @@ public final class ClusterBootstrap {
 
   public void step() {
     if (request.step() == Request.FoundCluster.Step.END_RESTORE) {
-      directory.submit(new DirectoryChange.EndRestore(), deadlineNanos, this::onRestoreEnded);
+      setRestoring(false, () -> answer.accept(new Answer.Created(false)));
       return;
     }
     seeds.hurry();
     if (mirror.directory().cluster() != 0) {
-      directory.catchUp(deadlineNanos, this::awaitSeeds, refused -> retry(refused.message()));
+      if (isRestore()) {
+        setRestoring(true, this::catchUp); // The cluster may have been founded by init.
+      } else {
+        catchUp();
+      }
     } else if (!seeds.foreign().isEmpty()) {
       retry("the seeds at " + seeds.foreign() + " belong to another cluster");
     } else if (!seeds.silent().isEmpty()) {
@@ -78,12 +82,15 @@ public final class ClusterBootstrap {
     }
   }
 
+  private boolean isRestore() {
+    return request.step() == Request.FoundCluster.Step.BEGIN_RESTORE;
+  }
+
   private void onAsked(Reply reply) {
     if (reply.answer() instanceof Report.Location group) {
       var roster = new Roster(group.epoch(), group.roster(), group.isDecreed());
-      boolean isRestore = request.step() == Request.FoundCluster.Step.BEGIN_RESTORE;
       directory.submit(
-          new DirectoryChange.FoundCluster(proposedId, roster, isRestore ? true : null),
+          new DirectoryChange.FoundCluster(proposedId, roster, isRestore() ? true : null),
           deadlineNanos,
           this::onEdited);
     } else if (reply.answer() instanceof Answer.Refused refused) {
@@ -102,13 +109,22 @@ public final class ClusterBootstrap {
     }
   }
 
-  private void onRestoreEnded(Answer outcome) {
-    if (DirectoryClient.seqOf(outcome) > 0) {
-      answer.accept(new Answer.Created(false));
-    } else {
-      inDoubt |= outcome instanceof Answer.Unknown;
-      retry(directory.outOfReach(outcome).message());
-    }
+  private void setRestoring(boolean isRestoring, Runnable then) {
+    directory.submit(
+        new DirectoryChange.SetRestoring(isRestoring),
+        deadlineNanos,
+        outcome -> {
+          if (DirectoryClient.seqOf(outcome) > 0) {
+            then.run();
+          } else {
+            inDoubt |= outcome instanceof Answer.Unknown;
+            retry(directory.outOfReach(outcome).message());
+          }
+        });
+  }
+
+  private void catchUp() {
+    directory.catchUp(deadlineNanos, this::awaitSeeds, refused -> retry(refused.message()));
   }
 
   private void awaitSeeds() {

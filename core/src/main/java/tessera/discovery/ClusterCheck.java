@@ -13,10 +13,12 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Address;
+import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.group.ServerIdentity;
+import tessera.link.Claim;
 import tessera.link.DatagramLinks;
 import tessera.runtime.Clock;
 
@@ -26,8 +28,8 @@ import tessera.runtime.Clock;
  *
  * <ul>
  *   <li>The seeds' cluster has taken the places of most of this one's directory.
- *   <li>The seeds' cluster was restored from a backup of this one, and either runs under the names
- *       of this one's servers, or this one's directory does not answer.
+ *   <li>The seeds' cluster was restored from a backup, and either runs under the names of this
+ *       one's servers, or this one's directory does not answer.
  *   <li>These seeds were never seen in this cluster. The data folder is a stray, or this server
  *       joined on the word of a wrong seed while the right ones were silent.
  * </ul>
@@ -35,6 +37,9 @@ import tessera.runtime.Clock;
  * <p>Otherwise the list of seeds is merely out of date, which must not stop a healthy fleet. A seed
  * that the operator has removed from this cluster counts in none of the cases. An excerpt does not
  * show which those are, so its server first asks a keeper.
+ *
+ * <p>A running cluster makes its seeds refuse {@code init}, unless they are cut off from it. If
+ * they have founded a cluster that way, it is they who stop, once a running server reclaims them.
  */
 public final class ClusterCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCheck.class);
@@ -99,10 +104,44 @@ public final class ClusterCheck {
   }
 
   public void start() {
+    links.useForeignClaims(this::claimOnForeigner);
     timer.setAfter(0);
   }
 
+  private Claim claimOnForeigner(Address advertised) {
+    if (seeds.foreign().stream()
+        .anyMatch(seed -> links.advertisedAt(seed).equals(advertised) && reclaims(seed))) {
+      return Claim.RECLAIMED;
+    }
+    return mirror.directory().isRestored() ? Claim.SUPERSEDED : Claim.NONE;
+  }
+
+  /** A server that has not joined since it started may be a stray, and so reclaims nobody. */
+  private boolean reclaims(Address seed) {
+    ServerId name = links.serverAt(seed);
+    FleetPosition position = name == null ? null : mirror.directory().position(name);
+    return registration.hasJoined()
+        && position != null
+        && position.duty() != FleetPosition.Duty.REMOVED
+        && position.server().address().equals(links.advertisedAt(seed))
+        && !isRestored(seed);
+  }
+
+  /** A restore of disk format 8 shows only in the cluster's id. */
+  private boolean isRestored(Address seed) {
+    return links.claimFrom(seed) == Claim.SUPERSEDED
+        || ClusterIds.lineageOf(links.clusterAt(seed)) == ClusterIds.lineageOf(identity.cluster());
+  }
+
   private void poll() {
+    Directory copy = mirror.directory();
+    if (links.reclaimant() != null && copy.cluster() != 0 && !copy.isRestored()) {
+      fatal.accept(
+          "this server is a seed of another cluster, which still runs on "
+              + links.reclaimant()
+              + ": give it an empty folder to rejoin, or stop all of that cluster's servers");
+      return;
+    }
     boolean hasJoined = registration.hasJoined();
     timer.setAfter(hasJoined ? POLL_NANOS : STARTING_POLL_NANOS);
     if (hasJoined && identity.seenSeeds() == ServerIdentity.SEEDS_UNRECORDED) {
@@ -115,7 +154,7 @@ public final class ClusterCheck {
     }
     inquiry = null;
     if (hasJoined && !hasSeenSeeds()) {
-      Report.Roll roll = rollOf(mirror.directory());
+      Report.Roll roll = rollOf(copy);
       if (seeds.areMost(seeds.others().stream().filter(seed -> isOurs(seed, roll)).toList())) {
         identity.onSeedsSeen(seeds.digest());
       } else if (mirror.isWhole()) {
@@ -180,7 +219,9 @@ public final class ClusterCheck {
       Report.Roll roll = answer == null || mirror.isWhole() ? rollOf(mirror.directory()) : answer;
       boolean isMember = isAmong(seed, roll.members());
       boolean isUnanswered = answer == null && clock.nanos() >= deadlineNanos;
-      if (!isMember && isAmong(seed, roll.removed())) {
+      if (reclaims(seed)) {
+        return false;
+      } else if (!isMember && isAmong(seed, roll.removed())) {
         return false; // An address may have had several servers, of which only the last counts.
       } else if (isMember && (isDirectoryTaken() || isSuccessor(seed, roll))) {
         return true;
@@ -189,17 +230,12 @@ public final class ClusterCheck {
       }
       return (!isMember && !hasSeenSeeds())
           || isSuccessor(seed, roll)
-          || (isUnanswered && isRestoredFromOurs(seed));
-    }
-
-    private boolean isRestoredFromOurs(Address seed) {
-      return ClusterIds.lineageOf(links.clusterAt(seed))
-          == ClusterIds.lineageOf(identity.cluster());
+          || (isUnanswered && isRestored(seed));
     }
 
     /** A working directory would have called its namesake back, had it not been cut off. */
     private boolean isSuccessor(Address seed, Report.Roll roll) {
-      return isRestoredFromOurs(seed)
+      return isRestored(seed)
           && roll.members().stream().anyMatch(site -> site.server().equals(links.serverAt(seed)));
     }
 

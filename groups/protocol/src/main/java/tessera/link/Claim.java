@@ -9,5 +9,9 @@ public enum Claim {
   /** The cluster lists a server of the recipient's name at the recipient's address. */
   LISTED,
   /** The recipient is listed, and the cluster can take it back now, through the sender. */
-  INVITED
+  INVITED,
+  /** The recipient is in another cluster, although the sender's still runs and has it as a seed. */
+  RECLAIMED,
+  /** The recipient is in another cluster, and the sender's was restored from a backup. */
+  SUPERSEDED
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class HandshakeProtocol {
   private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
   private NameRegistry names = NameRegistry.NONE;
   private BiFunction<ServerId, Address, Claim> claims = (server, address) -> Claim.NONE;
+  private Function<Address, Claim> foreignClaims = address -> Claim.NONE;
   private boolean nameTaken;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
@@ -89,6 +91,10 @@ final class HandshakeProtocol {
 
   void useClaims(BiFunction<ServerId, Address, Claim> claims) {
     this.claims = claims;
+  }
+
+  void useForeignClaims(Function<Address, Claim> claims) {
+    foreignClaims = claims;
   }
 
   /** Sends one hello to a server that is claimed, whether or not it seems to have a session. */
@@ -296,8 +302,12 @@ final class HandshakeProtocol {
     }
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());
-    } else {
-      // Answer once, so that the sender can tell its operator what is wrong.
+    }
+    // Answer once, so that the sender can tell its operator what is wrong. Only an answer proves a
+    // claim to be fresh, so a seed's answer is answered to reclaim it. That exchange ends there.
+    if (!answersUs(hello)
+        || (hello.claim() == Claim.NONE
+            && foreignClaims.apply(hello.advertised()) == Claim.RECLAIMED)) {
       answer(hello, 0, false, Refusal.NONE);
     }
   }
@@ -395,10 +405,6 @@ final class HandshakeProtocol {
 
   private void answer(Hello hello, long challenge, boolean inSession, Refusal refusal) {
     Holder holder = names.holderOf(hello.sender().server());
-    Claim claim =
-        refusal == Refusal.NONE && !endpoint.isForeign(hello.cluster())
-            ? claims.apply(hello.sender().server(), hello.advertised())
-            : Claim.NONE;
     send(
         hello.advertised(),
         hello(
@@ -409,7 +415,13 @@ final class HandshakeProtocol {
                 refusal,
                 renewalsTowards(hello.sender().server()),
                 holder)
-            .with(claim));
+            .with(refusal == Refusal.NONE ? claimOnSenderOf(hello) : Claim.NONE));
+  }
+
+  private Claim claimOnSenderOf(Hello hello) {
+    return endpoint.isForeign(hello.cluster())
+        ? foreignClaims.apply(hello.advertised())
+        : claims.apply(hello.sender().server(), hello.advertised());
   }
 
   private Hello plainHello(ServerId peer, long challenge, Echo echo) {

@@ -29,7 +29,7 @@ import tessera.runtime.Clock;
  */
 final class SeedProber {
   /** The server that answered at an address, which may be an alias of the one it advertises. */
-  record Occupant(ServerId server, long cluster, Address advertised) {}
+  record Occupant(ServerId server, long cluster, Address advertised, Claim claim) {}
 
   /** The latest claim that a server of some cluster has made on this one. */
   private record Claimant(long cluster, long nanos) {}
@@ -83,6 +83,7 @@ final class SeedProber {
   private final RateLimit greetings = new RateLimit(MAX_GREETINGS_PER_PERIOD, PERIOD_NANOS);
   private final RateLimit backloggedGreetings =
       new RateLimit(MAX_BACKLOGGED_GREETINGS_PER_PERIOD, PERIOD_NANOS);
+  private @Nullable ServerId reclaimant;
   private boolean isInHurry;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private int turn;
@@ -109,7 +110,7 @@ final class SeedProber {
     this.isMet = isMet;
     this.sayHello = sayHello;
     this.timer = clock.timer(this::greetUnmet);
-    occupants.put(advertised, new Occupant(self, 0, advertised));
+    occupants.put(advertised, new Occupant(self, 0, advertised, Claim.NONE));
   }
 
   void add(Address address) {
@@ -158,7 +159,8 @@ final class SeedProber {
    * for, or zero.
    */
   void onAnswer(Hello hello, int greeting) {
-    var occupant = new Occupant(hello.sender().server(), hello.cluster(), hello.advertised());
+    var occupant =
+        new Occupant(hello.sender().server(), hello.cluster(), hello.advertised(), hello.claim());
     boolean isForSeed = greeting >= 1 && greeting <= seeds.size();
     if (isForSeed && !occupants.containsKey(seeds.get(greeting - 1).address())) {
       // A seed's first answer lets the next one be greeted at once, with no longer a pause.
@@ -196,7 +198,7 @@ final class SeedProber {
     if (greeting >= 1
         && greeting <= seeds.size()
         && occupants.putIfAbsent(
-                seeds.get(greeting - 1).address(), new Occupant(self, 0, advertised))
+                seeds.get(greeting - 1).address(), new Occupant(self, 0, advertised, Claim.NONE))
             == null) {
       review();
     }
@@ -204,7 +206,9 @@ final class SeedProber {
 
   /** Records the claim of a hello, which must not be a replay from an earlier start. */
   void onClaim(Hello hello) {
-    if (hello.claim() != Claim.NONE) {
+    if (hello.claim() == Claim.RECLAIMED) {
+      reclaimant = hello.sender().server();
+    } else if (hello.claim() == Claim.LISTED || hello.claim() == Claim.INVITED) {
       Map<ServerId, Claimant> table = hello.claim() == Claim.INVITED ? inviters : claimants;
       table.put(hello.sender().server(), new Claimant(hello.cluster(), clock.nanos()));
       if (table.size() > MAX_CLAIMANTS) {
@@ -222,6 +226,10 @@ final class SeedProber {
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);
+  }
+
+  @Nullable ServerId reclaimant() {
+    return reclaimant;
   }
 
   List<ServerId> inviters() {

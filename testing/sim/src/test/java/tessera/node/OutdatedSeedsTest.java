@@ -149,6 +149,22 @@ final class OutdatedSeedsTest {
     awaitAllStopped(numbers().boxed().toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void initOnCutOffSeedsThatHeldTheDirectoryStopsNobodyElse(boolean byAlias) {
+    found(byAlias ? ALIASES : SEEDS);
+    restartFleet();
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.get(1).init();
+
+    machines.heal();
+
+    awaitAllStopped(SEEDS);
+    machines.runSeconds(50);
+    numbers().forEach(number -> assertThat(machines.get(number).lastWords).isEmpty());
+  }
+
   private void found(List<Integer> seeds) {
     machines.startEmpty(seeds, 1, 2, 3);
     assertThat(machines.get(1).init()).isEqualTo(FOUNDED);

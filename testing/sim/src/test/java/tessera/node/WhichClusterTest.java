@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -322,9 +324,6 @@ final class WhichClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "init has founded an ordinary cluster, in which the board does not exist",
-      withExceptions = AssertionError.class)
   void noBoardIsSaidToBeMissingDuringARestoreThatFollowsInit() {
     machines.startEmpty(SEEDS, 1, 2, 3);
     machines.get(1).init();
@@ -340,14 +339,106 @@ final class WhichClusterTest {
       withExceptions = AssertionError.class)
   void initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers() {
     foundSix();
+    redirectGreetingsOfWipedSeed();
+
+    assertThat(machines.get(1).init()).isNotEqualTo(FOUNDED);
+  }
+
+  @Test
+  void aRestoreThatFollowsInitHoldsOffBackupsCreationsAndCommandsUntilItEnds() {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.get(1).init();
+
+    machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
+
+    assertThat(machines.get(2).ask(new BackupRequest.ListBoards("")))
+        .isInstanceOfSatisfying(Answer.Listing.class, it -> assertThat(it.isRestoring()).isTrue());
+    assertThat(machines.get(2).create("north", 1, 2, 3)).isInstanceOf(Answer.Refused.class);
+    assertThat(machines.get(2).ask(new Command.Delete("north"))).isInstanceOf(Answer.Refused.class);
+    machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0));
+    assertThat(machines.get(2).read("north")).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aRestoreThatIsAimedAtAClusterWithBoardsDoesNotHinderIt() {
+    foundSix();
+
+    assertThat(beginRestore()).isEqualTo(new Answer.Created(false));
+
+    assertThat(machines.get(2).create("south", 1, 2, 3)).isEqualTo(FOUNDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterThatInitFoundedOnCutOffSeedsStopsAndTheOldOneGoesOn(boolean keepsTheDirectory) {
+    foundSix();
+    if (keepsTheDirectory) {
+      moveDirectoryOffSeeds(false);
+    }
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.get(1).init();
+    machines.get(1).create("north", 1, 2, 3);
+    machines.runSeconds(40);
+
+    machines.heal();
+    machines.runSeconds(20);
+
+    assertStopped(1, 2, 3);
+    machines.runSeconds(40);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    if (!keepsTheDirectory) {
+      var loss = new Command.AcceptLoss(List.of(name(1), name(2), name(3)), ".directory", true);
+      assertThat(machines.get(4).ask(loss)).isInstanceOf(Report.class);
+    }
+    assertRejoined(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsStops() {
+    foundSix();
+    redirectGreetingsOfWipedSeed();
+    machines.get(1).init();
+
+    machines.heal();
+    machines.runSeconds(20);
+
+    assertStopped(1);
+    assertRejoined(2, 3, 4, 5, 6);
+  }
+
+  /** Neither cluster's id shows that the one was restored from the other. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void survivorsStopAfterARestoreFromAnOlderBackupOrOneThatFollowsInit(
+      boolean followsInit, boolean holdTheDirectory) {
+    foundSix();
+    if (holdTheDirectory) {
+      moveDirectoryOffSeeds(false);
+    }
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    if (followsInit) {
+      machines.get(1).init();
+    }
+    machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
+    machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0));
+
+    machines.heal();
+    machines.runSeconds(5);
+
+    assertStopped(4, 5, 6);
+    machines.awaitReady(1, 2, 3);
+  }
+
+  /** The seed s1 and two new servers take each other for the seeds, and hear no other server. */
+  private void redirectGreetingsOfWipedSeed() {
     machines.route(
         (from, to) ->
             from >= 2 && from <= 6
                 ? (to >= 2 && to <= 6 ? to : NOWHERE)
                 : to == 2 || to == 3 ? to + 5 : to >= 4 && to <= 6 ? NOWHERE : to);
     machines.startEmpty(SEEDS, 1, 7, 8);
-
-    assertThat(machines.get(1).init()).isNotEqualTo(FOUNDED);
   }
 
   /** The seeds hold the directory, and the other three hold north. */
