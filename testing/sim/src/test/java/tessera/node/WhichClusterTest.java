@@ -179,7 +179,7 @@ final class WhichClusterTest {
     foundSix();
     machines.cutOff(4, 5, 6);
     machines.startEmpty(SEEDS, 1, 2, 3);
-    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    assertThat(machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0))).isEqualTo(FOUNDED);
 
     machines.heal();
     machines.runSeconds(5);
