@@ -10,19 +10,23 @@ One seed must be enough to join, and the seeds were not consulted again afterwar
 
 ## Fix
 
-A server records on disk when it has seen most of its seeds in its own cluster. Until then it keeps greeting them, and `ClusterCheck` stops it if most of them belong to another cluster, also after a restart.
+Unless most of its seeds name one cluster, an empty server sends its list of seeds with its request to join. The seed admits it only if its cluster lists that server, or knows most of those addresses,
+as those of its servers or from the seed's own list (`JoinAdmission`). So one right seed is still enough, and a wrong one refuses. The server logs that, refuses clients, and joins the right cluster when that answers.
+
+A server can still have joined with another list, or before this rule. So it records on disk when it has seen most of its seeds in its own cluster. Until then it keeps greeting them, and `ClusterCheck` stops it if most of them belong to another cluster, also after a restart.
 
 ## Test
 
-`WhichClusterTest.aServerThatJoinedOnTheWordOfAWrongSeedStopsOnceTheRightOnesAnswer`.
+`WhichClusterTest.aServerThatJoinedOnTheWordOfAWrongSeedStopsOnceTheRightOnesAnswer`, `anEmptyServerDoesNotServeTheClusterOfItsOneWrongSeed`,
+`anEmptyServerWithOneWrongSeedWaitsForTheRightOnesAndJoinsThem` and `oneSeedIsEnoughIfItsClusterKnowsTheOthers`.
 
 ## Cost
 
-One more field in the server's identity.
+One more field in the server's identity, and two in the request to join. A new server waits if most of its seeds are silent and are unknown to the cluster, as when it lists them by other host names than the answering seed does. Correct its list then.
 
 ## What is left
 
-While only the wrong seed answers, the server serves the wrong cluster. Nothing can tell that seed from a right one, except a secret for each cluster.
+Nothing, unless most of the list points at the other cluster, which makes that the server's cluster.
 
 ## The attempt to break it
 

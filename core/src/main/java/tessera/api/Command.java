@@ -3,6 +3,7 @@ package tessera.api;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
 import tessera.base.ServerId;
 
 /**
@@ -100,8 +101,12 @@ public sealed interface Command extends Request {
    * Asks a seed where a server may fill its empty mirror. The answer is the {@link Report.Sites} of
    * a keeper that will feed it an excerpt, or {@link Answer.Reached} if it may follow the seed's
    * whole mirror, or a refusal that says when to ask again.
+   *
+   * @param seeds the server's other seeds, of which this cluster must know most, unless it knows
+   *     the server itself. The list is empty if most seeds have named this cluster
    */
-  record Join(ServerId server, String zone) implements Inquiry {}
+  record Join(ServerId server, Address address, String zone, List<Address> seeds)
+      implements Inquiry {}
 
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}

@@ -10,8 +10,10 @@ import java.util.Map;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
 import tessera.runtime.Clock;
 
 /**
@@ -39,6 +41,7 @@ public final class JoinAdmission {
   private static final int KEEPERS_NAMED = 3;
 
   private final DirectoryMirror mirror;
+  private final SeedList seeds;
   private final AddressDistributor addresses;
   private final Clock clock;
 
@@ -47,7 +50,9 @@ public final class JoinAdmission {
 
   private long lastSlotNanos;
 
-  public JoinAdmission(DirectoryMirror mirror, AddressDistributor addresses, Clock clock) {
+  public JoinAdmission(
+      DirectoryMirror mirror, SeedList seeds, AddressDistributor addresses, Clock clock) {
+    this.seeds = seeds;
     this.mirror = mirror;
     this.addresses = addresses;
     this.clock = clock;
@@ -56,6 +61,10 @@ public final class JoinAdmission {
   public Answer answer(Command.Join join) {
     if (!mirror.isWhole() || mirror.directory().cluster() == 0) {
       return comeBack("the seed does not know the cluster yet");
+    } else if (!join.seeds().isEmpty() && !isListed(join) && !knowsMostOf(join.seeds())) {
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.NOT_POSSIBLE,
+          "its cluster knows too few of the seeds " + join.seeds() + "; check --seeds");
     } else if (!mirror.isKeeper(join.server())) {
       List<ServerId> parents = new KeeperTree(mirror).parentsOf(join.server(), join.zone());
       return new Report.Sites(addresses.sitesOf(parents.stream().limit(KEEPERS_NAMED).toList()));
@@ -63,6 +72,22 @@ public final class JoinAdmission {
     return isRegistered(join.server()) || admit(join.server())
         ? new Answer.Reached(mirror.seq())
         : comeBack("many servers are joining");
+  }
+
+  private boolean isListed(Command.Join join) {
+    FleetPosition position = mirror.directory().position(join.server());
+    return position != null && position.server().address().equals(join.address());
+  }
+
+  /** A removed server counts too, because lists of seeds are often out of date. */
+  private boolean knowsMostOf(List<Address> asked) {
+    return 2 * asked.stream().filter(seed -> seeds.include(seed) || isOnRecord(seed)).count()
+        > asked.size();
+  }
+
+  private boolean isOnRecord(Address address) {
+    return mirror.directory().positions().stream()
+        .anyMatch(position -> position.server().address().equals(address));
   }
 
   private boolean admit(ServerId newcomer) {

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -17,6 +19,7 @@ import tessera.runtime.Clock;
 
 /** Asks one seed at a time where this server may fill its empty mirror ({@link JoinAdmission}). */
 final class JoinClient {
+  private static final Logger LOG = LoggerFactory.getLogger(JoinClient.class);
   private static final long MIN_WAIT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(8);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
@@ -79,7 +82,9 @@ final class JoinClient {
         router.ask(
             seed,
             new Request.Referral(
-                new Command.Join(self, seeds.ownZone()), NANOSECONDS.toMillis(MAX_WAIT_NANOS)),
+                new Command.Join(
+                    self, seeds.ownAddress(), seeds.ownZone(), seeds.toBeVouchedBy(seed)),
+                NANOSECONDS.toMillis(MAX_WAIT_NANOS)),
             answer -> onAnswer(seed, answer, clock.nanos() - askedNanos));
   }
 
@@ -88,6 +93,8 @@ final class JoinClient {
       timer.cancel();
       isAsking = false;
       admitted.accept(seed, answer);
+    } else if (answer instanceof Answer.Invalid invalid) {
+      LOG.warn("The seed {} does not admit this server: {}", seed, invalid.message());
     } else if (answer instanceof Answer.Refused refused
         && refused.reason() == Answer.Refused.Reason.OVERLOADED) {
       backoff.reset();

@@ -365,7 +365,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     }
     if (clock.nanos() < pausedUntilNanos) {
       chooser.setWithin(pausedUntilNanos - clock.nanos());
-    } else if (mirror.seq() > 0 || seeds.includeThisServer()) {
+    } else if (mirror.seq() > 0 || mayFollowSeeds()) {
       chooseSource();
     } else if (introduced.isEmpty()) {
       stop();
@@ -374,6 +374,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     } else {
       switchTo(introduced.get(0));
     }
+  }
+
+  /** A seed with an empty mirror needs no admission, unless it could join the wrong cluster. */
+  private boolean mayFollowSeeds() {
+    return seeds.includeThisServer()
+        && (boards.get(DirectoryApp.GROUP) != null || !seeds.areInDoubt());
   }
 
   private void chooseSource() {

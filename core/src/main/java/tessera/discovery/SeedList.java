@@ -47,6 +47,33 @@ public final class SeedList {
     return links.inviters();
   }
 
+  /**
+   * Returns the seeds that a server's cluster must vouch for, before this server may join it. One
+   * answer is not enough, because a mistaken address may belong to another cluster with the same
+   * secret. There are none if most seeds name that cluster.
+   */
+  List<Address> toBeVouchedBy(ServerId server) {
+    List<Address> agreeing =
+        others().stream()
+            .filter(
+                seed -> {
+                  ServerId occupant = links.serverAt(seed);
+                  return occupant != null && links.clusterOf(occupant) == links.clusterOf(server);
+                })
+            .toList();
+    return areMost(agreeing) ? List.of() : others().stream().map(links::advertisedAt).toList();
+  }
+
+  /** Whether a seed names a cluster that would have to vouch for the others. */
+  boolean areInDoubt() {
+    return met().stream()
+        .anyMatch(seed -> links.clusterOf(seed) != 0 && !toBeVouchedBy(seed).isEmpty());
+  }
+
+  boolean include(Address address) {
+    return addresses.contains(address);
+  }
+
   @Nullable ServerId claimant(Claim least) {
     return links.claimant(least);
   }
@@ -95,6 +122,10 @@ public final class SeedList {
 
   boolean includeThisServer() {
     return addresses.stream().anyMatch(this::isSelf);
+  }
+
+  Address ownAddress() {
+    return self.address();
   }
 
   String ownZone() {

@@ -84,7 +84,7 @@ class CodecsTest {
             new Request.Referral(new Command.Locate("north", true), 750),
             new Command.Locate("north", false),
             new Command.Follow(S1, List.of(7)),
-            new Command.Join(S1, "a"),
+            new Command.Join(S1, new Address("g", 7400), "a", List.of(new Address("h", 7400))),
             new Request.Batch(List.of(new Request.Barrier("north"))),
             new Request.Referral(new Request.Batch(List.of(new Request.Barrier("north"))), 750),
             new Command.ListSites(),

@@ -256,7 +256,7 @@ final class SeedProber {
     for (Seed seed : seeds) {
       Occupant occupant = occupants.get(seed.address());
       if (occupant != null) {
-        votes.merge(clusters.getOrDefault(occupant.server(), 0L), 1, Integer::sum);
+        votes.merge(clusterOf(occupant.server()), 1, Integer::sum);
       }
     }
     int inFavour = votes.getOrDefault(cluster, 0);
@@ -278,6 +278,10 @@ final class SeedProber {
         .filter(cluster -> cluster != 0 && !seeds.isEmpty() && acceptsCluster(cluster))
         .findAny()
         .orElse(0L);
+  }
+
+  long clusterOf(ServerId server) {
+    return clusters.getOrDefault(server, 0L);
   }
 
   private boolean hasAskedAll() {

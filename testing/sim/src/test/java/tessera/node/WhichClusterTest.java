@@ -296,9 +296,6 @@ final class WhichClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one seed must be enough to join, and a wrong one looks like a right one",
-      withExceptions = AssertionError.class)
   void anEmptyServerDoesNotServeTheClusterOfItsOneWrongSeed() {
     machines.startEmpty(List.of(4, 5, 6), 4, 5, 6);
     machines.get(4).init();
@@ -429,6 +426,35 @@ final class WhichClusterTest {
 
     assertStopped(4, 5, 6);
     machines.awaitReady(1, 2, 3);
+  }
+
+  /** The second list is that of a seed, which needs no admission otherwise. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 7})
+  void anEmptyServerWithOneWrongSeedWaitsForTheRightOnesAndJoinsThem(int secondSeed) {
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.startEmpty(List.of(4, 5, 6), 4, 5, 6);
+    assertThat(List.of(machines.get(1).init(), machines.get(4).init())).containsOnly(FOUNDED);
+    machines.get(1).create("north", 1, 2, 3);
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(List.of(1, secondSeed, 6, 3), 7);
+    machines.runSeconds(10);
+    assertThat(machines.get(7).read("north")).isInstanceOf(Answer.Refused.class);
+
+    machines.heal();
+
+    machines.awaitReady(7);
+    assertThat(machines.get(7).read("north")).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void oneSeedIsEnoughIfItsClusterKnowsTheOthers() {
+    foundSix();
+    IntStream.of(4, 5).forEach(number -> machines.get(number).kill());
+
+    machines.startEmpty(List.of(4, 5, 6), 7);
+
+    machines.awaitReady(7);
   }
 
   /** The seed s1 and two new servers take each other for the seeds, and hear no other server. */
