@@ -78,10 +78,14 @@ final class Machines {
 
   void restart(int... numbers) {
     for (int number : numbers) {
-      Machine former = get(number);
-      former.kill();
-      machines.put(number, new Machine(number, former.name, former.seeds, former.disk));
+      restartWith(get(number).seeds, number);
     }
+  }
+
+  void restartWith(List<Integer> seeds, int number) {
+    Machine former = get(number);
+    former.kill();
+    machines.put(number, new Machine(number, former.name, seeds, former.disk));
   }
 
   /** Sets where a datagram from one machine to another arrives. */

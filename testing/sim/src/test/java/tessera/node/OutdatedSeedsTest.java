@@ -69,7 +69,7 @@ final class OutdatedSeedsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aServerThatJoinedWithAnOutdatedListGoesOn(boolean byAlias) {
-    found(SEEDS);
+    found(byAlias ? ALIASES : SEEDS);
     retire(1, 2);
     int[] newcomers = {10, 11, 12}; // Two of them take the places of the former keepers.
     machines.startEmpty(byAlias ? ALIASES : SEEDS, newcomers);
@@ -86,7 +86,7 @@ final class OutdatedSeedsTest {
   @Test
   void aServerThatWasUpgradedWithAnOutdatedListGoesOn() {
     found(SEEDS);
-    machines.startEmpty(List.of(3, 11, 12), 10);
+    machines.startEmpty(List.of(3), 10);
     machines.awaitReady(10);
     var formatSeven = new Encoder().number(7);
     name(10).write(formatSeven);
@@ -99,7 +99,7 @@ final class OutdatedSeedsTest {
         .ledger(Log.Namespace.SERVER, 0)
         .putState(formatSeven.toBytes());
     machines.runSeconds(1);
-    machines.restart(10);
+    machines.restartWith(List.of(3, 11, 12), 10);
     machines.awaitReady(10);
     machines.runSeconds(1);
 

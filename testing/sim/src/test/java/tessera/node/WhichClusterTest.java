@@ -132,7 +132,9 @@ final class WhichClusterTest {
     machines.startEmpty(List.of(4, 5, 6), 4, 5, 6);
     assertThat(List.of(machines.get(1).init(), machines.get(4).init())).containsOnly(FOUNDED);
     machines.cutOff(1, 2, 3);
-    machines.startEmpty(List.of(1, 2, 6), 7);
+    machines.startEmpty(List.of(6), 7);
+    machines.awaitReady(7);
+    machines.restartWith(List.of(1, 2, 6), 7);
     machines.awaitReady(7);
 
     machines.heal();
