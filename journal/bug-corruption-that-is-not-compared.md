@@ -1,24 +1,35 @@
-# Some corruption of a replica's memory is never noticed (open)
+# Some corruption of a replica's memory was never noticed
 
 ## How it showed
 
-A replica whose state is corrupted in memory shows that state to readers until the board is next edited. Corrupt holds or remembered outcomes are not noticed at
+A replica whose state was corrupted in memory showed that state to readers until the board was next edited. Corrupt holds or remembered outcomes were not noticed at
 all. It needs a flipped bit, or a bug in an application.
 
 ## Cause
 
-Hashes travel with acknowledgements, so an idle board compares none. The hash covers a board's state and `seq`, and nothing else
-([details](witnesses.md#what-is-left)).
+Hashes travelled only with acknowledgements, so an idle board compared none, and often not even that of its last edit. The hash covered a board's state and `seq`, and nothing else.
 
 ## Fix
 
-None yet, and none was tried. The rounds of a default read could carry the hash, and the table of outcomes could keep a running hash of its own.
+- A replica remembers the hash that each delivery leaves, and answers nothing once the state has changed in any other way (`BoardContent.isCorrupt`). It is then rebuilt.
+- A state that is serialized for a reader or a watcher is restored from that JSON, and must have the same hash. That finds a flipped bit, which a hash that is kept by sums misses.
+- The replies in a default read's round carry the hash, so a wrong last edit is found before the read is answered. An idle board still sends nothing.
+- The hash that replicas compare, and that guards checkpoints and snapshots, now includes running sums over holds, open decisions, settled marks and outcomes. Clients see the same hash as before.
+  The texts of rejections are left out: if a later release reworded one, replicas with checkpoints at three positions would have three hashes, and no majority.
+- A snapshot so corrupt that it cannot be parsed fails its check. It used to throw, which stopped the server that had received it.
 
 ## Test
 
-`HashComparisonUnderLoadTest.aWrongStateIsFoundOnABoardThatIsOnlyRead` and `ForgettingTest.replicasThatRememberDifferentOutcomesHaveDifferentHashes` are
-expected to fail.
+`CorruptReplicaReadTest`, `HashComparisonUnderLoadTest.aWrongStateIsFoundOnABoardThatIsOnlyRead`, `ForgettingTest.replicasThatRememberDifferentOutcomesHaveDifferentHashes`, and the tests of the digest in `BoardTest`.
 
 ## Cost
 
-None.
+A few hashes of some bytes for each edit, and one of its operations at each step of a hold. Restoring up to 1 MiB of shown states a second. About ten bytes in a read's reply.
+Checking a snapshot now reads its outcomes too. The hash in a checkpoint has a new meaning in disk format 9.
+
+## What is left
+
+A bit that flips behind the kept hash is found only by hashing anew, which takes a restore on the protocol's thread and a second copy on the heap. So that is not done for a state of over 256 KiB, or beyond the budget
+(`CorruptReplicaReadTest.aLargeStateThatDoesNotMatchItsHashIsNotShown` is expected to fail), nor for a user's app, which may fail to restore a sound state.
+A flipped bit in an outcome is found when that outcome is dropped, or when a snapshot with it is checked, and a resend before then gets the wrong `seq`.
+No check can close this altogether, since a bit can also flip in an answer after the last check. That takes memory with error correction.

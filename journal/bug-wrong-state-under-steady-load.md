@@ -23,4 +23,5 @@ Such a follower adds one request a second to its group's order, and each member 
 
 ## What is left
 
-A corrupt state is still shown until the comparison ends, which takes about a second and two round trips. An idle board compares nothing.
+A state that an application's bug makes wrong within an edit is still shown until the comparison ends, which takes about a second and two round trips.
+A state that goes wrong between edits, and an idle board, [are now checked](bug-corruption-that-is-not-compared.md).

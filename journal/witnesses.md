@@ -61,11 +61,9 @@ The second failed only 3 of 5,000 seeds while the checker looked at restores alo
 
 ## What is left
 
-- A wrong copy may be shown to clients until it is next compared, and an idle board compares nothing.
+- A wrong copy may be shown to clients until it is next compared ([later narrowed](bug-corruption-that-is-not-compared.md)).
 - Two members that differ stay out of service until a third is back or the wrong one is restarted.
   Each could settle it alone, by replaying its own log. That is not built.
-- The digest covers a board's document and `seq`. A fault in its holds or remembered outcomes that has
-  not yet changed either is vouched for, and can be copied.
 - A replica hashes its own checkpoints anew only up to 1 MiB a second and 256 KiB each, as that costs a restore on
   the protocol's thread. Beyond that, a fault that the kept hash misses can reach its disk. Peers refuse that, and it
   is outvoted after a restart; but a member with no other donor waits.

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.app.SizedState;
 import tessera.board.machine.BoardContent;
+import tessera.group.api.ScrubLimiter;
 import tessera.runtime.Clock;
 
 /**
@@ -29,6 +30,7 @@ final class SnapshotPacer {
   private static final long MAX_DEBT_NANOS = SECONDS.toNanos(2);
 
   private final SerializedStateCache cache;
+  private final ScrubLimiter scrubLimiter = new ScrubLimiter();
   private final Clock clock;
   private final Clock.Timer timer;
   private final Set<Board> waiting = new LinkedHashSet<>();
@@ -59,12 +61,18 @@ final class SnapshotPacer {
     return paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS && !isCheap(content);
   }
 
+  /** Serializes the state, and checks it against its hash if the budget for that allows. */
   byte[] jsonOf(BoardContent content) {
     if (!isCheap(content)) {
       lastCostNanos = costNanos(content);
       paidUntilNanos = Math.max(paidUntilNanos, clock.nanos() - BURST_NANOS) + lastCostNanos;
     }
-    return cache.jsonOf(content);
+    boolean isNew = !cache.has(content);
+    byte[] json = cache.jsonOf(content);
+    if (isNew && scrubLimiter.affords(json.length, clock.nanos())) {
+      content.verify(json);
+    }
+    return json;
   }
 
   void forget(BoardContent content) {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.board.Answers.brief;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.board.machine.BoardMessage;
 import tessera.board.multiboard.PendingRequests;
@@ -163,6 +166,27 @@ class BoardTest {
     }
     assertThat(brief(readUnderWay)).containsExactly("catching_up");
     assertThat(brief(historyUnderWay)).containsExactly("catching_up");
+  }
+
+  @Test
+  void theDigestCoversHoldsAndIsWhatASnapshotGives() {
+    var other = ScriptedReplica.created();
+    var id = new EditId("s", "c", 1);
+    replica.ask(new MultiBoardStep.Ask("north", id, 0, List.of("a", "north"), 1, new byte[] {'1'}));
+    other.ask(new MultiBoardStep.Ask("north", id, 0, List.of("a", "north"), 1, new byte[] {'2'}));
+
+    assertThat(replica.board.digest())
+        .isEqualTo(other.board.digestOf(replica.board.snapshot()))
+        .isNotEqualTo(other.board.digest());
+  }
+
+  @Test
+  void aSnapshotThatCannotBeReadFailsItsCheckWithoutAnException() {
+    replica.applyEdits(1, "2");
+    byte[] snapshot = replica.board.snapshot();
+
+    assertThat(replica.board.digestOf(Arrays.copyOf(snapshot, 12)))
+        .isNotEqualTo(replica.board.digest());
   }
 
   @Test

@@ -185,9 +185,6 @@ class ForgettingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the hash that replicas compare covers only the state and its seq",
-      withExceptions = AssertionError.class)
   void replicasThatRememberDifferentOutcomesHaveDifferentHashes() {
     var other = ScriptedReplica.created();
 

@@ -348,6 +348,11 @@ final class ScriptedReplica implements Group {
   public void deliverDeferred() {}
 
   @Override
+  public void reportCorruption() {
+    status = Status.DIVERGED;
+  }
+
+  @Override
   public void onObserved() {}
 
   @Override

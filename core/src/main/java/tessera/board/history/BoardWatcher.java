@@ -232,12 +232,13 @@ public final class BoardWatcher {
   }
 
   private void sendSnapshot() {
-    if (!board.mayShowNow()) {
+    Answer shown = board.mayShowNow() ? board.show() : null;
+    if (shown == null || shown instanceof Answer.Refused) {
       enter(Simple.WAITING);
       needsSnapshot = true;
       return;
     }
-    if (!(board.show() instanceof Answer.Found found)) {
+    if (!(shown instanceof Answer.Found found)) {
       onAppFailed();
       return;
     }

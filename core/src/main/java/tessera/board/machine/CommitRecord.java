@@ -24,6 +24,13 @@ public record CommitRecord(
     return highest;
   }
 
+  /** Returns a hash of what was decided. */
+  long digest() {
+    var stream = Digests.streamOf(id);
+    votes.forEach(vote -> stream.putString(vote.board()).putLong(vote.timestamp()));
+    return stream.getAsLong();
+  }
+
   boolean isComplete() {
     return seqs.size() == votes.size();
   }

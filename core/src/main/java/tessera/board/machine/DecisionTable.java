@@ -24,6 +24,7 @@ public final class DecisionTable {
   private final TimestampQueue timestampQueue;
   private final DedupTable dedupTable;
   private final TreeMap<EditId, CommitRecord> open = new TreeMap<>();
+  private long digest;
 
   DecisionTable(BoardContent content, TimestampQueue timestampQueue, DedupTable dedupTable) {
     this.content = content;
@@ -44,6 +45,10 @@ public final class DecisionTable {
     return open.isEmpty()
         ? null
         : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
+  }
+
+  long digest() {
+    return digest;
   }
 
   public int size() {
@@ -112,7 +117,12 @@ public final class DecisionTable {
   }
 
   void read(Decoder in) {
-    in.list(CommitRecord::read).forEach(commitRecord -> open.put(commitRecord.id(), commitRecord));
+    in.list(CommitRecord::read).forEach(this::add);
+  }
+
+  private void add(CommitRecord commitRecord) {
+    open.put(commitRecord.id(), commitRecord);
+    digest += commitRecord.digest();
   }
 
   private Answer commit(BoardMessage.Decide decide, long ownVote) {
@@ -121,7 +131,7 @@ public final class DecisionTable {
     votes.add(0, new Vote(content.name(), ownVote));
     var commitRecord =
         new CommitRecord(edit.id(), edit.atMillis(), edit.settled(), votes, new TreeMap<>());
-    open.put(edit.id(), commitRecord);
+    add(commitRecord);
     timestampQueue.commit(ownVote, commitRecord.timestamp());
     return Answer.Verdict.commitAt(commitRecord.timestamp());
   }
@@ -149,6 +159,7 @@ public final class DecisionTable {
     }
     if (commitRecord.isComplete()) {
       open.remove(commitRecord.id());
+      digest -= commitRecord.digest();
       dedupTable.remember(
           commitRecord.id(),
           commitRecord.atMillis(),

@@ -54,6 +54,7 @@ public final class DedupTable {
   private long format6FloorMillis;
 
   private int outcomes;
+  private long digest;
 
   // These are not replicated.
   private int forgotten;
@@ -136,6 +137,11 @@ public final class DedupTable {
     return tick;
   }
 
+  /** Returns a hash of the clients' settled marks and outcomes. */
+  long digest() {
+    return digest;
+  }
+
   public int entries() {
     return outcomes + clients.size();
   }
@@ -195,6 +201,7 @@ public final class DedupTable {
     List<Tombstone> tombstones = null;
     for (ClientOutcomes client; (client = clients.pollOlderThan(horizonTick())) != null; ) {
       outcomes -= client.size();
+      digest -= client.digest();
       forgotten += client.size();
       count(client, -client.bytes());
       if (!isFormat6()) {
@@ -215,7 +222,9 @@ public final class DedupTable {
       if (client.size() > 1) {
         long bytesBefore = client.bytes();
         outcomes -= client.size();
+        digest -= client.digest();
         client.forgetBefore(agedTick);
+        digest += client.digest();
         outcomes += client.size();
         count(client, client.bytes() - bytesBefore);
       }
@@ -224,6 +233,7 @@ public final class DedupTable {
 
   private void add(ClientOutcomes client) {
     clients.add(client);
+    digest += client.digest();
     outcomes += client.size();
     count(client, client.bytes());
   }
@@ -289,11 +299,13 @@ public final class DedupTable {
 
     long bytesBefore = known == null ? 0 : known.bytes();
     outcomes -= client.size();
+    digest -= known == null ? 0 : known.digest();
     client.add(id.n(), outcome, atMillis, tick);
     if (isFormat6()) {
       client.keepUntil(id.n(), ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
     }
     client.trim(settled, horizonTick());
+    digest += client.digest();
     outcomes += client.size();
     count(client, client.bytes() - bytesBefore);
     if (known == null) {

@@ -81,6 +81,11 @@ public final class PreparedEdit {
     return seq;
   }
 
+  long digest() {
+    return Digests.of(
+        vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong());
+  }
+
   void commit(long finalTimestamp) {
     invariant(finalTimestamp >= vote, "an edit's timestamp is the highest of its votes");
     timestamp = finalTimestamp;

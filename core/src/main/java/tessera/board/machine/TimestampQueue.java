@@ -45,6 +45,7 @@ public final class TimestampQueue {
   private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
   private long clock;
   private int openBytes;
+  private long entriesDigest;
   private boolean isSealed;
 
   /** The listener is called as each entry is applied, before the next one is. */
@@ -58,6 +59,10 @@ public final class TimestampQueue {
    */
   public long clock() {
     return clock;
+  }
+
+  long digest() {
+    return Digests.of(clock, isSealed ? 1 : 0, entriesDigest);
   }
 
   public boolean isEmpty() {
@@ -184,7 +189,9 @@ public final class TimestampQueue {
     PreparedEdit prepared = byVote.get(vote);
     if (prepared != null && !prepared.isCommitted()) {
       waiting.remove(prepared);
+      entriesDigest -= prepared.digest();
       prepared.commit(timestamp);
+      entriesDigest += prepared.digest();
       waiting.add(prepared);
       clock = Math.max(clock, timestamp);
       applyInTurn();
@@ -223,6 +230,7 @@ public final class TimestampQueue {
   private void add(PreparedEdit prepared) {
     byVote.put(prepared.vote(), prepared);
     byId.put(prepared.part().id(), prepared);
+    entriesDigest += prepared.digest();
     openBytes += prepared.part().opsJson().length;
     if (prepared.seq() == 0) {
       waiting.add(prepared);
@@ -264,6 +272,7 @@ public final class TimestampQueue {
   private void forget(PreparedEdit prepared) {
     byVote.remove(prepared.vote());
     byId.remove(prepared.part().id());
+    entriesDigest -= prepared.digest();
     openBytes -= prepared.part().opsJson().length;
   }
 }

@@ -78,7 +78,7 @@ final class DeferredDeliveryTest extends GroupScenario {
   @Test
   void aFollowerDoesNotServeTheReadThatRevealsItsDivergence() {
     deferSomeEdits();
-    board.on(E).replica().tamper();
+    board.on(E).replica().tamperInNextEdit();
     network.partition(List.of(E));
 
     Answer answer = answerTo(fleet.planner("wen").via(E).withAttempts(1).readAtLeast(board, SEQ));
@@ -89,7 +89,7 @@ final class DeferredDeliveryTest extends GroupScenario {
   @Test
   void aListingThatRevealsADivergenceDoesNotCallTheReplicaAMember() {
     deferSomeEdits();
-    board.on(E).replica().tamper();
+    board.on(E).replica().tamperInNextEdit();
 
     assertThat(fleet.server(E).service().replicas().next())
         .extracting(Service.ReplicaInfo::status)

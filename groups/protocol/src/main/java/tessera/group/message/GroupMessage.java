@@ -61,7 +61,8 @@ public sealed interface GroupMessage
       case OrderingMessage.ReadIndexRequest.TAG ->
           new OrderingMessage.ReadIndexRequest(in.number(), in.number());
       case OrderingMessage.ReadIndexReply.TAG ->
-          new OrderingMessage.ReadIndexReply(in.number(), in.number(), in.number());
+          new OrderingMessage.ReadIndexReply(
+              in.number(), in.number(), in.number(), in.number(), in.fixed64());
       case OrderingMessage.ReadIndexDelegation.TAG ->
           new OrderingMessage.ReadIndexDelegation(in.number(), in.number());
       case OrderingMessage.ReadIndexGrant.TAG ->

@@ -80,13 +80,18 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** The reply to a {@link ReadIndexRequest}. A wedged member does not send it. */
-  record ReadIndexReply(long view, long round, long last) implements OrderingMessage {
+  /**
+   * The reply to a {@link ReadIndexRequest}. A wedged member does not send it.
+   *
+   * @param digest the sender's state hash at the position {@code delivered}, unless that is 0
+   */
+  record ReadIndexReply(long view, long round, long last, long delivered, long digest)
+      implements OrderingMessage {
     static final int TAG = 9;
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(view).number(round).number(last);
+      out.number(TAG).number(view).number(round).number(last).number(delivered).fixed64(digest);
     }
   }
 

@@ -373,7 +373,7 @@ public final class OrderedMulticast {
 
   private ReadIndexRounds startReading() {
     if (reads == null) {
-      reads = new ReadIndexRounds(viewMembers, groupLog, components.barriers());
+      reads = new ReadIndexRounds(viewMembers, groupLog, components.barriers(), divergenceDetector);
     }
     isReading = true;
     return reads;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tessera.group.message.OrderingMessage;
 import tessera.group.peer.ViewMembers;
+import tessera.group.state.DivergenceDetector;
 import tessera.group.store.GroupLog;
 
 /**
@@ -33,6 +34,7 @@ final class ReadIndexRounds {
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
   private final ReadBarriers barriers;
+  private final DivergenceDetector divergenceDetector;
   private final long[] askedRound;
   private final long[] roundToAnswer;
   private final long[] answeredRound;
@@ -49,7 +51,12 @@ final class ReadIndexRounds {
   private int answersNeeded;
   private long furthest;
 
-  ReadIndexRounds(ViewMembers viewMembers, GroupLog groupLog, ReadBarriers barriers) {
+  ReadIndexRounds(
+      ViewMembers viewMembers,
+      GroupLog groupLog,
+      ReadBarriers barriers,
+      DivergenceDetector divergenceDetector) {
+    this.divergenceDetector = divergenceDetector;
     this.viewMembers = viewMembers;
     this.groupLog = groupLog;
     this.barriers = barriers;
@@ -76,6 +83,10 @@ final class ReadIndexRounds {
   }
 
   private void onReply(int memberIndex, OrderingMessage.ReadIndexReply reply) {
+    if (reply.delivered() >= groupLog.deliveredPosition()) {
+      // An idle group sends no acknowledgements, so nothing else may compare its last delivery.
+      divergenceDetector.onPeerDigest(reply.delivered(), reply.digest());
+    }
     answeredRound[memberIndex] = reply.round();
     answeredLast[memberIndex] = reply.last();
     if (reply.round() == round && answersNeeded > 0) {
@@ -157,7 +168,11 @@ final class ReadIndexRounds {
     if (roundToAnswer[memberIndex] != 0) {
       var reply =
           new OrderingMessage.ReadIndexReply(
-              viewMembers.viewNumber(), roundToAnswer[memberIndex], groupLog.last());
+              viewMembers.viewNumber(),
+              roundToAnswer[memberIndex],
+              groupLog.last(),
+              divergenceDetector.comparablePosition(),
+              divergenceDetector.deliveredDigest());
       roundToAnswer[memberIndex] = 0;
       return reply;
     }

@@ -4,6 +4,7 @@ import java.util.random.RandomGenerator;
 import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.group.api.GroupSettings;
+import tessera.group.api.ScrubLimiter;
 import tessera.log.Log;
 
 /**

@@ -283,7 +283,7 @@ public final class DivergenceDetector {
    * Is called when the recomputed hash of the state differs from the incrementally maintained one.
    * That proves divergence without a vote.
    */
-  void onCorrupt() {
+  public void onCorrupt() {
     conclude(Finding.DIVERGED);
     counters.diverged.increment();
     LOG.error("GROUP {} DOES NOT MATCH ITS OWN HASH, and will be rebuilt", id.number());

@@ -61,7 +61,7 @@ final class GroupMessageTest {
                   new OrderingMessage.Reference(1, 7),
                   new OrderingMessage.Whole(new LogEntry.TokenPass(302, 9, 2)))),
           new OrderingMessage.ReadIndexRequest(9, 6),
-          new OrderingMessage.ReadIndexReply(9, 6, 305),
+          new OrderingMessage.ReadIndexReply(9, 6, 305, 304, -7),
           new OrderingMessage.ReadIndexDelegation(9, 6),
           new OrderingMessage.ReadIndexGrant(9, 6, 305),
           new StateTransferMessage.Fetch(

@@ -58,6 +58,7 @@ public final class ObservedApp implements App {
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
     private StateHash hashError = StateHash.ZERO;
+    private Runnable beforeEdit = () -> {};
 
     private ObservedState(State state) {
       this.state = state;
@@ -73,6 +74,10 @@ public final class ObservedApp implements App {
       hashError = hash.minus(state.hash());
     }
 
+    void beforeNextEdit(Runnable action) {
+      beforeEdit = action;
+    }
+
     List<Change> takeChanges() {
       List<Change> taken = List.copyOf(changes);
       changes.clear();
@@ -81,6 +86,9 @@ public final class ObservedApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
+      Runnable action = beforeEdit;
+      beforeEdit = () -> {};
+      action.run();
       return state.apply(opsJson, seq);
     }
 

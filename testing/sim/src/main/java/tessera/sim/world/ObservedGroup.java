@@ -103,6 +103,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public void reportCorruption() {
+    group.reportCorruption();
+  }
+
+  @Override
   public void onObserved() {
     group.onObserved();
   }

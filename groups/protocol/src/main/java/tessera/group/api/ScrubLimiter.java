@@ -1,11 +1,11 @@
-package tessera.group.schedule;
+package tessera.group.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Rate-limits scrubbing: recomputing the state hash of a server's own checkpoints, which costs one
- * restore each. A lightly loaded server checks every small checkpoint, and a busy one checks a
- * sample.
+ * Rate-limits scrubbing: recomputing the state hash of a checkpoint or of a state that is shown,
+ * which costs one restore each. A lightly loaded server checks every small state, and a busy one
+ * checks a sample.
  */
 public final class ScrubLimiter {
   private static final long BYTES_PER_SECOND = 1 << 20;

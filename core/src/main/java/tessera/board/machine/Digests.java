@@ -1,0 +1,25 @@
+package tessera.board.machine;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import tessera.api.EditId;
+
+/**
+ * Hashes the items of a board's tables. Each table keeps the sum of its items' hashes, and replicas
+ * compare the sums. A checkpoint records them, so a change here is a change of the disk format.
+ */
+final class Digests {
+  private Digests() {}
+
+  static HashStream64 stream() {
+    return Hashing.komihash5_0().hashStream();
+  }
+
+  static HashStream64 streamOf(EditId id) {
+    return stream().putString(id.subject()).putString(id.client()).putLong(id.n());
+  }
+
+  static long of(long first, long second, long third) {
+    return Hashing.komihash5_0().hashLongLongLongToLong(first, second, third);
+  }
+}
