@@ -1,27 +1,35 @@
-# Replacing disks one at a time loses a board's history
+# Replacing disks one at a time lost a board's history
 
 ## How it showed
 
 After 21,000 small edits, each of three disks was wiped and awaited with `/readyz`. Every server then answered 410 for the earlier edits.
 
+A first fix copied the latest 32 MiB. It gave up after five refusals and at a restart, and neither a move nor a restarted server waited for it.
+
 ## Cause
 
-A replica that is far behind gets a snapshot. The history consists of records that point into the replica's own log, so a snapshot has none, and nothing copies it afterwards.
+A replica that is far behind gets a snapshot. The history consists of records that point into the replica's own log, so a snapshot has none. Installing one also drops the history that the replica had.
 
 ## Fix
 
-Once such a replica has joined its group, it reads the latest history from its peers, as a client would (`HistoryCopier`). It stores the whole events as dispensable records (`CopiedHistory`), and serves them to clients, to watchers and to the next replacement.
-A server with a new disk is not ready until that has ended, or 30 seconds have passed.
+Before it logs a snapshot, a replica records on its disk that it lacks history (`CopiedHistory`). Once it has joined its group, it copies all that any member keeps (`HistoryCopier`),
+as whole events in dispensable records. The copy is never given up. After a restart or another snapshot it goes on from its last edit. A replica that has replayed its own checkpoint copies too.
+
+Until the copy has ended:
+
+- the group removes no server that could supply it, unless that server is gone (`Group.holdLeavers`), and a server that is leaving still serves it;
+- a server that has just started is not ready, whether or not its disk is new;
+- the replica refuses a page that it lacks, where it used to say 410.
+
+An edit is skipped if every other member says that it lacks it. If one stays silent for 15 s, it is enough that a member which has finished its own copying lacks it, since that member has dropped it for want of room.
 
 ## Test
 
-`StateTransferTest.theHistoryOutlivesTheReplacementOfEveryDiskInTurn` and `SurvivorsTailTest.theHistoryBeforeAnAcceptedLossOutlivesItsSurvivor`.
+`HistoryCopyTest`, the two tests of history in `StateTransferTest`, and `SurvivorsTailTest.theHistoryBeforeAnAcceptedLossOutlivesItsSurvivor`.
 
 ## Cost
 
-Each snapshot is followed by up to 131,072 edits or about 32 MiB of history, for four boards at a time on a server. They take room in a second ledger of the log's history namespace.
+A snapshot is followed by all of the board's history, for four boards at a time on a server. A drain, and the readiness of a server that was far behind, take that much longer: at worst as long as it takes to copy the log's budget.
+The copies count against that budget, and push out the server's oldest history. While the only members with the history are down, the others stay unready, until those are back or have been replaced.
 
-## What is left
-
-Older edits are not copied. A copy is given up if the peers keep refusing, and a move does not wait for it before the next server leaves the roster.
-Nor is it resumed after a restart, so `StateTransferTest.theHistoryOutlivesReplacementsThatRestartAsTheyJoin` is expected to fail.
+The ledger of copies has a state. A member's status has one more flag, and there is a new request between servers.

@@ -11,6 +11,7 @@ public sealed interface Request
         Request.ReadCut,
         Request.Barrier,
         Request.History,
+        Request.HistoryCopy,
         Request.CreateBoard,
         Request.FoundCluster,
         Request.Referral,
@@ -61,6 +62,12 @@ public sealed interface Request
 
   /** Up to {@code limit} applied edits, from {@code after + 1} on. */
   record History(String board, long after, int limit) implements Request {}
+
+  /**
+   * A page that one replica asks of another, which serves it even while it is leaving. An empty
+   * page means that the other is still copying the history itself.
+   */
+  record HistoryCopy(int era, History page) implements Request {}
 
   /**
    * Creates a board.

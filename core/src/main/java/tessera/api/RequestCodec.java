@@ -22,7 +22,8 @@ public final class RequestCodec {
     COMMAND,
     ARCHIVAL,
     REFERRAL,
-    BATCH
+    BATCH,
+    HISTORY_COPY
   }
 
   private RequestCodec() {}
@@ -37,8 +38,9 @@ public final class RequestCodec {
     } else if (request instanceof Request.Barrier barrier) {
       out.choice(Kind.BARRIER).string(barrier.board());
     } else if (request instanceof Request.History history) {
-      out.choice(Kind.HISTORY).string(history.board());
-      out.number(history.after()).number(history.limit());
+      writeHistory(history, out.choice(Kind.HISTORY));
+    } else if (request instanceof Request.HistoryCopy copy) {
+      writeHistory(copy.page(), out.choice(Kind.HISTORY_COPY).number(copy.era()));
     } else if (request instanceof Request.CreateBoard create) {
       out.choice(Kind.CREATE_BOARD).string(create.board()).string(create.app());
       out.number(create.replicas()).string(create.affinity());
@@ -78,7 +80,8 @@ public final class RequestCodec {
               in.list(from -> new Request.Part(from.string(), from.bytes())));
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
-      case HISTORY -> new Request.History(in.string(), in.number(), in.int31());
+      case HISTORY -> readHistory(in);
+      case HISTORY_COPY -> new Request.HistoryCopy(in.int31(), readHistory(in));
       case CREATE_BOARD ->
           new Request.CreateBoard(
               in.string(),
@@ -96,6 +99,14 @@ public final class RequestCodec {
       case REFERRAL -> readReferral(in);
       case BATCH -> new Request.Batch(in.list(RequestCodec::readBatched));
     };
+  }
+
+  private static void writeHistory(Request.History history, Encoder out) {
+    out.string(history.board()).number(history.after()).number(history.limit());
+  }
+
+  private static Request.History readHistory(Decoder in) {
+    return new Request.History(in.string(), in.number(), in.int31());
   }
 
   private static Request readBatched(Decoder in) {

@@ -1,179 +1,152 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
-import tessera.app.StateHash;
+import tessera.base.ServerId;
 import tessera.board.history.CopiedHistory;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
 /**
- * Copies the latest part of a board's history from its peers, once a replica that was filled from a
- * snapshot has joined its group. Without that, the history would be gone when every replica has
- * been replaced.
+ * Copies all the history that a board's peers keep, once a replica that was filled from a snapshot
+ * has joined its group. Without that, the history would be gone when every replica has been
+ * replaced. A copy is never given up, and goes on after a restart where it had stopped.
  *
- * <p>It reads pages as a client does, for a few boards at a time, and gives up on a board whose
- * peers keep refusing.
+ * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  */
 public final class HistoryCopier {
-  /** Sends a request to any replica that can serve it, and answers exactly once. */
+  /** Sends a request to one replica, and answers exactly once. */
   public interface Sender {
-    void send(Request.History request, long deadlineNanos, Consumer<Answer> answer);
+    void send(
+        ServerId peer,
+        GroupId group,
+        Request.HistoryCopy request,
+        long deadlineNanos,
+        Consumer<Answer> answer);
   }
 
-  private static final int MAX_EDITS = 1 << 17;
-  private static final long MAX_BYTES = 32 << 20;
-  private static final int PAGE_EDITS = 1_024;
   private static final int MAX_BOARDS_AT_ONCE = 4;
-  private static final int MAX_FAILURES = 5;
-  private static final long PAGE_NANOS = SECONDS.toNanos(5);
+  private static final int MAX_PAGE_EDITS = 1_024;
+
+  /** This is long, so that a slow link is not asked twice. A failed peer ends the wait sooner. */
+  private static final long PAGE_NANOS = MINUTES.toNanos(2);
+
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
 
-  /** A server stays unready for at most so long, since no state depends on the history. */
-  private static final long AWAITED_NANOS = SECONDS.toNanos(30);
+  /** The wait after a failure doubles so many times. Then a silent peer may be passed over. */
+  private static final int PATIENT_FAILURES = 4;
 
+  private final ServerId self;
   private final Sender sender;
   private final Clock clock;
   private final Clock.Timer starter;
-  private final Clock.Timer patience;
-  private final Set<Board> waiting = new LinkedHashSet<>();
-  private final Map<GroupId, Copy> running = new LinkedHashMap<>();
-  private boolean isAwaited;
+  private final Map<GroupId, Copy> unfinished = new HashMap<>();
+  private final Queue<Copy> due = new ArrayDeque<>();
+  private int running;
   private Runnable listener = () -> {};
 
-  /** Create it before any listener of the table that asks whether it {@link #isAwaited}. */
-  public HistoryCopier(BoardTable boards, Sender sender, Clock clock) {
+  /** Create it before any listener of the table that asks whether it {@link #isBusy}. */
+  public HistoryCopier(ServerId self, BoardTable boards, Sender sender, Clock clock) {
+    this.self = self;
     this.sender = sender;
     this.clock = clock;
     this.starter = clock.timer(this::startSome);
-    this.patience = clock.timer(this::endWait);
     boards.addListener(this::onChanged);
-    boards.addCloseListener(group -> waiting.removeIf(board -> board.group().id().equals(group)));
+    boards.addCloseListener(unfinished::remove);
   }
 
-  /** Returns whether copies are under way that are still worth waiting for. */
-  public boolean isAwaited() {
-    return isAwaited;
+  public boolean isBusy() {
+    return !unfinished.isEmpty();
   }
 
-  /** The listener is called when {@link #isAwaited} has become false. */
+  /** The listener is called when a copy has ended. */
   public void setListener(Runnable listener) {
     this.listener = listener;
   }
 
   private void onChanged(Board board) {
-    Group.Status status = board.group().status();
-    boolean hasJoined = status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
-    if (hasJoined && board.lacksHistory()) {
-      if (waiting.isEmpty() && running.isEmpty()) {
-        isAwaited = true;
-        patience.setWithin(AWAITED_NANOS);
-      }
-      waiting.add(board);
-      starter.setWithin(0);
+    GroupId id = board.group().id();
+    if (board.copiedHistory().isUnfinished()
+        && board.group().status() != Group.Status.CATCHING_UP
+        && !unfinished.containsKey(id)) {
+      var copy = new Copy(board);
+      unfinished.put(id, copy);
+      enqueue(copy);
     }
+  }
+
+  private void enqueue(Copy copy) {
+    due.add(copy);
+    starter.setWithin(0);
   }
 
   private void startSome() {
-    while (running.size() < MAX_BOARDS_AT_ONCE && !waiting.isEmpty()) {
-      Board board = waiting.iterator().next();
-      waiting.remove(board);
-      if (board.lacksHistory() && board.canAnswer()) {
-        var copy = new Copy(board);
-        running.put(board.group().id(), copy);
-        copy.begin();
-      }
-    }
-    if (waiting.isEmpty() && running.isEmpty()) {
-      endWait();
+    while (running < MAX_BOARDS_AT_ONCE && !due.isEmpty()) {
+      running++;
+      due.remove().resume();
     }
   }
 
-  private void endWait() {
-    patience.cancel();
-    isAwaited = false;
-    listener.run();
-  }
-
-  /**
-   * The copying of one board's history, up to the edit that it had reached at the start. It counts
-   * edits by their ordinals, which have no gaps.
-   */
+  /** The copying of one board's history. It counts edits by their ordinals, which have no gaps. */
   private final class Copy {
     private final Board board;
-    private final long last;
-    private final StateHash hash;
     private final CopiedHistory store;
+
+    /** In the order in which they are asked. */
+    private final List<ServerId> peers = new ArrayList<>();
+
+    private int pageEdits = MAX_PAGE_EDITS;
     private int failures;
-    private long copiedBytes;
 
     Copy(Board board) {
       this.board = board;
-      this.last = board.jumps().ordinalOf(board.seq());
-      this.hash = board.hash();
-      this.store = board.beginCopyOfHistory();
+      this.store = board.copiedHistory();
     }
 
-    /** The last edit shows whether the peers have any history, and that it is this board's. */
-    void begin() {
-      long after = Math.max(0, last - MAX_EDITS);
-      if (after >= last) {
-        end();
-        return;
+    void resume() {
+      if (isCurrent()) {
+        copyAfter(store.last());
       }
-      // A jump may have changed the state since that edit.
-      boolean hasJumped = board.jumps().seqOf(last) != board.seq();
-      fetch(
-          last - 1,
-          1,
-          page -> {
-            if (!page.isEmpty() && (hasJumped || page.get(0).hash().equals(hash))) {
-              copyAfter(after);
-            } else {
-              end();
-            }
-            return true;
-          });
     }
 
     private void copyAfter(long after) {
-      if (after == last || copiedBytes > 2 * MAX_BYTES) {
-        end();
+      long wanted = Math.min(store.wanted(), board.jumps().ordinalOf(board.seq()));
+      if (after >= wanted) {
+        store.onFinished();
+        unfinished.remove(board.group().id());
+        makeWay();
+        listener.run();
         return;
       }
-      fetch(after, (int) Math.min(PAGE_EDITS, last - after), page -> onPage(after, page));
+      fetch(
+          after,
+          (int) Math.min(pageEdits, wanted - after),
+          page -> {
+            if (page.isEmpty()) {
+              search(after, wanted);
+            } else if (store.add(page)) {
+              failures = 0;
+              pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
+              copyAfter(after + page.size());
+            } else {
+              retryLater();
+            }
+          });
     }
 
-    private boolean onPage(long after, List<Event.Edit> page) {
-      if (page.isEmpty()) {
-        search(after, last);
-        return true;
-      }
-      long bytes = CopiedHistory.bytesOf(page);
-      long affordable = Math.max(1, MAX_BYTES * page.size() / bytes);
-      if (copiedBytes == 0 && last - after > affordable) {
-        copyAfter(last - affordable);
-      } else if (store.add(page)) {
-        copiedBytes += bytes;
-        copyAfter(after + page.size());
-      } else {
-        return false;
-      }
-      return true;
-    }
-
-    /** Goes on from the earliest point between these at which a peer's history is kept. */
+    /** Goes on from a point between these at which the peers' history begins. */
     private void search(long gone, long kept) {
       if (kept - gone <= 1) {
         copyAfter(kept);
@@ -183,46 +156,93 @@ public final class HistoryCopier {
       fetch(
           middle,
           1,
-          page -> {
-            search(page.isEmpty() ? middle : gone, page.isEmpty() ? kept : middle);
-            return true;
-          });
+          page -> search(page.isEmpty() ? middle : gone, page.isEmpty() ? kept : middle));
     }
 
-    /** Passes on an empty page if no peer has it. It is read again if the taker returns false. */
-    private void fetch(long after, int count, Predicate<List<Event.Edit>> taker) {
-      long firstSeq = board.jumps().seqOf(after + 1);
-      sender.send(
-          new Request.History(board.name(), firstSeq - 1, count),
-          clock.nanos() + PAGE_NANOS,
-          answer -> {
-            List<Event.Edit> page =
-                answer instanceof Answer.Edits edits ? edits.events() : List.of();
-            boolean isAnswered = !page.isEmpty() || answer instanceof Answer.Invalid;
-            if (!isCurrent() || (!page.isEmpty() && page.get(0).seq() != firstSeq)) {
-              end();
-            } else if (!isAnswered || !taker.test(page)) {
-              retry(() -> fetch(after, count, taker));
-            }
-          });
-    }
-
-    private void retry(Runnable again) {
-      if (++failures > MAX_FAILURES) {
-        end();
-      } else {
-        clock.timer(again).setWithin(RETRY_NANOS);
+    private void fetch(long after, int count, Consumer<List<Event.Edit>> taker) {
+      // The roster may change between two pages. The sequencer comes last, as it is the busiest.
+      List<ServerId> roster = board.group().roster().servers();
+      peers.retainAll(roster);
+      for (ServerId server : roster) {
+        if (!server.equals(self) && !peers.contains(server)) {
+          peers.add(server.equals(board.group().sequencer()) ? peers.size() : 0, server);
+        }
       }
+      var page = new Request.History(board.name(), board.jumps().seqOf(after + 1) - 1, count);
+      new Inquiry(new Request.HistoryCopy(board.group().roster().era(), page), taker).askNext();
     }
 
-    /** It is not once the replica has been erased, or has installed another snapshot. */
+    /** Returns false, and ends this attempt, if the replica was erased or its state is in doubt. */
     private boolean isCurrent() {
-      return equals(running.get(board.group().id())) && !board.lacksHistory() && !board.isClosed();
+      if (!equals(unfinished.get(board.group().id()))) {
+        makeWay();
+      } else if (!board.canAnswer()) {
+        retryLater();
+      } else {
+        return true;
+      }
+      return false;
     }
 
-    private void end() {
-      running.remove(board.group().id(), this);
+    private void retryLater() {
+      clock.timer(() -> enqueue(this)).setWithin(RETRY_NANOS << failures);
+      failures = Math.min(failures + 1, PATIENT_FAILURES);
+      pageEdits = Math.max(pageEdits / 4, 1);
+      makeWay();
+    }
+
+    private void makeWay() {
+      running--;
       starter.setWithin(0);
+    }
+
+    /**
+     * Asks one peer after another for a page. The taker gets an empty one if the page is gone,
+     * which drops all that was copied before it. A silent peer may hold the only copy, so it is
+     * passed over only after a while, and only if a peer that has finished its own copying lacks
+     * the page too.
+     */
+    private final class Inquiry {
+      private final Request.HistoryCopy request;
+      private final Consumer<List<Event.Edit>> taker;
+      private int asked;
+      private boolean isAnySilent;
+      private boolean isDiscarded;
+
+      Inquiry(Request.HistoryCopy request, Consumer<List<Event.Edit>> taker) {
+        this.request = request;
+        this.taker = taker;
+      }
+
+      void askNext() {
+        if (asked < peers.size()) {
+          long deadlineNanos = clock.nanos() + PAGE_NANOS;
+          sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
+        } else if (!isAnySilent || (isDiscarded && failures == PATIENT_FAILURES)) {
+          taker.accept(List.of());
+        } else {
+          retryLater();
+        }
+      }
+
+      private void onAnswer(Answer answer) {
+        if (!isCurrent()) {
+          return;
+        }
+        if (answer instanceof Answer.Edits edits && !edits.events().isEmpty()) {
+          peers.add(0, peers.remove(asked));
+          taker.accept(edits.events());
+          return;
+        }
+        if (answer instanceof Answer.Invalid invalid
+            && invalid.reason() == Answer.Invalid.Reason.GONE) {
+          isDiscarded = true;
+        } else if (!(answer instanceof Answer.Edits)) {
+          isAnySilent = true;
+        }
+        asked++;
+        askNext();
+      }
     }
   }
 }

@@ -152,21 +152,31 @@ final class ReadHandler {
    * one is available. An empty page means the end, and is never given without one.
    */
   void history(Request.History request, Consumer<Answer> answer) {
+    history(request, BoardRefusals.stillCopying(), answer);
+  }
+
+  void shareHistory(Request.History request, Consumer<Answer> answer) {
+    history(request, new Answer.Edits(List.of()), answer);
+  }
+
+  private void history(Request.History request, Answer ifNotCopied, Consumer<Answer> answer) {
     if (!admit(answer)) {
       return;
     }
     long id = lastId;
     if (editsAfter(history.jumps().skipGapsAfter(request.after())) >= request.limit()
         || board.isStalled()) {
-      readPage(id, request, false);
+      readPage(id, request, ifNotCopied, false);
     } else {
       board
           .group()
-          .afterBarrier(() -> readPage(id, request, true), () -> readPage(id, request, false));
+          .afterBarrier(
+              () -> readPage(id, request, ifNotCopied, true),
+              () -> readPage(id, request, ifNotCopied, false));
     }
   }
 
-  private void readPage(long id, Request.History request, boolean current) {
+  private void readPage(long id, Request.History request, Answer ifNotCopied, boolean current) {
     boolean canAnswer = board.canAnswer();
     long after = history.jumps().skipGapsAfter(request.after());
     long count = Math.min(request.limit(), editsAfter(after));
@@ -179,6 +189,7 @@ final class ReadHandler {
     } else if (history.isCrowded()) {
       refusePage(id);
     } else {
+      boolean wasCopying = history.copied().isUnfinished();
       long deadlineNanos = clock.nanos() + HISTORY_PATIENCE_NANOS;
       history.read(
           board.name(),
@@ -193,8 +204,11 @@ final class ReadHandler {
           events -> {
             if (!board.canAnswer()) {
               finish(id, board.refusal());
+            } else if (!events.isEmpty()) {
+              finish(id, new Answer.Edits(events));
             } else {
-              finish(id, events.isEmpty() ? gone(request) : new Answer.Edits(events));
+              finish(
+                  id, wasCopying || history.copied().isUnfinished() ? ifNotCopied : gone(request));
             }
           });
     }

@@ -24,9 +24,11 @@ import tessera.group.replica.ReplicaManager;
  * <p>A server with a new disk must also see the copies made good that the old disk may have held,
  * and the directory's rosters do not show them all. It waits for the boards that are moving to it,
  * which may have admitted it already, and for those that an accepted loss has left with too few
- * copies. It also waits for the latest history of its boards. Once it has been ready it no longer
- * does, or one board could take a whole fleet out of its load balancer. Any other disk may be old
- * or damaged, so its server waits for such a board if it has held a copy of it.
+ * copies. Once it has been ready it no longer does, or one board could take a whole fleet out of
+ * its load balancer. Any other disk may be old or damaged, so its server waits for such a board if
+ * it has held a copy of it.
+ *
+ * <p>After each start, a server also waits for the history that its snapshots lacked.
  *
  * <p>The sets are updated at each change, so that a probe or a scrape never visits every replica.
  */
@@ -39,6 +41,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private final BoardTable boards;
   private final HistoryCopier historyCopier;
   private final Set<GroupId> lagging = new HashSet<>();
+  private boolean hasCopiedHistory;
 
   Readiness(
       ServerId self,
@@ -62,7 +65,10 @@ final class Readiness implements DirectoryMirror.Listener {
   }
 
   boolean hasCaughtUp() {
-    return registration.hasJoined() && lagging.isEmpty() && !identity.isDiskNew();
+    return registration.hasJoined()
+        && lagging.isEmpty()
+        && !identity.isDiskNew()
+        && (hasCopiedHistory || !historyCopier.isBusy());
   }
 
   @Override
@@ -94,12 +100,11 @@ final class Readiness implements DirectoryMirror.Listener {
   }
 
   private void noteIfFilled() {
-    if (identity.isDiskNew()
-        && lagging.isEmpty()
-        && !historyCopier.isAwaited()
-        && registration.hasJoined()
-        && !mirror.directory().isRecovering()) {
-      identity.onDiskFilled();
+    if (lagging.isEmpty() && !historyCopier.isBusy() && registration.hasJoined()) {
+      hasCopiedHistory = true;
+      if (identity.isDiskNew() && !mirror.directory().isRecovering()) {
+        identity.onDiskFilled();
+      }
     }
   }
 

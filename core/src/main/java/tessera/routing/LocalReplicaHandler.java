@@ -44,7 +44,9 @@ final class LocalReplicaHandler {
     String displacedName = serverHandler.displacedNameOf(group);
     String name = displacedName != null ? displacedName : board.name();
     Answer refusal = refusalBy(board, request);
-    if (refusal != null) {
+    if (request instanceof Request.HistoryCopy copy) {
+      board.shareHistory(copy, answer);
+    } else if (refusal != null) {
       reply.accept(new Reply(refusal, null));
     } else if (board.isCreated() && !isFor(name, request)) {
       // A client's rights were checked by name, so an old route must not lead it to another board.

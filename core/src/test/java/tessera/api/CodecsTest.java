@@ -60,6 +60,7 @@ class CodecsTest {
             new Request.Read("north", OptionalLong.empty()),
             new Request.Barrier("north"),
             new Request.History("north", 4, 100),
+            new Request.HistoryCopy(2, new Request.History("north", 4, 100)),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
             new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 7),

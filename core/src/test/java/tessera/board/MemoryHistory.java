@@ -117,18 +117,16 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public boolean wasDamaged() {
-    throw new UnsupportedOperationException();
+    return false;
   }
 
   @Override
   public byte @Nullable [] state() {
-    throw new UnsupportedOperationException();
+    return null;
   }
 
   @Override
-  public void putState(byte[] state) {
-    throw new UnsupportedOperationException();
-  }
+  public void putState(byte[] state) {}
 
   @Override
   public void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter) {

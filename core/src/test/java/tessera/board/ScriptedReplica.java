@@ -289,6 +289,9 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public void holdLeavers(boolean isHeld) {}
+
+  @Override
   public void vouch() {
     throw new UnsupportedOperationException();
   }

@@ -6,7 +6,7 @@ import tessera.api.Event;
 import tessera.api.EventCodec;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.group.api.GroupId;
+import tessera.group.api.Group;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
@@ -14,25 +14,60 @@ import tessera.log.Log;
  * The edits that a replica has copied from its peers' histories, because it got their effect in a
  * snapshot. It lacks their messages, so each record is a whole event, at the index of its ordinal.
  * Like the rest of the history, they are kept for as long as the disk has room.
+ *
+ * <p>While the copy is unfinished, the ledger's state is the ordinal up to which edits are wanted,
+ * and the group lets no server leave that could still supply them.
  */
 public final class CopiedHistory {
+  /** Is wanted until the snapshot that is being installed has been read. */
+  static final long ALL = Long.MAX_VALUE;
+
   /** The most that an event takes beside its operations, unless it has unusually long names. */
   private static final int ENVELOPE_BYTES = 128;
 
   private final Log log;
+  private final Group group;
   private final SeqJumps jumps;
-  private final int number;
+  private long wanted;
 
-  CopiedHistory(Log log, GroupId group, SeqJumps jumps) {
+  CopiedHistory(Log log, Group group, SeqJumps jumps) {
     this.jumps = jumps;
     this.log = log;
-    // Group numbers are not negative, so no group's own records have this ledger.
-    this.number = ~group.number();
+    this.group = group;
+    byte[] state = ledger().state();
+    if (state != null || ledger().wasDamaged()) {
+      setWanted(state == null ? ALL : new Decoder(state).number());
+    }
   }
 
-  /** Estimates the space that these events take. */
-  public static long bytesOf(List<Event.Edit> events) {
-    return events.stream().mapToLong(event -> ENVELOPE_BYTES + event.opsJson().length).sum();
+  public boolean isUnfinished() {
+    return wanted > 0;
+  }
+
+  /** Returns the ordinal of the last edit that is to be copied, or 0. */
+  public long wanted() {
+    return wanted;
+  }
+
+  /** Returns the ordinal of the last edit that has been copied, or 0. */
+  public long last() {
+    return ledger().lastIndex();
+  }
+
+  void want(long ordinal) {
+    if (ordinal != wanted) {
+      ledger().putState(new Encoder().number(ordinal).toBytes());
+      setWanted(ordinal);
+    }
+  }
+
+  public void onFinished() {
+    want(0);
+  }
+
+  private void setWanted(long ordinal) {
+    wanted = ordinal;
+    group.holdLeavers(isUnfinished());
   }
 
   /** Adds later edits, and returns whether the log had room. A gap drops the earlier ones. */
@@ -50,8 +85,9 @@ public final class CopiedHistory {
   }
 
   public void erase() {
-    if (ledger().lastIndex() > 0) {
+    if (last() > 0 || ledger().state() != null || ledger().wasDamaged()) {
       ledger().erase();
+      setWanted(0);
     }
   }
 
@@ -74,6 +110,7 @@ public final class CopiedHistory {
   }
 
   private Ledger ledger() {
-    return log.ledger(Log.Namespace.HISTORY, number);
+    // Group numbers are not negative, so no group's own records have this ledger.
+    return log.ledger(Log.Namespace.HISTORY, ~group.id().number());
   }
 }

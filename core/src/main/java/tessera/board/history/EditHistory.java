@@ -45,7 +45,7 @@ public final class EditHistory {
     this.group = group;
     this.log = log;
     this.counters = counters;
-    this.copied = new CopiedHistory(log, group.id(), jumps);
+    this.copied = new CopiedHistory(log, group, jumps);
     this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
   }
 
@@ -116,12 +116,24 @@ public final class EditHistory {
     new SeqJumps().restore(in, format);
   }
 
+  /** Records, before a peer's snapshot is logged, that the edits in it are to be copied. */
+  public void onMessagesSkipped() {
+    copied.want(CopiedHistory.ALL);
+  }
+
   /**
-   * Is called when the replica starts from a snapshot. Batches from before the restart are kept if
-   * they lead up to it.
+   * Is called after {@link #restore}. At a start, batches from before it are kept if they lead up
+   * to the snapshot.
+   *
+   * @param seq the last edit that peers may have to supply, or 0 for none
+   * @param hadPast whether the snapshot replaces a state. The history then refers to messages that
+   *     the group has dropped, and may have diverged
    */
-  public void onStarted() {
-    if (batches.lastIndex() < fullBatches) {
+  public void onRestored(long seq, boolean hadPast) {
+    if (hadPast || copied.wanted() == CopiedHistory.ALL) {
+      copied.want(jumps.ordinalOf(seq));
+    }
+    if (hadPast || batches.lastIndex() < fullBatches) {
       erase();
     } else if (batches.lastIndex() == fullBatches) {
       verifyLast(lastBatchChecksum);

@@ -80,6 +80,11 @@ public final class BoardRefusals {
     return catchingUp("is being deleted", LATER_MILLIS);
   }
 
+  /** Only a replica that has copied all that its peers keep can say that an edit is gone. */
+  public static Answer stillCopying() {
+    return catchingUp("is still copying the board's history", LATER_MILLIS);
+  }
+
   public static Answer unknownAge() {
     return catchingUp("hears too few clocks to tell whether the edit has expired", LATER_MILLIS);
   }

@@ -16,7 +16,6 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
@@ -174,9 +173,6 @@ final class StateTransferTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica that restarts does not resume its copy of the history",
-      withExceptions = AssertionError.class)
   void theHistoryOutlivesReplacementsThatRestartAsTheyJoin() {
     begin(THREE.withSmallSettings());
     confirmManyVia(D, 2 * GroupSettings.small().longestTail() + 50);

@@ -79,8 +79,8 @@ public interface Application {
   void restore(byte[] snapshot);
 
   /**
-   * Is called just before the {@link #restore} of a peer's snapshot, whose messages this replica
-   * has not logged. It is not called for the replica's own checkpoint.
+   * Is called before a peer's snapshot is logged and {@linkplain #restore restored}. This replica
+   * has not logged its messages. It is not called for the replica's own checkpoint.
    */
   default void onMessagesSkipped() {}
 

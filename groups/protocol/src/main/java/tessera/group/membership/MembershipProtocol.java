@@ -160,7 +160,8 @@ public final class MembershipProtocol implements MembershipPhase.Next {
             logged.view().number(),
             hardState.asVoter(logged.hasMessages()),
             peers.reachability(),
-            components.priority().isAwaited() && !(activity.isSatisfied() && isInstalled(start))));
+            components.priority().isAwaited() && !(activity.isSatisfied() && isInstalled(start)),
+            reconfiguration.holdsLeavers()));
   }
 
   private boolean isInstalled(LogEntry.@Nullable ViewStart start) {

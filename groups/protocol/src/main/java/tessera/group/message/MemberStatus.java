@@ -22,6 +22,7 @@ import tessera.group.api.View;
  * @param lastView the view of the replica's last entry
  * @param isHighPriority whether the replica needs a view with high priority, because a request is
  *     waiting for it
+ * @param holdsLeavers see {@link tessera.group.api.Group#holdLeavers}
  */
 public record MemberStatus(
     Configuration configuration,
@@ -33,7 +34,8 @@ public record MemberStatus(
     long lastView,
     QuorumRule.Voter voter,
     QuorumReachability reachability,
-    boolean isHighPriority)
+    boolean isHighPriority,
+    boolean holdsLeavers)
     implements GroupMessage {
   static final int TAG = 0;
 
@@ -119,7 +121,8 @@ public record MemberStatus(
       long lastView,
       QuorumRule.Voter voter,
       QuorumReachability reachability,
-      boolean isHighPriority)
+      boolean isHighPriority,
+      boolean holdsLeavers)
       implements GroupMessage {
     static final int TAG = 21;
 
@@ -131,6 +134,7 @@ public record MemberStatus(
           in.number(),
           QuorumRule.Voter.read(in),
           in.choice(REACHABILITIES),
+          in.flag(),
           in.flag());
     }
 
@@ -145,14 +149,15 @@ public record MemberStatus(
           lastView,
           voter,
           reachability,
-          isHighPriority);
+          isHighPriority,
+          holdsLeavers);
     }
 
     @Override
     public void write(Encoder out) {
       voter.write(
           out.number(TAG).number(promise).choice(activity).number(workingView).number(lastView));
-      out.choice(reachability).flag(isHighPriority);
+      out.choice(reachability).flag(isHighPriority).flag(holdsLeavers);
     }
   }
 
@@ -174,6 +179,7 @@ public record MemberStatus(
         in.number(),
         QuorumRule.Voter.read(in),
         in.choice(REACHABILITIES),
+        in.flag(),
         in.flag());
   }
 
@@ -200,6 +206,7 @@ public record MemberStatus(
         lastView,
         new QuorumRule.Voter(LogTrust.NONE, true, Standing.UNKNOWN),
         QuorumReachability.NO_MAJORITY,
+        false,
         false);
   }
 
@@ -209,7 +216,14 @@ public record MemberStatus(
 
   public Update asUpdate() {
     return new Update(
-        promise, activity, workingView, lastView, voter, reachability, isHighPriority);
+        promise,
+        activity,
+        workingView,
+        lastView,
+        voter,
+        reachability,
+        isHighPriority,
+        holdsLeavers);
   }
 
   @Override
@@ -226,6 +240,6 @@ public record MemberStatus(
       admissions.write(out);
     }
     voter.write(out.number(lastView));
-    out.choice(reachability).flag(isHighPriority);
+    out.choice(reachability).flag(isHighPriority).flag(holdsLeavers);
   }
 }

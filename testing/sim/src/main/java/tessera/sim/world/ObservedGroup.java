@@ -47,6 +47,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public void holdLeavers(boolean isHeld) {
+    group.holdLeavers(isHeld);
+  }
+
+  @Override
   public void vouch() {
     group.vouch();
   }

@@ -1,0 +1,156 @@
+package tessera.group;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.sim.world.SimulatedServer;
+
+/** Tests that a replica which is filled from a snapshot gets the whole history from its peers. */
+final class HistoryCopyTest extends GroupScenario {
+  /** The history takes two seconds at this rate, and the snapshot a fraction of one. */
+  private static final int NARROW_BYTES_PER_SECOND = 20_000;
+
+  @Test
+  void aCopyGoesOnAfterItsPeersHaveLongBeenOutOfReach() {
+    beginWithAHistory();
+    refillSlowly(F);
+    network.partition(List.of(F));
+    fleet.runFor(ofMinutes(1));
+    assertThat(fleet.server(F).service().isReady()).isFalse();
+
+    recover();
+    fleet.runFor(ofSeconds(20));
+    assertHasAllHistory(F);
+  }
+
+  @Test
+  void replicasThatAreStillCopyingDoNotSayThatAnEditIsGone() {
+    beginWithAHistory();
+    fallBehind(E);
+    fleet.restart(E);
+    network.narrow(E, NARROW_BYTES_PER_SECOND);
+    awaitSnapshot(E);
+    fleet.crash(D, F);
+
+    var request = fleet.planner("ines").via(E).withAttempts(1).history(board, 30, 1);
+
+    assertThat(answerTo(request)).isInstanceOf(Answer.Refused.class);
+    recover();
+  }
+
+  @Test
+  void aRestartedServerIsReadyOnlyWithTheHistoryThatItsSnapshotLacked() {
+    beginWithAHistory();
+    fallBehind(F);
+    network.narrow(F, NARROW_BYTES_PER_SECOND);
+    fleet.restart(F);
+    awaitSnapshot(F);
+
+    fleet.runUntil(() -> fleet.server(F).service().isReady());
+
+    assertHasAllHistory(F);
+  }
+
+  @Test
+  void aServerLeavesOnlyOnceTheNewcomerHasTheHistory() {
+    beginWithAHistory();
+    SimulatedServer newcomer = fleet.addServer();
+    fleet.runUntil(() -> newcomer.service().isReady());
+    network.narrow(G, NARROW_BYTES_PER_SECOND);
+
+    fleet.order(new Command.Drain(D), A, 1);
+    fleet.runUntil(() -> !board.roster().contains(D));
+
+    assertThat(count(G, SNAPSHOTS_INSTALLED)).isPositive();
+    assertHasAllHistory(G);
+  }
+
+  @Test
+  void aServerThatIsGoneIsRemovedThoughTheNewcomerIsStillCopying() {
+    beginWithAHistory();
+    SimulatedServer newcomer = fleet.addServer();
+    fleet.runUntil(() -> newcomer.service().isReady());
+    fleet.crash(D);
+    fleet.runFor(ofSeconds(20));
+    network.narrow(G, NARROW_BYTES_PER_SECOND);
+
+    fleet.order(new Command.Drain(D), A, 1);
+    fleet.runUntil(() -> !board.roster().contains(D));
+
+    assertThat(readAlone(G, board.seq() - 1)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aRebuiltReplicaCopiesAHistoryOfAnySize() {
+    begin(THREE);
+    confirmVia(D, book("c", "B1", 0, 5));
+    var notes = IntStream.range(0, 60).mapToObj(i -> annotate("c", 4_000)).toArray(String[]::new);
+    for (int edit = 0; edit < 150; edit++) {
+      confirmVia(D, notes);
+    }
+
+    board.on(F).replica().tamper();
+    confirmVia(D);
+    awaitSnapshot(F);
+    fleet.runFor(ofSeconds(10));
+
+    assertHasAllHistory(F);
+  }
+
+  private void beginWithAHistory() {
+    begin(THREE.withSmallSettings());
+    for (int edit = 0; edit < 40; edit++) {
+      confirmVia(D, book("c", "B1", 0, 5), annotate("c", 700), cancel("c"));
+    }
+    fleet.runFor(ofSeconds(1));
+  }
+
+  private void fallBehind(ServerId server) {
+    fleet.crash(server);
+    confirmManyVia(D, 30);
+    fleet.runFor(ofSeconds(1));
+  }
+
+  private void refillSlowly(ServerId server) {
+    fleet.wipe(server);
+    network.narrow(server, NARROW_BYTES_PER_SECOND);
+    fleet.restart(server);
+    awaitSnapshot(server);
+  }
+
+  private void awaitSnapshot(ServerId server) {
+    runUntilNext(server, SNAPSHOTS_INSTALLED);
+    fleet.runUntil(() -> board.on(server).status() == Group.Status.MEMBER);
+  }
+
+  private void assertHasAllHistory(ServerId server) {
+    for (long after = 0; after < board.seq(); ) {
+      Answer answer = readAlone(server, after);
+      assertThat(answer).as("after %d", after).isInstanceOf(Answer.Edits.class);
+      after += ((Answer.Edits) answer).events().size();
+    }
+  }
+
+  /** The server is cut off, so that it can neither go on copying nor forward the request. */
+  private Answer readAlone(ServerId server, long after) {
+    network.partition(List.of(server));
+    return answerTo(fleet.planner("ines").via(server).withAttempts(1).history(board, after, 10));
+  }
+}
