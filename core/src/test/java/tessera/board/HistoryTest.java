@@ -105,6 +105,8 @@ class HistoryTest {
     replica.become(Status.MEMBER);
     replica.ask(replica.edit(1, "1"));
 
+    assertThat(history(0)).isEqualTo("catching_up");
+    replica.board.copiedHistory().onFinished();
     assertThat(history(0)).isEqualTo("gone");
     var page = (Answer.Edits) replica.ask(new Request.History("north", 1, 10));
     assertThat(page.events()).extracting(Event.Edit::hash).containsExactly(replica.board.hash());
