@@ -102,7 +102,7 @@ final class HistoryCopyTest extends GroupScenario {
     begin(THREE);
     confirmVia(D, book("c", "B1", 0, 5));
     var notes = IntStream.range(0, 60).mapToObj(i -> annotate("c", 4_000)).toArray(String[]::new);
-    for (int edit = 0; edit < 150; edit++) {
+    for (int edit = 0; edit < 200; edit++) {
       confirmVia(D, notes);
     }
 
