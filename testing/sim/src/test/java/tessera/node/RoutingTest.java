@@ -1,6 +1,10 @@
 package tessera.node;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -229,17 +233,18 @@ class RoutingTest {
 
   @Test
   void historyThatOneMemberLacksComesFromAnother() {
-    var small = SimulatedFleet.withSeed(2, FleetLayout.of(3).withSmallSettings());
+    var small = SimulatedFleet.withSeed(2, FleetLayout.of(5).withSmallSettings());
     var south = small.createBoard("south", A, B, C);
-    small.wipe(C);
-    // These are enough for a snapshot, and few enough for the others' small logs to keep.
-    for (int i = 0; i < 50; i++) {
+    var busy = small.createBoard("busy", C, D, E);
+    for (int i = 0; i < 20; i++) {
       small.runUntil(small.planner("omar").submit(south)::isConfirmed);
     }
-    small.restart(C);
-    small.runUntil(() -> south.hasView(A, B, C) && south.isCaughtUp());
-    small.restart(C); // Before it has copied the history.
-    small.runUntil(() -> south.isCaughtUp() && small.server(C).service().isReady());
+    // These push the first board's history out of C's small log.
+    for (int i = 0; i < 100; i++) {
+      var ops = new String[] {book("c", "B1", 0, 5), annotate("c", 3_000), cancel("c")};
+      small.runUntil(small.planner("omar").submit(busy, ops)::isConfirmed);
+    }
+    small.runFor(ofSeconds(2));
 
     Submission history = small.planner("omar").via(C).withAttempts(1).history(south, 0, 2);
     long forwarded = small.server(C).metric("requests_forwarded_total");
