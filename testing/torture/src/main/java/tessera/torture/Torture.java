@@ -49,6 +49,11 @@ public final class Torture implements Callable<Integer> {
       description = "Play only this episode, at least once. May be repeated.")
   List<String> only = new ArrayList<>();
 
+  @Option(
+      names = "--harsh",
+      description = "Begin with returning servers, full disks, small heaps and narrow links.")
+  boolean harsh;
+
   @Option(names = "--subnet", description = "Servers listen on SUBNET.1 and up (${DEFAULT-VALUE}).")
   String subnet = "127.0.8";
 
@@ -110,7 +115,11 @@ public final class Torture implements Callable<Integer> {
         nemesis.awaitCluster();
         load.start();
         nemesis.play(
-            options.seconds, episodes, only, episode -> showProgress(recorder, load, episode));
+            options.seconds,
+            episodes,
+            only,
+            harsh,
+            episode -> showProgress(recorder, load, episode));
         showProgress(recorder, load, "settling and reading back");
         load.finish();
         nemesis.checkForCrashes();

@@ -41,6 +41,9 @@ final class AppendHistory {
   /** By board, the {@code seq} of each edit that it holds. */
   private final Map<String, Map<Long, Long>> applied = new TreeMap<>();
 
+  /** By its {@code n}, the client library that reported an edit as confirmed. */
+  private final Map<Long, String> libraries = new HashMap<>();
+
   /** By board, when the {@code accept-loss} that erased it was sent. */
   private final Map<String, Long> erasureOrdered = new HashMap<>();
 
@@ -61,6 +64,9 @@ final class AppendHistory {
                 Json.number(step.request(), "n"), n -> new Edit(n, boards, new ArrayList<>()))
             .attempts
             .add(step.exchange());
+        if (step.request().has("library") && step.exchange().is("confirmed")) {
+          history.libraries.put(Json.number(step.request(), "n"), step.exchange().server());
+        }
       } else if (step.action() == Action.MAKE && step.exchange().is("ok")) {
         made.add(step.board());
       } else if (step.action() == Action.COMMAND && wasSalvaged(steps, step.board())) {
@@ -73,10 +79,13 @@ final class AppendHistory {
       var served = last.stream().filter(read -> read.is("ok")).toList();
       if (!served.isEmpty()) {
         history.checkList(board, served);
-        history.checkSurvival(
-            board,
-            served.get(served.size() - 1),
-            losses.stream().filter(loss -> loss.board().equals(board)).toList());
+        var lastRead = served.get(served.size() - 1);
+        var itsLosses = losses.stream().filter(loss -> loss.board().equals(board)).toList();
+        history.checkSurvival(board, lastRead, itsLosses);
+        history.checkLibraryOrder(board, listOf(lastRead));
+        steps.stream()
+            .filter(step -> step.action() == Action.SHOWN && step.board().equals(board))
+            .forEach(step -> history.checkShown(step, listOf(lastRead), !itsLosses.isEmpty()));
       }
     }
     history.edits.values().forEach(history::checkEdit);
@@ -102,13 +111,7 @@ final class AppendHistory {
   private void checkList(String board, List<Exchange> reads) {
     var list = listOf(reads.get(reads.size() - 1));
     for (var read : reads) {
-      var shown = listOf(read);
-      findings.require(
-          promise,
-          shown.size() <= list.size() && shown.equals(list.subList(0, shown.size())),
-          "%s has two histories: %s",
-          board,
-          read);
+      requirePrefix(board, read, list);
     }
     var seqs = new HashMap<Long, Long>();
     applied.put(board, seqs);
@@ -126,6 +129,53 @@ final class AppendHistory {
           board,
           n,
           edit);
+    }
+  }
+
+  private void requirePrefix(String board, Exchange read, List<Long> list) {
+    var shown = listOf(read);
+    findings.require(
+        promise,
+        shown.size() <= list.size() && shown.equals(list.subList(0, shown.size())),
+        "%s has two histories: %s",
+        board,
+        read);
+  }
+
+  /** What was shown before an accepted loss may have lost edits, and no lost edit is owed. */
+  private void checkShown(Step step, List<Long> list, boolean hadLoss) {
+    var read = step.exchange();
+    long seq = Json.number(read.answer(), "seq");
+    if (!hadLoss || seq >= FIRST_SEQ_AFTER_LOSS) {
+      requirePrefix(step.board(), read, list);
+    }
+    long owed = Json.number(step.request(), "owed");
+    findings.require(
+        promise,
+        (listOf(read).contains(owed) || !list.contains(owed))
+            && seq >= Json.number(step.request(), "atLeast"),
+        "%s is shown older than %s allows: %s",
+        step.board(),
+        step.request(),
+        read);
+    findings.require(
+        promise, Json.number(read.answer(), "mismatches") <= 0, "a copy had diverged: %s", read);
+  }
+
+  /** A library applies its edits in the order of their submission, which is that of {@code n}. */
+  private void checkLibraryOrder(String board, List<Long> list) {
+    var latest = new HashMap<String, Long>();
+    for (long n : list) {
+      String library = libraries.get(n);
+      if (library != null) {
+        findings.require(
+            promise,
+            latest.merge(library, n, Math::max) == n,
+            "on %s, edit %s of %s was overtaken",
+            board,
+            n,
+            library);
+      }
     }
   }
 

@@ -64,7 +64,7 @@ final class Experiments {
               step.request(),
               answer);
       case STATUS -> checkStatus(step, promise, findings);
-      case MAKE, EDIT, READ, COMMAND -> {}
+      case MAKE, EDIT, READ, SHOWN, COMMAND -> {}
     }
     if (answer.is("ok") && List.of(Action.READ, Action.LAST_READ).contains(step.action())) {
       String name = Json.text(answer.answer().path("state"), "name");

@@ -140,15 +140,7 @@ final class AcceptLoss {
 
       long from = recorder.now();
       side.destroy("s5", "s6", "s7");
-      for (var replica : held.answer().path("replicas")) {
-        recorder.write(
-            new Entry.Loss(
-                side.experiment,
-                Json.text(replica, "board"),
-                Json.number(replica, "seq"),
-                survivorKilledAt,
-                recorder.now()));
-      }
+      recordLosses(side, held, survivorKilledAt, recorder);
       side.start("s3");
       side.start("s5");
       Thread.sleep(PHASE_MS);
@@ -200,8 +192,22 @@ final class AcceptLoss {
     }
   }
 
-  private static void sendWithRetries(
-      SideCluster side, String through, String board, String... lost) throws InterruptedException {
+  /** Records that the boards in a survivor's {@code /v1/replicas} may lose their later edits. */
+  static void recordLosses(
+      SideCluster side, Exchange held, long survivorKilledAt, Recorder recorder) {
+    for (var replica : held.answer().path("replicas")) {
+      recorder.write(
+          new Entry.Loss(
+              side.experiment,
+              Json.text(replica, "board"),
+              Json.number(replica, "seq"),
+              survivorKilledAt,
+              recorder.now()));
+    }
+  }
+
+  static void sendWithRetries(SideCluster side, String through, String board, String... lost)
+      throws InterruptedException {
     side.require(
         "accept-loss on " + board, () -> command(side, Action.COMMAND, through, board, true, lost));
   }

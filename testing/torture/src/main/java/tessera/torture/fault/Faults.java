@@ -172,6 +172,12 @@ final class Faults {
     return drop(Fault.LOSS, receivers, List.of(), List.of(new Rule(all, receivers, percent)));
   }
 
+  Ongoing narrow(List<Server> receivers, int kibPerSecond)
+      throws IOException, InterruptedException {
+    return drop(
+        Fault.LOSS, receivers, List.of(), List.of(Rule.above(kibPerSecond, all, receivers)));
+  }
+
   private Ongoing drop(
       String kind, List<Server> affected, List<List<String>> sides, List<Rule> rules)
       throws IOException, InterruptedException {

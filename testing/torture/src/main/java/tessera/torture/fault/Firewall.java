@@ -10,8 +10,19 @@ import java.util.stream.Collectors;
  * process's own. Clients use TCP, and so keep reaching every side of a partition.
  */
 public final class Firewall implements AutoCloseable {
-  /** Drops a share of what some servers send to others. */
-  record Rule(List<Server> from, List<Server> to, int percent) {}
+  /** Drops what some servers send to others, if it meets a condition of nftables. */
+  record Rule(List<Server> from, List<Server> to, String condition) {
+    /** Drops a share. */
+    Rule(List<Server> from, List<Server> to, int percent) {
+      this(from, to, percent < 100 ? "numgen random mod 100 < " + percent : "");
+    }
+
+    /** Drops what exceeds a rate, as a narrow link with a short queue does. */
+    static Rule above(int kibPerSecond, List<Server> from, List<Server> to) {
+      return new Rule(
+          from, to, "limit rate over %d kbytes/second burst 100 kbytes".formatted(kibPerSecond));
+    }
+  }
 
   private final String table;
   private final int port;
@@ -51,12 +62,7 @@ public final class Firewall implements AutoCloseable {
     for (var rule : rules) {
       script.append(
           "add rule %s faults ip saddr %s ip daddr %s udp dport %d %s drop\n"
-              .formatted(
-                  table,
-                  hosts(rule.from),
-                  hosts(rule.to),
-                  port,
-                  rule.percent < 100 ? "numgen random mod 100 < " + rule.percent : ""));
+              .formatted(table, hosts(rule.from), hosts(rule.to), port, rule.condition));
     }
     Shell.run(script.toString(), List.of("nft", "-f", "-"));
   }

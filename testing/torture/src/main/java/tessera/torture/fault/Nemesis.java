@@ -147,6 +147,21 @@ public final class Nemesis {
         new Episode(CLOCK_JUMPS, false, new ClockJumps(cluster, recorder, seed)::play));
   }
 
+  /** These are played only on request. They need root, and the experiments need Node too. */
+  private List<Episode> harshEpisodes() {
+    var returning = new ReturningServers(cluster, recorder, seed);
+    var shortages = new Shortages(cluster, recorder, seed);
+    return List.of(
+        new Episode("replaced server returns", true, returning::replace),
+        new Episode("lost servers return", true, returning::declareLost),
+        new Episode("wipe when ready", true, returning::wipeWhenReady),
+        new Episode("full disks", true, shortages::fillDisks),
+        new Episode("small heaps", true, shortages::fillHeaps),
+        new Episode("narrow link", true, () -> behindNarrowLink(() -> choices.sleep(4_000, 8_000))),
+        new Episode(
+            "narrow link and stutter", true, () -> behindNarrowLink(this::repeatShortPauses)));
+  }
+
   /** Waits until all servers but the newcomer have joined and are ready. */
   public void awaitCluster() throws IOException, InterruptedException {
     if (!load.spare(newcomer.name) || !health.awaitFounders(newcomer)) {
@@ -159,10 +174,14 @@ public final class Nemesis {
    * each to {@code progress}. A server of a second cluster is paused for the whole time.
    *
    * @param only the names of the episodes to run, or empty for all
+   * @param harsh whether to begin with the harsh episodes, and play each at least once
    */
-  public void play(int seconds, int minEpisodes, List<String> only, Consumer<String> progress)
+  public void play(
+      int seconds, int minEpisodes, List<String> only, boolean harsh, Consumer<String> progress)
       throws IOException, InterruptedException {
-    var round = new ArrayList<>(episodes());
+    var round = new ArrayList<Episode>(harsh || !only.isEmpty() ? harshEpisodes() : List.of());
+    int harshCount = round.size();
+    round.addAll(episodes());
     var names = round.stream().map(Episode::name).toList();
     if (!names.containsAll(only)) {
       throw new IllegalArgumentException("--only takes some of " + names);
@@ -175,7 +194,7 @@ public final class Nemesis {
     if (round.isEmpty()) {
       throw new IOException("none of these episodes can be played on this machine");
     }
-    int least = Math.max(minEpisodes, only.isEmpty() ? 0 : round.size());
+    int least = Math.max(minEpisodes, only.isEmpty() ? harshCount : round.size());
     progress.accept("pause a server of a second cluster");
     LongPause.during(() -> playRounds(round, seconds, least, progress), cluster, recorder, seed);
   }
@@ -312,6 +331,13 @@ public final class Nemesis {
       outage.end();
     }
     health.requireWhole();
+  }
+
+  /** One server receives far less than its boards send it. */
+  private void behindNarrowLink(Script meanwhile) throws IOException, InterruptedException {
+    var link = faults.narrow(choices.some(1), random.nextInt(20, 200));
+    meanwhile.play();
+    link.end();
   }
 
   private void partial() throws IOException, InterruptedException {

@@ -20,13 +20,14 @@ import tools.jackson.databind.JsonNode;
 final class Server {
   final String name;
   final String host;
+  final Path data;
   private final List<String> command;
-  private final Path data;
   private final Path backup;
   private final Path log;
   private @Nullable Process process;
   private @Nullable Process leaving;
   private @Nullable FakeClock clock;
+  private String heap = "1g";
   private boolean retired;
 
   Server(
@@ -63,7 +64,7 @@ final class Server {
     if (process == null && !retired) {
       Files.createDirectories(data);
       var builder = new ProcessBuilder(command).redirectErrorStream(true);
-      builder.environment().putIfAbsent("TESSERA_JAVA_OPTS", "-Xmx1g");
+      builder.environment().putIfAbsent("TESSERA_JAVA_OPTS", "-Xmx" + heap);
       if (clock != null) {
         builder.environment().putAll(clock.environment());
       }
@@ -134,6 +135,16 @@ final class Server {
     if (process != null) {
       CpuAffinity.confine(process.pid(), processors);
     }
+  }
+
+  /** From its next start, the server has a heap of this size, such as {@code 256m}. */
+  synchronized void limitHeap(String size) {
+    heap = size;
+  }
+
+  /** From its next start, the cluster knows it by the other's name. The record does not. */
+  synchronized void takeNameOf(Server other) {
+    command.set(command.indexOf("--name") + 1, other.name);
   }
 
   /** From its next start, the server reads a wall clock that {@link #setClock} can move. */

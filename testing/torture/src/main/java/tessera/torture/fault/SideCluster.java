@@ -1,8 +1,8 @@
 package tessera.torture.fault;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,7 +28,10 @@ final class SideCluster implements AutoCloseable {
 
   final Experiment experiment;
   final Cluster cluster;
+
+  /** The servers that are to be running at the end. */
   final List<String> names;
+
   final String token;
   final AppendClient client;
   private final Recorder recorder;
@@ -41,11 +44,10 @@ final class SideCluster implements AutoCloseable {
     cluster =
         main.another(main.folder.resolve("experiments/" + kind + "-" + experiment.began()), size);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-    names = Faults.names(cluster.servers.subList(0, size));
+    names = new ArrayList<>(Faults.names(cluster.servers.subList(0, size)));
     token = token("--admin");
-    var urls = new LinkedHashMap<>(cluster.urls());
-    urls.keySet().retainAll(names);
-    client = new AppendClient(experiment, urls, token, recorder, seed);
+    client = new AppendClient(experiment, cluster.urls(), token, recorder, seed);
+    client.useGateways(names);
   }
 
   String token(String right) throws IOException, InterruptedException {
@@ -57,7 +59,7 @@ final class SideCluster implements AutoCloseable {
   }
 
   Server server(String name) {
-    return cluster.servers.get(names.indexOf(name));
+    return cluster.servers.stream().filter(s -> s.name.equals(name)).findFirst().orElseThrow();
   }
 
   List<Server> servers(String... some) {
@@ -74,7 +76,11 @@ final class SideCluster implements AutoCloseable {
   void awaitReady() throws InterruptedException {
     long deadline = recorder.now() + TIMEOUT;
     for (String server : names) {
-      require(server + " to be ready", deadline, () -> client.get(server, "/readyz"));
+      require(
+          server + " to be ready",
+          deadline,
+          () -> client.get(server, "/readyz"),
+          SideCluster::succeeded);
     }
   }
 
@@ -98,16 +104,23 @@ final class SideCluster implements AutoCloseable {
   }
 
   /** Repeats a request until it succeeds, and records it if a minute was not enough. */
-  void require(String what, Supplier<Exchange> request) throws InterruptedException {
-    require(what, recorder.now() + TIMEOUT, request);
+  boolean require(String what, Supplier<Exchange> request) throws InterruptedException {
+    return require(what, request, SideCluster::succeeded);
   }
 
-  private void require(String what, long deadline, Supplier<Exchange> request)
+  boolean require(String what, Supplier<Exchange> request, Predicate<Exchange> good)
       throws InterruptedException {
-    var last = retry(deadline, request, SideCluster::succeeded);
-    if (!succeeded(last)) {
+    return require(what, recorder.now() + TIMEOUT, request, good);
+  }
+
+  private boolean require(
+      String what, long deadline, Supplier<Exchange> request, Predicate<Exchange> good)
+      throws InterruptedException {
+    var last = retry(deadline, request, good);
+    if (!good.test(last)) {
       recorder.write(new Entry.Stuck(what + " in " + experiment + ": " + last, recorder.now()));
     }
+    return good.test(last);
   }
 
   static boolean succeeded(Exchange exchange) {
@@ -150,9 +163,8 @@ final class SideCluster implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    client.close();
+  /** Records the servers that have ended by themselves. */
+  void recordExits() {
     for (var server : cluster.servers) {
       server
           .reap()
@@ -161,6 +173,12 @@ final class SideCluster implements AutoCloseable {
                   recorder.write(
                       new Entry.Exit(server.name + " of " + experiment, code, recorder.now())));
     }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    recordExits();
     cluster.close();
   }
 }

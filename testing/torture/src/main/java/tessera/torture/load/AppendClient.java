@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +40,7 @@ public final class AppendClient implements AutoCloseable {
   private final AtomicLong lastN = new AtomicLong();
   private final AtomicInteger unanswered = new AtomicInteger();
   private final List<String> boards = new CopyOnWriteArrayList<>();
+  private final Map<String, Long> lastConfirmed = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private volatile List<String> gateways;
   private volatile long clockOffsetMs;
@@ -127,12 +129,32 @@ public final class AppendClient implements AutoCloseable {
 
   /** Sends a {@code GET} that is not recorded. */
   public Exchange get(String server, String path) {
-    return http.get(server, token, path).join();
+    return request(server, "GET", path, "").join();
+  }
+
+  /** Sends a request that is not recorded. */
+  public CompletableFuture<Exchange> request(
+      String server, String method, String path, String body) {
+    return http.send(server, token, method, path, body);
+  }
+
+  /** Makes a default read, which owes the edit that was confirmed last. Does not wait. */
+  public void readAny() {
+    String board = anyBoard();
+    var demands = Json.object().put("owed", lastConfirmed.getOrDefault(board, 0L));
+    var unused =
+        request(any(gateways), "GET", "/v1/boards/" + board, "")
+            .thenAccept(
+                read -> {
+                  if (read.is("ok")) {
+                    recorder.write(new Step(experiment, Action.SHOWN, board, demands, read));
+                  }
+                });
   }
 
   /** Sends the background load to these servers only. */
   public void useGateways(List<String> servers) {
-    gateways = servers;
+    gateways = List.copyOf(servers);
   }
 
   /** A third of the background edits take their {@code at} from a clock that is this far ahead. */
@@ -151,13 +173,22 @@ public final class AppendClient implements AutoCloseable {
         timer.scheduleWithFixedDelay(() -> submit(lossless), 0, periodMs, TimeUnit.MILLISECONDS);
   }
 
-  private void submit(boolean lossless) {
-    var chosen = new ArrayList<>(List.of(any(boards)));
-    String second = any(boards);
+  public String anyBoard() {
+    return any(boards);
+  }
+
+  /** Drafts an edit of any board, or of two if the load is lossless. */
+  public ObjectNode draft(boolean lossless) {
+    var chosen = new ArrayList<>(List.of(anyBoard()));
+    String second = anyBoard();
     if (lossless && random.nextInt(10) == 0 && !chosen.contains(second)) {
       chosen.add(second);
     }
-    var edit = append(chosen);
+    return append(chosen);
+  }
+
+  private void submit(boolean lossless) {
+    var edit = draft(lossless);
     switch (random.nextInt(3)) {
       case 0 -> edit.put("at", System.currentTimeMillis());
       case 1 -> edit.put("at", System.currentTimeMillis() + clockOffsetMs);
@@ -186,6 +217,9 @@ public final class AppendClient implements AutoCloseable {
         .thenApply(
             answer -> {
               record(edit, answer);
+              for (String board : answer.answer().path("seqs").propertyNames()) {
+                lastConfirmed.put(board, Json.number(edit, "n"));
+              }
               unanswered.decrementAndGet();
               return answer;
             });

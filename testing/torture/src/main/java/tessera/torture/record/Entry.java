@@ -172,7 +172,11 @@ public sealed interface Entry {
       CLOCK_JUMPS,
       BOARD_LOSS,
       DIRECTORY_LOSS,
-      CUT_OFF
+      CUT_OFF,
+      REPLACED,
+      PACED_WIPES,
+      FULL_DISK,
+      SMALL_HEAP
     }
 
     @Override
@@ -192,6 +196,11 @@ public sealed interface Entry {
     MAKE_RIVAL,
     EDIT,
     READ,
+    /**
+     * A default read, or a library's read or copy, amid the faults. The request has the {@code n}
+     * of an edit that it {@code owed}, or 0, and may have a {@code seq} that it is {@code atLeast}.
+     */
+    SHOWN,
     /** Reads a board with a token that is for another one. */
     READ_FORBIDDEN,
     /** The last of the tries to edit a board through one server, after the faults. */

@@ -7,6 +7,7 @@ import static tessera.torture.check.Promise.COMPLETE;
 import static tessera.torture.check.Promise.CUT_OFF;
 import static tessera.torture.check.Promise.DIRECTORY_LOSS;
 import static tessera.torture.check.Promise.LONG_PAUSE;
+import static tessera.torture.check.Promise.REPLACED;
 import static tessera.torture.check.SyntheticRecord.answer;
 import static tessera.torture.check.SyntheticRecord.json;
 import static tessera.torture.record.Time.SECOND;
@@ -276,6 +277,51 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
     begin(CUT_OFF);
     status("['s5','s6']");
     caught(CUT_OFF, "status calls a working board");
+  }
+
+  @Test
+  void aReadAmidTheFaultsThatShowsAFork() {
+    showAmidTwoEdits("{'owed':0}", "{'seq':1,'state':{'list':[2]}}");
+    caught(REPLACED, "has two histories");
+  }
+
+  @Test
+  void aReadAmidTheFaultsThatLacksAConfirmedEdit() {
+    showAmidTwoEdits("{'owed':2}", "{'seq':1,'state':{'list':[1]}}");
+    caught(REPLACED, "is shown older");
+  }
+
+  @Test
+  void aLibrarysCopyThatGoesBack() {
+    showAmidTwoEdits("{'atLeast':2}", "{'seq':1,'state':{'list':[1]}}");
+    caught(REPLACED, "is shown older");
+  }
+
+  @Test
+  void aLibrarysCopyThatHadAnotherHash() {
+    showAmidTwoEdits("{}", "{'seq':1,'state':{'list':[1]},'mismatches':1}");
+    caught(REPLACED, "had diverged");
+  }
+
+  @Test
+  void aLibrarysEditsOutOfOrder() {
+    begin(REPLACED);
+    for (int n = 1; n <= 2; n++) {
+      var edit = json("{'library':'java','n':%d,'boards':{'a':[]}}".formatted(n));
+      var outcome = json("{'status':'confirmed','seqs':{'a':%d}}".formatted(3 - n));
+      s.run.add(new Entry.Step(experiment, Action.EDIT, "", edit, s.exchange("java", 0, outcome)));
+    }
+    readBack("a", "a", "[2,1]");
+    caught(REPLACED, "edit 1 of java was overtaken");
+  }
+
+  private void showAmidTwoEdits(String demands, String shown) {
+    begin(REPLACED);
+    confirm(1, 1);
+    confirm(2, 2);
+    var read = s.exchange("s1", 200, json(shown));
+    s.run.add(new Entry.Step(experiment, Action.SHOWN, "a", json(demands), read));
+    readBack("a", "a", "[1,2]");
   }
 
   /** Begins an experiment with the one board {@code a}. */
