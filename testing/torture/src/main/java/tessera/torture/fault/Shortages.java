@@ -40,11 +40,16 @@ final class Shortages {
       for (int count : List.of(1, 2, SERVERS)) {
         long from = recorder.now();
         var full = cluster.choices.some(count);
-        for (var server : full) {
-          disks.get(side.names.indexOf(server.name)).fill();
+        // A server makes room by giving up history, and the other program takes that too.
+        for (int round = 0; round < 30; round++) {
+          for (var server : full) {
+            disks.get(side.names.indexOf(server.name)).fill();
+          }
+          if (round == 0) {
+            large.delete(List.of(large.names.get(count)));
+          }
+          large.write(1);
         }
-        large.delete(List.of(large.names.get(count)));
-        large.write(40);
         if (count == 1) {
           requireEdits(side, List.of(cluster.choices.anyBut(full).name));
         }
