@@ -67,8 +67,8 @@ final class LargeCheckpointTest extends GroupScenario {
         });
     fleet.server(F).disk().stallWrites(false);
 
-    // The tiny batches of these settings add a quarter in padding to four times the board.
-    assertThat(mostUsed[0]).isLessThan(5 * BOARD_BYTES);
+    // This is the disk that docs/operations.md asks for.
+    assertThat(mostUsed[0]).isLessThan(4 * BOARD_BYTES);
     recover();
   }
 
