@@ -134,3 +134,15 @@ It covers the commits after `f8ff506c`, up to `e0f349ce`, that change the group 
 | `ThriftyOrderingTest`, `UnsentEntryTest` and `DivergenceTest` (`d96613e9`, `3fa06eef` and `8a9eecc2`) | Each now calls `deliverDeferred` before it inspects or corrupts a state. That applies only entries which the replica already holds as safe, and takes no simulated time, so they are as strict. In the failure behind `3fa06eef`, the trace shows that the member had forwarded the edit, and was not its sender. |
 | `BackgroundApplyTest`, `WorkerThreadTest`, two assertions of `BatchingPolicyTest`, and `look-while-away` | They tested only the worker thread, and went out with it. |
 | Planted bugs | Twelve that concern ordering, reads, state transfer or deferral were hunted again, and all were caught. Ten fell by seed 46, `give-unvouched-state` on seed 137, and `order-late-offer` only on seed 1,010. |
+
+## Tests that changed with the fixes of the bugs, and had no second reader
+
+They were judged at `9994a9a3`.
+
+| test | how it was checked | verdict |
+| --- | --- | --- |
+| `RoutingTest.historyThatOneMemberLacksComesFromAnother` (`428b3c90`, `be7a42d0`) | With the forwarding after a 410 removed, it failed on each of six seeds. Unchanged, it passed on 20. With the former 100 edits it failed on two seeds of four, on which both other members had reached their logs' budget, and answered 410 themselves. | It is as strict, and halving the edits hid no bug. Its assertions are unchanged, and one of them shows that the request was forwarded. Its setup relied on an open bug: a copy of the history was not resumed after a restart. |
+| `LargeCheckpointTest.theLogKeepsItsSizeAlthoughEachSyncHasManyEdits` (`75f2ee24`) | On 20 seeds the log reached 3.94 to 3.97 times the board. Without the pacing it reached over 8 times. | **It was too loose.** Its limit had been raised from four times the board to five after a failure, but [the guide](../docs/operations.md#sizing) promises four. The limit is four again. The test's disk was changed at the same time, and its first form was never committed, so that change could not be judged. |
+| The fixture `Machines` (`d8c9906d`) | By reading. | It gains aliases, renamed servers and a number of keepers. A scenario that uses none of them runs as before. Its network has a fixed delay and no random loss, which is milder than the simulated fleet's. |
+| The assertions on `isWhole` in `SetAsideTest` and `SetAsideCopiesTest` (`5842702f`) | Each half of the reader's answer was removed in turn, and one test failed each time. | They only add conditions. The runs without damage demand that every copy is called whole, so a reader that never says so fails too. |
+| The torture's HISTORY_END and PENDING_TRUE (`947a960d`) | By reading. A run of 420 s exercised them 4,712 and 89,330 times. | Both are sound, and no older rule changed. The load only gains a read and a request for history. PENDING_TRUE does not judge an edit that was rejected, nor a `pending` event. |
