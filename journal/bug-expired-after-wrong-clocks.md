@@ -1,23 +1,34 @@
-# After wrong clocks, a board may call new edits `expired` (open)
+# After wrong clocks, a board called new edits `expired`
 
 ## How it showed
 
-If the clocks ran ahead for over ten minutes while more than 1,024 clients of a board came and went, the board later calls new edits `expired`, while real time
-passes through the times that those clients used. No edit is applied twice.
+If the clocks ran ahead for over ten minutes while more than 1,024 clients of a board came and went, the board later called new edits `expired`, while real time
+passed through the times that those clients had used (P49). No edit was applied twice.
 
 ## Cause
 
-A board keeps a bounded number of named tombstones, and merges older ones into intervals of time, within which it cannot tell a new edit from a forgotten one
-([why](wrong-clocks.md)).
+A board kept 1,024 named tombstones, and merged older ones into intervals of time, within which it cannot tell a new edit from a forgotten one
+([why](wrong-clocks.md)). It answered `expired` for both, which is untrue of the new one.
 
 ## Fix
 
-None yet, and none was tried. Any bounded memory has some such limit, and applying the edit could apply it twice.
+- A board keeps the names for a week, up to 65,536 of them, so new edits are applied. The sender of each edit says for how long, so every replica and every replay drops the same ones.
+  It asks for the old minimum while its server's tombstones take a sixteenth of the pool for states.
+- An edit that only a nameless interval covers, and that is not too old by the clocks, is refused. That is true whether it is new or not. Five minutes after its `at` it is `expired`.
+
+Both rules apply only to messages of disk format 9.
 
 ## Test
 
-`ForgettingTest.aNewEditIsAppliedAtATimeThatWrongClocksOnceGaveToManyClients` is expected to fail.
+`ForgettingTest.aNewEditIsAppliedAtATimeThatWrongClocksOnceGaveToManyClients`, `aNewEditIsNotCalledExpiredAtATimeWhoseClientsHaveLostTheirNames` and `aServerThatIsShortOfMemoryKeepsFewNames`.
 
 ## Cost
 
-None.
+An edit takes one more byte. A board with many clients keeps up to 3.5 MiB of tombstones, and its snapshot about a third of that.
+
+## What is left
+
+Beyond those limits the board refuses edits for a while, although the clocks are right again. `ForgettingTest.aNewEditIsAppliedHoweverLongTheClocksWereAhead` is expected to fail.
+
+No bounded memory avoids that. Given enough clients, two runs with different sets of clients leave the same summary. Take a client that is in the first set and not in the second, and its edit with the same `at`.
+In the first run it is a copy, which must not be applied again. In the second it is new, and P49 wants it applied. The board cannot keep names only while its clocks are ahead, since it does not know when they are.

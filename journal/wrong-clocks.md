@@ -1,6 +1,6 @@
 # Wrong clocks: what may a board make irreversible?
 
-**Decision:** A board forgets outcomes by the monotonic clock alone and leaves tombstones for them, and the wall clocks' limit on `at` is no longer stored. **Commit:** "board: work again as soon as wrong clocks are put right". **Status:** still holds.
+**Decision:** A board forgets outcomes by the monotonic clock alone and leaves tombstones for them, and the wall clocks' limit on `at` is no longer stored. **Commit:** "board: work again as soon as wrong clocks are put right". **Status:** still holds, but [names are now kept for longer](bug-expired-after-wrong-clocks.md).
 
 **The problem.** All clocks were put 30 days ahead for a few seconds, and one edit and one board were made. From then on
 every edit was `expired`, and no board could be made, because the directory is a board too. Restarts and backups kept

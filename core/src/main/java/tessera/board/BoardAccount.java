@@ -50,6 +50,7 @@ final class BoardAccount {
   private final BoardCounters counters;
   private @Nullable BoardStateMachine machine;
   private long countedBytes;
+  private long tombstoneBytes;
 
   /** The most that the edits in flight from here can add to the state. */
   private long pendingGrowth;
@@ -78,12 +79,13 @@ final class BoardAccount {
   }
 
   void onChanged() {
+    long tombstones = machine == null ? 0 : machine.dedupTable().tombstoneBytes();
+    memory.addTombstones(tombstones - tombstoneBytes);
+    tombstoneBytes = tombstones;
     long bytes =
         machine == null
             ? 0
-            : bytesOfNew(machine.content().state())
-                + openBytes(machine)
-                + machine.dedupTable().tombstoneBytes();
+            : bytesOfNew(machine.content().state()) + openBytes(machine) + tombstones;
     if (bytes != countedBytes) {
       memory.states().add(bytes - countedBytes);
       countedBytes = bytes;

@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.board.Answers.brief;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -122,6 +123,56 @@ class ForgettingTest {
   }
 
   @Test
+  void aNewEditIsNotCalledExpiredAtATimeWhoseClientsHaveLostTheirNames() {
+    Request.Edit old = runAheadForWeeksAndReturnToThatTime();
+    long tally = replica.tally();
+    Request.Edit edit = replica.edit("new", 1, 0, "1");
+
+    assertThat(replica.ask(edit)).isInstanceOf(Answer.Refused.class);
+    assertThat(replica.ask(edit)).isInstanceOf(Answer.Refused.class);
+    assertThat(replica.ask(old)).isInstanceOf(Answer.Refused.class);
+
+    replica.pass(ofMinutes(6));
+    assertThat(brief(replica.ask(old))).isEqualTo("expired");
+    assertThat(replica.tally()).isEqualTo(tally);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no bounded memory can tell a new edit from every forgotten one of the same time",
+      withExceptions = AssertionError.class)
+  void aNewEditIsAppliedHoweverLongTheClocksWereAhead() {
+    runAheadForWeeksAndReturnToThatTime();
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aServerThatIsShortOfMemoryKeepsFewNames() {
+    var small = ScriptedReplica.ofBallast(16 << 20);
+    for (int client = 0; client < 20 * ForgottenEdits.NAMED; client++) {
+      small.ask(small.edit("client" + client, 1, 0, "0"));
+      small.pass(ofSeconds(2));
+    }
+
+    assertThat(small.board.machine().dedupTable().tombstoneBytes()).isLessThan(500_000);
+  }
+
+  /** Returns the first edit that was made meanwhile. */
+  private Request.Edit runAheadForWeeksAndReturnToThatTime() {
+    replica.leap(ofDays(30));
+    Request.Edit first = replica.edit("first", 1, 0, "1");
+    replica.ask(first);
+    for (int client = 0; client < 2 * ForgottenEdits.NAMED; client++) {
+      replica.pass(ofMinutes(10));
+      replica.ask(replica.edit("client" + client, 1, 0, "1"));
+    }
+    replica.leap(ofDays(-30));
+    replica.pass(Duration.ofMillis(first.atMillis() - replica.clock.wallMillis()));
+    return first;
+  }
+
+  @Test
   void theTicksOfALostOrderDoNotAgeTheOutcomesOfTheOneThatReplacedIt() {
     replica.applyEdits(5, "0");
     replica.pass(ofMinutes(11));
@@ -169,9 +220,6 @@ class ForgettingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the times that nameless tombstones cover stay closed",
-      withExceptions = AssertionError.class)
   void aNewEditIsAppliedAtATimeThatWrongClocksOnceGaveToManyClients() {
     replica.leap(ofDays(1));
     for (int client = 0; client < 3 * ForgottenEdits.NAMED; client++) {

@@ -89,6 +89,12 @@ public final class BoardRefusals {
     return catchingUp("hears too few clocks to tell whether the edit has expired", LATER_MILLIS);
   }
 
+  static Answer closedTime() {
+    return catchingUp(
+        "cannot tell the edit from those that it has forgotten, whose clocks showed the same time",
+        LATER_MILLIS);
+  }
+
   public static Answer closed() {
     return catchingUp("has been dissolved", SOON_MILLIS);
   }

@@ -84,13 +84,18 @@ public final class DedupTable {
         return outcome != null ? outcome.toAnswer(board) : settled(id);
       }
     }
-    if (!hasExpired(client, id, atMillis, timestamps)) {
-      return null;
+    if (!isKnownToBeOld(client, id, atMillis, timestamps)) {
+      if (!isClosed(atMillis)) {
+        return null;
+      }
+      if (timestamps.format() >= 9 && timestamps.floorMillis() != 0) {
+        return BoardRefusals.closedTime(); // It may well be new, so "expired" could be untrue.
+      }
     }
     if (!isFormat6()) {
       long key = Tombstone.keyOf(ClientOutcomes.nameIn(id));
       forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
-      forgottenEdits.compact(timestamps.floorMillis());
+      forgottenEdits.compact(timestamps);
     }
     return expired();
   }
@@ -115,17 +120,22 @@ public final class DedupTable {
   }
 
   public boolean willHaveExpired(BoardMessage.Edit edit) {
-    return hasExpired(clients.find(edit.id()), edit.id(), edit.atMillis(), edit.timestamps());
+    return isKnownToBeOld(clients.find(edit.id()), edit.id(), edit.atMillis(), edit.timestamps())
+        || isClosed(edit.atMillis());
   }
 
-  private boolean hasExpired(
+  private boolean isClosed(long atMillis) {
+    return !isFormat6() && forgottenEdits.coversAllAt(atMillis);
+  }
+
+  private boolean isKnownToBeOld(
       @Nullable ClientOutcomes client, EditId id, long atMillis, Timestamps timestamps) {
     if (atMillis < Math.max(timestamps.floorMillis(), format6FloorMillis)) {
       return true;
     }
     return !isFormat6()
         && ((client != null && client.mayHaveForgotten(id.n(), atMillis))
-            || forgottenEdits.covers(id, atMillis));
+            || forgottenEdits.coversByName(id, atMillis));
   }
 
   /** Returns whether an outcome that was recorded after this tick may have been dropped. */
@@ -212,7 +222,7 @@ public final class DedupTable {
     if (tombstones != null) {
       forgottenEdits.addAll(tombstones);
     }
-    forgottenEdits.compact(floorMillis);
+    forgottenEdits.compact(timestamps);
   }
 
   /** Advances the time, and drops the old outcomes of the clients that are still active too. */

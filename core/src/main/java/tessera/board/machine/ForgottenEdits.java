@@ -1,5 +1,7 @@
 package tessera.board.machine;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,21 +17,25 @@ import tessera.base.Encoder;
  *
  * <p>A single lower bound on {@code at} would be such a summary, but after the clocks had run ahead
  * it would cover every new edit. The latest entries therefore name their client, and block no other
- * client. Older entries lose the name and keep only their interval of {@code at}. With correct
- * clocks, all these intervals lie more than five minutes in the past, where edits have expired
- * anyway.
+ * client. A board cannot tell that its clocks are ahead, so it keeps days of them if its servers
+ * have the memory. Older entries lose the name and keep only their interval of {@code at}. With
+ * correct clocks, all these intervals lie more than five minutes in the past, where edits have
+ * expired anyway.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
 public final class ForgottenEdits {
-  /** This many tombstones keep their client's name. They take about 50 KiB. */
+  /** At least this many tombstones keep their client's name. They take about 50 KiB. */
   public static final int NAMED = 1 << 10;
 
   /**
-   * Up to this many keep it while their times have not passed, because they would otherwise block
-   * new edits.
+   * Up to this many keep it while their times have not passed, or only recently, because they could
+   * otherwise block new edits.
    */
   static final int MAX_NAMED = 1 << 16;
+
+  /** Clocks that are ahead for less than this are harmless, up to {@link #MAX_NAMED} clients. */
+  public static final int NAMED_DAYS = 7;
 
   private static final int TOMBSTONE_BYTES = 56;
 
@@ -38,7 +44,7 @@ public final class ForgottenEdits {
 
   private final IntervalSet anonymous = new IntervalSet();
 
-  boolean covers(EditId id, long atMillis) {
+  boolean coversByName(EditId id, long atMillis) {
     int first = firstEndingAfter(atMillis - 1);
     if (first < named.size()) {
       long client = Tombstone.keyOf(ClientOutcomes.nameIn(id));
@@ -48,6 +54,11 @@ public final class ForgottenEdits {
         }
       }
     }
+    return false;
+  }
+
+  /** Returns whether an edit of any client with this {@code at} may be a forgotten one. */
+  boolean coversAllAt(long atMillis) {
     return anonymous.contains(atMillis);
   }
 
@@ -61,6 +72,9 @@ public final class ForgottenEdits {
 
   /** Has the effect of adding each in turn, in a time that does not depend on their order. */
   void addAll(List<Tombstone> tombstones) {
+    int sorted =
+        firstEndingAfter(
+            tombstones.stream().mapToLong(Tombstone::toMillis).min().orElse(Long.MAX_VALUE));
     for (Tombstone tombstone : tombstones) {
       if (tombstone.client() == Tombstone.ANY_CLIENT) {
         add(tombstone);
@@ -68,7 +82,8 @@ public final class ForgottenEdits {
         named.add(tombstone);
       }
     }
-    named.sort(Comparator.comparingLong(Tombstone::toMillis)); // The sort is stable.
+    // The sort is stable.
+    named.subList(sorted, named.size()).sort(Comparator.comparingLong(Tombstone::toMillis));
   }
 
   long bytes() {
@@ -76,11 +91,13 @@ public final class ForgottenEdits {
   }
 
   /** Removes the names from the earliest tombstones, if there are too many. */
-  void compact(long floorMillis) {
+  void compact(Timestamps timestamps) {
     if (named.size() <= NAMED) {
       return;
     }
-    int past = Math.min(named.size() - NAMED, firstEndingAfter(floorMillis - 1));
+    long floorMillis = timestamps.floorMillis();
+    long namedFromMillis = floorMillis - DAYS.toMillis(timestamps.namedDays());
+    int past = Math.min(named.size() - NAMED, firstEndingAfter(namedFromMillis - 1));
     List<Tombstone> earliest = named.subList(0, Math.max(past, named.size() - MAX_NAMED));
     earliest.forEach(it -> anonymous.add(it.fromMillis(), it.toMillis(), floorMillis));
     boolean halves = earliest.size() > named.size() / 2;

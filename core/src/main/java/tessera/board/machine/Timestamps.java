@@ -12,8 +12,11 @@ import tessera.base.Encoder;
  * @param seenTick the board's tick when the sender looked for the edit's outcome and found none
  * @param agedTick a tick that the board had reached ten minutes before, by the monotonic clock
  * @param format the disk format in which this was logged, whose rules decide the edit
+ * @param namedDays for how long before the floor {@link ForgottenEdits} keep their clients' names.
+ *     It is 0 before format 9
  */
-public record Timestamps(long floorMillis, long seenTick, long agedTick, int format) {
+public record Timestamps(
+    long floorMillis, long seenTick, long agedTick, int format, int namedDays) {
   /** For a message that carries none. */
   static final Timestamps NONE = new Timestamps(0, 0, 0);
 
@@ -21,20 +24,25 @@ public record Timestamps(long floorMillis, long seenTick, long agedTick, int for
     this(floorMillis, seenTick, agedTick, 8);
   }
 
+  public Timestamps(long floorMillis, long seenTick, long agedTick, int format) {
+    this(floorMillis, seenTick, agedTick, format, 0);
+  }
+
   /** In format 6 the floor could only rise, and served as the logical clock too. */
   boolean isFormat6() {
     return format == 6;
   }
 
-  /** In format 6 the second number is never above the first, so a 0 and a 1 or 2 mark 7 or 8. */
+  /** In format 6 the second number is never above the first, so a 0 and a 1 to 3 mark 7 to 9. */
   static Timestamps read(Decoder in) {
     long first = in.number();
     long second = in.number();
-    int format = first == 0 && (second == 1 || second == 2) ? 6 + (int) second : 6;
+    int format = first == 0 && second >= 1 && second <= 3 ? 6 + (int) second : 6;
     boolean isFormat6 = format == 6;
     long floorMillis = isFormat6 ? first : in.number();
     long seenTick = isFormat6 ? first - second : in.number();
-    return new Timestamps(floorMillis, seenTick, seenTick - in.number(), format);
+    long agedTick = seenTick - in.number();
+    return new Timestamps(floorMillis, seenTick, agedTick, format, format >= 9 ? in.int31() : 0);
   }
 
   void write(Encoder out) {
@@ -44,5 +52,8 @@ public record Timestamps(long floorMillis, long seenTick, long agedTick, int for
       out.number(0).number(format - 6).number(floorMillis).number(seenTick);
     }
     out.number(seenTick - agedTick);
+    if (format >= 9) {
+      out.number(namedDays);
+    }
   }
 }

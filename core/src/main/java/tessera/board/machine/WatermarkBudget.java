@@ -55,7 +55,7 @@ public final class WatermarkBudget {
     tombstones.sort(Comparator.comparingLong(Tombstone::toMillis));
     var forgotten = new ForgottenEdits();
     tombstones.forEach(forgotten::add);
-    forgotten.compact(0);
+    forgotten.compact(Timestamps.NONE);
     return new DedupWatermarks(judged.floorMillis(), kept, forgotten.tombstones());
   }
 
