@@ -12,15 +12,14 @@ Each member gave all of the free room to its own edits in flight. And each bound
 
 A board with edits in flight leaves the other members their share of the room. Once the copies in flight may more than triple a board, it is assumed to reach the largest size, and only as many boards as then fit may be in that state at once.
 
+Servers that share no board could still spend one report of a common member at the same moment. That member now [waits for memory](bug-boards-outgrow-the-heap.md#fix) instead of delivering what does not fit.
+
 ## Test
 
 `BoardMemoryTest.editsInFlightLeaveTheOtherMembersTheirShareOfTheRoomAndSmallEditsGoOn` and `boardsTakeTurnsAtEditsThatMultiplyTheirSize`.
+`BoardMemoryTest.manyServersThatSpendOneReportDoNotOverfillTheCommonMember` and `SmallHeapTest.manyServersThatSpendOneReportAtOnceDoNotOverfillTheirCommonMember`.
+The first replaces an expected failure that wanted servers to refuse edits of which they cannot know that others are accepting the like. It now limits what the common member takes in.
 
 ## Cost
 
 Large edits are refused as `overloaded` sooner. Through one server, only one board of three replicas may have several copies in flight with 400 MiB, and nine with 4 GiB.
-
-## What is left
-
-A server may always accept one edit that fits, and knows nothing of boards that it does not hold. So many servers can spend a common member's room at the same moment. Single copies can still double what other members add meanwhile.
-A fix needs room that is leased to each server. `BoardMemoryTest.manyServersDoNotSpendOneReportOfACommonMemberAtOnce` is expected to fail.

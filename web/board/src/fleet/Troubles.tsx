@@ -31,10 +31,10 @@ export function Troubles(props: { troubles: readonly Trouble[]; age: Age; route:
                 </a>
                 {waitingFor.length > 0 && <small>waits for {waitingFor.join(", ")}</small>}
               </span>
-              {problem === "in_doubt" ? (
-                <span className="pill warn">In doubt</span>
-              ) : (
+              {problem === "no_majority" ? (
                 <span className="pill bad">No majority</span>
+              ) : (
+                <span className="pill warn">{WARNINGS[problem]}</span>
               )}
             </li>
           ))}
@@ -44,6 +44,8 @@ export function Troubles(props: { troubles: readonly Trouble[]; age: Age; route:
     </section>
   );
 }
+
+const WARNINGS = { in_doubt: "In doubt", short_of_memory: "Short of memory" };
 
 const DOINGS: Record<string, string> = {
   drain: "Draining",

@@ -23,7 +23,7 @@ final class BoardAccount {
   private static final int REPLICA_BYTES = 16 << 10;
 
   /** An edit in flight reserves this much for its outcome. */
-  private static final int OUTCOME_BYTES = 1 << 10;
+  static final int OUTCOME_BYTES = 1 << 10;
 
   /** The heap of an open multi-board entry, and of each byte of its operations once parsed. */
   private static final int OPEN_ENTRY_BYTES = 1 << 10;
@@ -34,7 +34,7 @@ final class BoardAccount {
   private static final int NAMED_BYTES_PER_HELD_BYTE = 256;
 
   /** A board may grow to this many times the room that it leaves for the others. */
-  private static final int SIZE_PER_FREE_BYTE = 8;
+  static final int SIZE_PER_FREE_BYTE = 8;
 
   /** However large the heap, one board's outcomes must fit in a snapshot, which is one array. */
   private static final long MAX_TABLE_BYTES = 2L << 30;
@@ -43,7 +43,7 @@ final class BoardAccount {
   private static final int BOARDS_IN_A_FLOOD = 256;
 
   /** About the most that a state of a built-in app takes. */
-  private static final long LARGEST_STATE_BYTES = 64 << 20;
+  static final long LARGEST_STATE_BYTES = 64 << 20;
 
   private final Group group;
   private final BoardMemory memory;
@@ -92,6 +92,10 @@ final class BoardAccount {
     }
   }
 
+  long countedBytes() {
+    return countedBytes;
+  }
+
   /** Returns what a board with this state takes. */
   static long bytesOfNew(State state) {
     return REPLICA_BYTES + (state instanceof SizedState sized ? sized.memoryBytes() : 0);
@@ -99,7 +103,7 @@ final class BoardAccount {
 
   /** Reserves room for a board's first state until {@link #release}, or returns false. */
   boolean reserveNew(long bytes) {
-    boolean fits = bytes <= memory.states().roomOn(group.roster());
+    boolean fits = bytes <= memory.states().roomOn(group);
     memory.states().reserve(fits ? bytes : 0);
     return fits;
   }
@@ -140,7 +144,7 @@ final class BoardAccount {
   /** Returns a refusal if there is no room for the outcome of this edit, which settles so much. */
   @Nullable Answer refusalOfOutcome(BoardStateMachine current, EditId id, long settled) {
     DedupTable table = current.dedupTable();
-    long room = Math.min(memory.outcomes().roomOn(group.roster()), MAX_TABLE_BYTES - table.bytes());
+    long room = Math.min(memory.outcomes().roomOn(group), MAX_TABLE_BYTES - table.bytes());
     long excess = memory.outcomeBytesOf(id.subject()) - room;
     if (excess <= 0
         || isDirectory(current)
@@ -175,7 +179,7 @@ final class BoardAccount {
     long needed = growth + hold;
     if (needed > 0
         && needed + (own + needed) / SIZE_PER_FREE_BYTE + unseenGrowth(needed, multiplies)
-            > memory.states().roomOn(group.roster())) {
+            > memory.states().roomOn(group)) {
       answer.accept(
           refuse(
               "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers"));
@@ -226,7 +230,7 @@ final class BoardAccount {
     memory.outcomes().reserve((long) times * OUTCOME_BYTES);
   }
 
-  private long holdBytes(long opsBytes) {
+  long holdBytes(long opsBytes) {
     return OPEN_ENTRY_BYTES
         + BYTES_PER_HELD_BYTE * opsBytes
         + Math.min(countedBytes, NAMED_BYTES_PER_HELD_BYTE * opsBytes);

@@ -84,7 +84,7 @@ final class BoardInitializer {
   /**
    * A restore waits later, the directory never does, and an app's failure is reported on delivery.
    */
-  private long bytesOf(BoardMessage.Create create) {
+  long bytesOf(BoardMessage.Create create) {
     try {
       return RestoreUpload.awaitedBy(create) == null
               && resources.apps().named(create.app()).create(create.initJson())

@@ -56,6 +56,13 @@ public final class BoardTable {
             new SnapshotPacer(heapBytes, clock));
   }
 
+  /** Runs the recovery of the server's log, which opens the boards that are in it. */
+  public void recover(Runnable recovery) {
+    resources.memory().setRecovering(true);
+    recovery.run();
+    resources.memory().setRecovering(false);
+  }
+
   /** Creates the board for a group replica that has just been opened. */
   public Board open(Group group) {
     var board = new Board(group, resources, this::tellListeners);

@@ -188,6 +188,20 @@ final class SurveyAnalysis {
                     new Report.Trouble(
                         board.name(), "in_doubt", board.roster().servers(), deciders));
               }
+              List<String> outgrown =
+                  replicas.stream()
+                      .filter(replica -> replica.status().equals(Report.Replica.SHORT_OF_MEMORY))
+                      .map(replica -> replica.server().name())
+                      .sorted()
+                      .toList();
+              if (board != null && !outgrown.isEmpty()) {
+                troubles.add(
+                    new Report.Trouble(
+                        board.name(),
+                        Report.Replica.SHORT_OF_MEMORY,
+                        board.roster().servers(),
+                        outgrown));
+              }
             });
     return troubles;
   }

@@ -14,7 +14,6 @@ import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.EditId;
@@ -227,19 +226,26 @@ class BoardMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "servers that share no board do not know what the others accept",
-      withExceptions = AssertionError.class)
-  void manyServersDoNotSpendOneReportOfACommonMemberAtOnce() {
+  void manyServersThatSpendOneReportDoNotOverfillTheCommonMember() {
+    long report = replica.clocks.announcedHeadroom;
     long accepted = 0;
+    long delivered = 0;
     for (int server = 0; server < 8; server++) {
       var roomy = ScriptedReplica.ofBallast(100 * HEAP);
-      roomy.clocks.headrooms.put(ScriptedReplica.C, replica.clocks.announcedHeadroom);
+      roomy.clocks.headrooms.put(ScriptedReplica.C, report);
       roomy.ask(edit("s", "c", 1, 0, String.valueOf(HEAP / 4)));
       accepted += roomy.tally();
+      ScriptedReplica common = replica.neighbour();
+      for (byte[] message : roomy.logged.values()) {
+        if (common.board.hasMemoryFor(common.board.memoryForMessage(message))) {
+          common.deliver(message, Application.NO_TICKET);
+        }
+      }
+      delivered += common.tally();
     }
 
-    assertThat(accepted).isLessThan(HEAP);
+    assertThat(accepted).isGreaterThan(HEAP);
+    assertThat(delivered).isEqualTo(HEAP / 2);
   }
 
   @Test

@@ -264,6 +264,11 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public boolean lacksMemoryAt(ServerId server) {
+    return false;
+  }
+
+  @Override
   public GroupId id() {
     return id;
   }

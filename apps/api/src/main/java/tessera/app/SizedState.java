@@ -21,4 +21,9 @@ public interface SizedState extends State {
    * @param bytesBefore the most that the state may take by the time that the edit is applied
    */
   long growthBound(byte[] opsJson, long bytesBefore);
+
+  /** Returns whether a short edit can add far more than its own length, as a copy can. */
+  default boolean mayMultiply() {
+    return false;
+  }
 }

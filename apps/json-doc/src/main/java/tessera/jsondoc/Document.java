@@ -91,6 +91,11 @@ final class Document implements SizedState {
     return bytes - bytesBefore;
   }
 
+  @Override
+  public boolean mayMultiply() {
+    return true;
+  }
+
   private static long memoryOf(Value value) {
     return value.size() + (long) OBJECT_BYTES * value.values();
   }

@@ -28,9 +28,11 @@ public final class BoardRefusals {
   }
 
   public static String whyStalled(Group group) {
+    var outgrown = group.roster().servers().stream().filter(group::lacksMemoryAt).toList();
     var missing = group.waitingFor();
     return "this server is out of touch with a majority of the board's replicas"
-        + (missing.isEmpty() ? "" : "; it is waiting for " + missing);
+        + (missing.isEmpty() ? "" : "; it is waiting for " + missing)
+        + (outgrown.isEmpty() ? "" : "; the board has outgrown the memory of " + outgrown);
   }
 
   public static Answer overloaded(String why) {

@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tessera.api.Report;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -90,5 +91,9 @@ public final class StatusCommand implements Callable<Integer> {
     System.out.println(
         "Bring back what they wait for. Failing that, see `tessera board vouch --help` and"
             + " `tessera board accept-loss --help`.");
+    if (troubles.findValuesAsString("problem").contains(Report.Replica.SHORT_OF_MEMORY)) {
+      System.out.println(
+          "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
+    }
   }
 }

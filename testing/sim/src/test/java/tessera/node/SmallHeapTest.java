@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -24,13 +31,7 @@ import tessera.sim.fleet.Submission;
 class SmallHeapTest {
   private static final long HEAP_BYTES = 1 << 20;
 
-  private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(4));
-
-  SmallHeapTest() {
-    fleet.server(C).setHeap(HEAP_BYTES);
-    fleet.restart(C);
-    fleet.settle();
-  }
+  private SimulatedFleet fleet = withSmallHeap(FleetLayout.of(4));
 
   @Test
   void aBoardStopsGrowingBeforeItsFollowersHeapIsFull() {
@@ -82,9 +83,6 @@ class SmallHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member that is gone does not limit its boards' growth",
-      withExceptions = AssertionError.class)
   void aBoardDoesNotOutgrowTheHeapOfAMemberThatIsDown() {
     SimulatedBoard north = fleet.createBoard("north", A, B, C);
     fleet.crash(C);
@@ -95,6 +93,131 @@ class SmallHeapTest {
     fleet.runFor(Duration.ofSeconds(10));
 
     assertThat(fleet.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatDoesNotFitWaitsAndSaysSoUntilTheHeapIsRaised(boolean needsSnapshot) {
+    fleet = withSnapshots(needsSnapshot);
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    SimulatedBoard south = fleet.createBoard("south", A, B, C);
+    outgrowC(north);
+
+    for (int run = 0; run < 2; run++) {
+      fleet.restart(C);
+      fleet.runFor(Duration.ofSeconds(20));
+
+      assertThat(fleet.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES / 5 * 3);
+      assertThat(((Report.Fleet) fleet.ask(new Command.Status(), D)).troubles())
+          .containsExactly(
+              new Report.Trouble("north", "short_of_memory", List.of(A, B, C), List.of(C.name())));
+      fleet.runUntil(
+          fleet.planner("ines").via(C).submit(north, Ops.book("x" + run, "B2", run, run + 1))
+              ::isConfirmed);
+      assertThat(south.on(C).status()).isEqualTo(Group.Status.MEMBER);
+    }
+    fleet.server(C).setHeap(8 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    assertThat(north.on(C).seq()).isEqualTo(north.seq());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingReplicaGoesOnWhenAnotherBoardMakesRoom(boolean needsSnapshot) {
+    fleet = withSnapshots(needsSnapshot);
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    SimulatedBoard south = fleet.createBoard("south", A, B, C);
+    grow(south, 60);
+    fleet.crash(C);
+    fleet.runFor(Duration.ofMinutes(1));
+    grow(north, 80);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(north.on(C).replica().group().lacksMemoryAt(C)).isTrue();
+
+    fleet.requestDeletion(south, A);
+
+    fleet.runUntil(() -> north.on(C).status() == Group.Status.MEMBER);
+    assertThat(north.on(C).seq()).isEqualTo(north.seq());
+  }
+
+  @Test
+  void aBoardIsDeletedFromTheServerThatItHasOutgrown() {
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    outgrowC(north);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(20));
+
+    fleet.requestDeletion(north, A);
+
+    fleet.runUntil(() -> !north.isOn(C));
+  }
+
+  @Test
+  void outcomesDoNotOutgrowTheHeapOfAMemberThatIsDown() {
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    fleet.crash(C);
+    fleet.runFor(Duration.ofMinutes(1));
+    for (int i = 0; i < 2_000; i++) {
+      fleet.runUntil(fleet.planner("flood" + i).via(A).submit(north, Ops.cancel("none"))::isFinal);
+    }
+    assertThat(fleet.server(A).metric("outcome_bytes")).isGreaterThan(HEAP_BYTES);
+
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(fleet.server(C).metric("outcome_bytes")).isLessThan(HEAP_BYTES);
+  }
+
+  @Test
+  void manyServersThatSpendOneReportAtOnceDoNotOverfillTheirCommonMember() {
+    var large = withSmallHeap(FleetLayout.of(9));
+    List<ServerId> others = large.serverIds().stream().filter(id -> !id.equals(C)).toList();
+    List<SimulatedBoard> boards =
+        IntStream.range(0, 8)
+            .mapToObj(i -> large.createBoard("b" + i, others.get(i), others.get(i ^ 1), C))
+            .toList();
+    large.runFor(Duration.ofSeconds(10));
+    String[] ops =
+        IntStream.range(0, 18)
+            .boxed()
+            .flatMap(
+                i -> Stream.of(Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000)))
+            .toArray(String[]::new);
+
+    List<Submission> edits =
+        IntStream.range(0, 8)
+            .mapToObj(i -> large.planner("p" + i).via(others.get(i)).submit(boards.get(i), ops))
+            .toList();
+    large.runFor(Duration.ofSeconds(10));
+
+    assertThat(edits).allMatch(Submission::isConfirmed);
+    assertThat(large.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES / 5 * 3);
+    large.restart(C);
+    large.runFor(Duration.ofSeconds(10));
+    assertThat(large.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES / 5 * 3);
+  }
+
+  /** Grows the board beyond C's heap while C is down. */
+  private void outgrowC(SimulatedBoard board) {
+    fleet.crash(C);
+    fleet.runFor(Duration.ofMinutes(1));
+    grow(board, 250);
+  }
+
+  /** With the small settings, a member that has missed a few edits is sent a snapshot. */
+  private static SimulatedFleet withSnapshots(boolean needsSnapshot) {
+    FleetLayout layout = FleetLayout.of(4);
+    return withSmallHeap(needsSnapshot ? layout.withSmallSettings() : layout);
+  }
+
+  private static SimulatedFleet withSmallHeap(FleetLayout layout) {
+    var fleet = SimulatedFleet.withSeed(1, layout);
+    fleet.server(C).setHeap(HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    return fleet;
   }
 
   /** Books large calls until one is not confirmed, and returns the last. */

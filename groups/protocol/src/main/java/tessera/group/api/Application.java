@@ -48,6 +48,25 @@ public interface Application {
     return false;
   }
 
+  /**
+   * Returns the most memory that delivering this message can add, or 0 if it is sure to fit. The
+   * replica delivers it only once the application {@link #hasMemoryFor} that much. It does not ask
+   * about a message that it {@linkplain #mayDefer defers}.
+   */
+  default long memoryForMessage(byte[] message) {
+    return 0;
+  }
+
+  /** Works like {@link #memoryForMessage}, for the {@link #restore} of a peer's snapshot. */
+  default long memoryForSnapshot(byte[] snapshot) {
+    return 0;
+  }
+
+  /** While this is false the replica waits, and its group goes on without it if it can. */
+  default boolean hasMemoryFor(long bytes) {
+    return true;
+  }
+
   /** Delivers a view, in order with the messages. */
   void onView(long position, View view);
 

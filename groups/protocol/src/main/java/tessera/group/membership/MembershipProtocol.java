@@ -161,7 +161,8 @@ public final class MembershipProtocol implements MembershipPhase.Next {
             hardState.asVoter(logged.hasMessages()),
             peers.reachability(),
             components.priority().isAwaited() && !(activity.isSatisfied() && isInstalled(start)),
-            reconfiguration.holdsLeavers()));
+            reconfiguration.holdsLeavers(),
+            peers.self().memberStatus().lacksMemory()));
   }
 
   private boolean isInstalled(LogEntry.@Nullable ViewStart start) {

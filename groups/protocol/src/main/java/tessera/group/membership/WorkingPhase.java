@@ -74,11 +74,12 @@ public final class WorkingPhase implements MembershipPhase {
   }
 
   /**
-   * Whether the replica has delivered this view, and has not fallen behind because its disk is
-   * full.
+   * Whether the replica has delivered this view, and has not fallen behind because its disk is full
+   * or it lacks memory.
    */
   public boolean isDelivering() {
     return components.groupLog().deliveredPosition() >= start.position()
+        && !peers.self().memberStatus().lacksMemory()
         && (peers.self().hasRoom() || !multicast.isBehind());
   }
 

@@ -23,6 +23,7 @@ import tessera.group.api.View;
  * @param isHighPriority whether the replica needs a view with high priority, because a request is
  *     waiting for it
  * @param holdsLeavers see {@link tessera.group.api.Group#holdLeavers}
+ * @param lacksMemory whether the replica has stopped delivering until its server has more memory
  */
 public record MemberStatus(
     Configuration configuration,
@@ -35,7 +36,8 @@ public record MemberStatus(
     QuorumRule.Voter voter,
     QuorumReachability reachability,
     boolean isHighPriority,
-    boolean holdsLeavers)
+    boolean holdsLeavers,
+    boolean lacksMemory)
     implements GroupMessage {
   static final int TAG = 0;
 
@@ -122,7 +124,8 @@ public record MemberStatus(
       QuorumRule.Voter voter,
       QuorumReachability reachability,
       boolean isHighPriority,
-      boolean holdsLeavers)
+      boolean holdsLeavers,
+      boolean lacksMemory)
       implements GroupMessage {
     static final int TAG = 21;
 
@@ -134,6 +137,7 @@ public record MemberStatus(
           in.number(),
           QuorumRule.Voter.read(in),
           in.choice(REACHABILITIES),
+          in.flag(),
           in.flag(),
           in.flag());
     }
@@ -150,14 +154,15 @@ public record MemberStatus(
           voter,
           reachability,
           isHighPriority,
-          holdsLeavers);
+          holdsLeavers,
+          lacksMemory);
     }
 
     @Override
     public void write(Encoder out) {
       voter.write(
           out.number(TAG).number(promise).choice(activity).number(workingView).number(lastView));
-      out.choice(reachability).flag(isHighPriority).flag(holdsLeavers);
+      out.choice(reachability).flag(isHighPriority).flag(holdsLeavers).flag(lacksMemory);
     }
   }
 
@@ -179,6 +184,7 @@ public record MemberStatus(
         in.number(),
         QuorumRule.Voter.read(in),
         in.choice(REACHABILITIES),
+        in.flag(),
         in.flag(),
         in.flag());
   }
@@ -207,11 +213,28 @@ public record MemberStatus(
         new QuorumRule.Voter(LogTrust.NONE, true, Standing.UNKNOWN),
         QuorumReachability.NO_MAJORITY,
         false,
+        false,
         false);
   }
 
   public Roster roster() {
     return configuration.installed();
+  }
+
+  public MemberStatus withLackOfMemory(boolean lacks) {
+    return new MemberStatus(
+        configuration,
+        promise,
+        activity,
+        workingView,
+        workingIn,
+        admissions,
+        lastView,
+        voter,
+        reachability,
+        isHighPriority,
+        holdsLeavers,
+        lacks);
   }
 
   public Update asUpdate() {
@@ -223,7 +246,8 @@ public record MemberStatus(
         voter,
         reachability,
         isHighPriority,
-        holdsLeavers);
+        holdsLeavers,
+        lacksMemory);
   }
 
   @Override
@@ -240,6 +264,6 @@ public record MemberStatus(
       admissions.write(out);
     }
     voter.write(out.number(lastView));
-    out.choice(reachability).flag(isHighPriority).flag(holdsLeavers);
+    out.choice(reachability).flag(isHighPriority).flag(holdsLeavers).flag(lacksMemory);
   }
 }

@@ -163,8 +163,9 @@ public final class GroupPeer implements Links.Source {
     return neighbour.isSlow();
   }
 
+  /** Returns whether the peer has the disk space and the memory for new messages. */
   public boolean hasRoom() {
-    return neighbour.hasRoom();
+    return neighbour.hasRoom() && !memberStatus.lacksMemory();
   }
 
   public void onMemberStatus(MemberStatus memberStatus) {

@@ -8,6 +8,7 @@ import tessera.group.message.Multicast;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
+import tessera.group.state.MemoryWait;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 import tessera.runtime.Clock;
@@ -32,17 +33,23 @@ final class StallEviction {
   private final GroupLog groupLog;
   private final PendingMulticasts pendingMulticasts;
   private final DivergenceDetector divergenceDetector;
+  private final MemoryWait memoryWait;
   private final Application application;
   private final GroupResources resources;
   private final StepTrigger trigger;
   private long position;
   private long sinceNanos = Clock.NEVER;
 
-  StallEviction(ReplicaComponents components, Application application, GroupResources resources) {
+  StallEviction(
+      ReplicaComponents components,
+      MemoryWait memoryWait,
+      Application application,
+      GroupResources resources) {
     this.groupLog = components.groupLog();
     this.pendingMulticasts = components.pendingMulticasts();
     this.divergenceDetector = components.divergenceDetector();
     this.trigger = components.trigger();
+    this.memoryWait = memoryWait;
     this.application = application;
     this.resources = resources;
   }
@@ -58,7 +65,7 @@ final class StallEviction {
     if ((isStuck && !divergenceDetector.hasDiverged()) || resources.memory().isOverdrawn()) {
       groupLog.spill();
     }
-    if (!divergenceDetector.hasDiverged()) {
+    if (!divergenceDetector.hasDiverged() && !memoryWait.isWaiting()) {
       groupLog.reload(resources.settings().batchBytes(), trigger);
     }
     if (isStuck && pendingMulticasts.hasAnyFor(Multicast.Audience.APPLICATION)) {

@@ -20,6 +20,9 @@ public final class DeliveryPacer {
    */
   private static final long MAX_REST_NANOS = MILLISECONDS.toNanos(500);
 
+  /** How long one replica's replay may hold up the start of its server. */
+  private static final long REPLAY_NANOS = MILLISECONDS.toNanos(2_000);
+
   private final Clock clock;
   private long bookedUntilNanos;
 
@@ -36,6 +39,11 @@ public final class DeliveryPacer {
   public long overrunSince(long start) {
     long nanos = clock.stopwatchNanos() - start;
     return nanos > SLICE_NANOS ? nanos : 0;
+  }
+
+  /** Returns whether a replay that began at this {@link #beginSlice} may go on without a rest. */
+  public boolean mayReplaySince(long start) {
+    return clock.stopwatchNanos() - start < REPLAY_NANOS;
   }
 
   /**

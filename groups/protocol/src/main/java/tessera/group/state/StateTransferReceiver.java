@@ -51,6 +51,7 @@ public final class StateTransferReceiver {
   private final GroupLog groupLog;
   private final HardState hardState;
   private final SafeDelivery delivery;
+  private final MemoryWait memoryWait;
   private final GroupResources resources;
   private final StepTrigger trigger;
   private final Runnable resume;
@@ -67,12 +68,14 @@ public final class StateTransferReceiver {
       GroupLog groupLog,
       HardState hardState,
       SafeDelivery delivery,
+      MemoryWait memoryWait,
       GroupResources resources,
       StepTrigger trigger) {
     this.lastId = lastId;
     this.groupLog = groupLog;
     this.hardState = hardState;
     this.delivery = delivery;
+    this.memoryWait = memoryWait;
     this.resources = resources;
     this.trigger = trigger;
     this.resume = trigger::wake;
@@ -80,7 +83,7 @@ public final class StateTransferReceiver {
 
   /** Returns whether a transfer may begin. If not, the replica takes a step when one may. */
   public boolean isIdle() {
-    return transfer == null && trigger.isPast(retryAtNanos);
+    return transfer == null && !memoryWait.isWaiting() && trigger.isPast(retryAtNanos);
   }
 
   public long lastId() {
@@ -212,6 +215,8 @@ public final class StateTransferReceiver {
     if (current.hasLostDonor()) {
       lostDonors++;
       fail();
+    } else if (memoryWait.isWaiting()) {
+      end(); // Entries that cannot be delivered would only take the other groups' memory.
     } else if (current.awaitsRoom) {
       if (resources.log().hasRoom()) {
         current.awaitsRoom = false;
@@ -364,7 +369,7 @@ public final class StateTransferReceiver {
     }
     if (groupLog.holds(end) && !delivery.needsSnapshot()) {
       groupLog.markSafe(end.position());
-    } else if (delivery.install(snapshot)) {
+    } else if (memoryWait.admitsSnapshot(snapshot.state()) && delivery.install(snapshot)) {
       hardState.observeView(end.view());
     } else {
       fail();

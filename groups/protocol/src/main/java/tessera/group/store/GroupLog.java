@@ -352,6 +352,9 @@ public final class GroupLog extends RingBuffer<LogEntry> {
           add(entry, entry.position() - in.number());
           deliver.run();
           release(Long.MAX_VALUE);
+          if (safePosition > deliveredPosition && memory.isTight()) {
+            spill();
+          }
         });
     if (memory.isTight()) {
       spill();

@@ -150,6 +150,11 @@ public final class ObservedApp implements App {
       return state instanceof SizedState sized ? sized.growthBound(opsJson, bytesBefore) : 0;
     }
 
+    @Override
+    public boolean mayMultiply() {
+      return state instanceof SizedState sized && sized.mayMultiply();
+    }
+
     private void note(Optional<Tag> applied, long seq) {
       changes.add(new Change(applied, seq, hash(), holds()));
     }

@@ -19,6 +19,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public boolean lacksMemoryAt(ServerId server) {
+    return group.lacksMemoryAt(server);
+  }
+
+  @Override
   public GroupId id() {
     return group.id();
   }

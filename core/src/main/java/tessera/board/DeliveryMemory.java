@@ -1,0 +1,121 @@
+package tessera.board;
+
+import static tessera.board.BoardAccount.LARGEST_STATE_BYTES;
+import static tessera.board.BoardAccount.SIZE_PER_FREE_BYTE;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BackupRequest;
+import tessera.api.MultiBoardStep;
+import tessera.app.SizedState;
+import tessera.base.Decoder;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardMessage;
+import tessera.group.api.EraAware;
+
+/**
+ * Tells a replica how much room below its server's ceiling it needs for the next message, or for a
+ * peer's snapshot. A board must leave room in proportion to its size, as when an edit is admitted,
+ * so the large ones stop first. The directory never waits, nor does an edit that cannot grow its
+ * board, while its outcome has room.
+ */
+final class DeliveryMemory {
+  /** With this much room, a message is not examined. */
+  private static final long AMPLE_BYTES = 2 * LARGEST_STATE_BYTES;
+
+  /** The most heap that a byte of a saved state stands for, as in a JSON array of zeros. */
+  private static final long BYTES_PER_SAVED_BYTE = 256;
+
+  private static final long BYTES_PER_SAVED_OUTCOME_BYTE = 4;
+
+  private final StateMachineHolder holder;
+  private final BoardAccount account;
+  private final BoardInitializer initializer;
+  private final BoardMemory memory;
+
+  DeliveryMemory(
+      StateMachineHolder holder,
+      BoardAccount account,
+      BoardInitializer initializer,
+      BoardResources resources) {
+    this.holder = holder;
+    this.account = account;
+    this.initializer = initializer;
+    this.memory = resources.memory();
+  }
+
+  /** Deferred messages are not examined, so they must add little, to a heap with room to spare. */
+  boolean mayDefer() {
+    return memory.states().hasRoomHere()
+        && !(holder.machine().content().state() instanceof SizedState sized && sized.mayMultiply());
+  }
+
+  long forMessage(byte[] bytes) {
+    return memory.roomBelowCeiling() > AMPLE_BYTES
+        ? 0
+        : withMargin(growthBy(BoardMessage.read(bytes)));
+  }
+
+  /** The function reads a snapshot up to the end of the application's state, if it has one. */
+  long forSnapshot(Decoder snapshot, Function<Decoder, @Nullable BoardContent> reader) {
+    if (memory.roomBelowCeiling() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining()) {
+      return 0;
+    }
+    BoardContent content = reader.apply(snapshot);
+    if (content == null || content.state() instanceof EraAware) {
+      return 0;
+    }
+    return withMargin(
+        BoardAccount.bytesOfNew(content.state())
+            - account.countedBytes()
+            + excessOf(BYTES_PER_SAVED_OUTCOME_BYTE * snapshot.remaining() - outcomeBytes()));
+  }
+
+  private long withMargin(long growth) {
+    return growth <= 0
+        ? 0
+        : growth + (account.countedBytes() + outcomeBytes() + growth) / SIZE_PER_FREE_BYTE;
+  }
+
+  private long outcomeBytes() {
+    return holder.isEmpty() ? 0 : holder.machine().dedupTable().bytes();
+  }
+
+  /** Returns the part of these further outcomes that their own pool has no room for. */
+  private long excessOf(long outcomeBytes) {
+    return Math.max(0, outcomeBytes - Math.max(0, memory.outcomes().roomUntilOverfull()));
+  }
+
+  private long growthBy(BoardMessage message) {
+    if (holder.isEmpty()) {
+      if (message instanceof BoardMessage.Imported step
+          && step.request() instanceof BackupRequest.Load load) {
+        // What the state will take is not known until it is whole.
+        return load.piece().length;
+      }
+      return message instanceof BoardMessage.Create create ? initializer.bytesOf(create) : 0;
+    }
+    if (message instanceof BoardMessage.Edit edit) {
+      return growthBy(edit.opsJson(), false);
+    } else if (message instanceof BoardMessage.Decide decide) {
+      return growthBy(decide.own().opsJson(), true);
+    }
+    return message instanceof BoardMessage.Asked asked
+            && asked.step() instanceof MultiBoardStep.Ask ask
+        ? growthBy(ask.opsJson(), true)
+        : 0;
+  }
+
+  private long growthBy(byte[] opsJson, boolean isHeld) {
+    if (!(holder.machine().content().state() instanceof SizedState state)) {
+      return 0;
+    }
+    try {
+      return state.growthBound(opsJson, state.memoryBytes())
+          + excessOf(BoardAccount.OUTCOME_BYTES)
+          + (isHeld ? account.holdBytes(opsJson.length) : 0);
+    } catch (RuntimeException malformed) {
+      return 0; // The delivery rejects the edit.
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package tessera.group.state;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.group.api.Application;
+import tessera.group.message.MemberStatus;
+import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.StepTrigger;
+
+/**
+ * Stops a replica before a message or a snapshot for which its server has no memory, until it has.
+ * The other members may have accepted anything, and a server that ran out of memory would take all
+ * of its groups with it, and again at each restart.
+ *
+ * <p>A waiting replica tells its peers, and counts as one on a full disk: it logs and fetches no
+ * new messages and passes the token on, but keeps its log and takes part in view changes. It is
+ * only behind, so the wait changes no outcome.
+ */
+public final class MemoryWait {
+  private static final Logger LOG = LoggerFactory.getLogger(MemoryWait.class);
+  private static final long POLL_NANOS = SECONDS.toNanos(1);
+
+  /** After this long a snapshot is fetched again, because the state may have shrunk. */
+  private static final long REFETCH_NANOS = MINUTES.toNanos(5);
+
+  private final Application application;
+  private final GroupPeers peers;
+  private final StepTrigger trigger;
+  private long neededBytes;
+  private boolean isForSnapshot;
+  private long sinceNanos;
+  private long pollNanos;
+
+  public MemoryWait(Application application, GroupPeers peers, StepTrigger trigger) {
+    this.application = application;
+    this.peers = peers;
+    this.trigger = trigger;
+  }
+
+  public boolean isWaiting() {
+    return neededBytes > 0;
+  }
+
+  boolean admitsMessage(byte[] message) {
+    return admits(application.memoryForMessage(message), false);
+  }
+
+  boolean admitsSnapshot(byte[] state) {
+    return admits(application.memoryForSnapshot(state), true);
+  }
+
+  private boolean admits(long bytes, boolean isSnapshot) {
+    boolean fits = bytes <= 0 || application.hasMemoryFor(bytes);
+    if (!fits || isWaiting()) {
+      neededBytes = fits ? 0 : bytes;
+      isForSnapshot = isSnapshot;
+      sinceNanos = trigger.nowNanos();
+      trigger.wake();
+    }
+    return fits;
+  }
+
+  /** Ends the wait if there is memory now, and publishes any change. */
+  public void step() {
+    if (isWaiting()
+        && (application.hasMemoryFor(neededBytes)
+            || (isForSnapshot && trigger.isPast(sinceNanos + REFETCH_NANOS)))) {
+      neededBytes = 0;
+    }
+    MemberStatus own = peers.self().memberStatus();
+    if (own.lacksMemory() != isWaiting()) {
+      peers.publish(own.withLackOfMemory(isWaiting()));
+      if (isWaiting()) {
+        LOG.warn(
+            "the replica of '{}' waits for {} bytes of memory", application.name(), neededBytes);
+      }
+    }
+    while (isWaiting() && trigger.isPast(pollNanos)) {
+      pollNanos = trigger.nowNanos() + POLL_NANOS;
+    }
+  }
+}
