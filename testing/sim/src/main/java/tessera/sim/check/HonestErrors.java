@@ -75,6 +75,9 @@ public final class HonestErrors implements Observer {
 
   private final Set<ServerGroup> members = new HashSet<>();
 
+  /** Each server's last incarnation on a machine that was replaced, and that has no clients. */
+  private final Map<ServerId, Integer> replaced = new HashMap<>();
+
   private long slowestClockMillis;
   private long lapsedNanos;
   private final Map<ServerId, Long> clockOffsetsMillis = new HashMap<>();
@@ -130,12 +133,20 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onStatus(ReplicaId copy, Group.Status status) {
+    if (copy.incarnation() <= replaced.getOrDefault(copy.server(), 0)) {
+      return;
+    }
     var serverGroup = new ServerGroup(copy.server(), copy.group());
     if (status == Group.Status.MEMBER) {
       members.add(serverGroup);
     } else {
       members.remove(serverGroup);
     }
+  }
+
+  @Override
+  public void onReplaced(ServerId server, int incarnation) {
+    replaced.put(server, incarnation);
   }
 
   @Override

@@ -300,8 +300,9 @@ public final class SimulatedServer {
     return HonestErrors.EPOCH_MILLIS + world.nanos() / MILLIS + clockOffsetMillis;
   }
 
-  /** Sets how far its wall clock is ahead of the simulation's. */
+  /** Sets how far the wall clocks of all its machines are ahead of the simulation's. */
   public void setClock(long offsetMillis) {
+    formerMachines.forEach(former -> former.clockOffsetMillis = offsetMillis);
     if (offsetMillis != clockOffsetMillis) {
       world.fault("set the clock of " + id() + " off by " + offsetMillis + " ms");
       clockOffsetMillis = offsetMillis;
@@ -309,8 +310,9 @@ public final class SimulatedServer {
     }
   }
 
-  /** Advances the monotonic clock of its process, if there is one. */
+  /** Advances the monotonic clocks of its processes. */
   public void lapse(long nanos) {
+    formerMachines.forEach(former -> former.lapse(nanos));
     if (process != null) {
       process.lapse(nanos);
     }
