@@ -16,7 +16,7 @@ hello cannot stop the rightful process, and neither can a stale mirror. A later 
 If the successor has taken over the advertised address too, the refusal goes to the hello's source address.
 
 The new random fault found a sibling. If the old process greets a peer that has not yet heard of the registration, while the successor is out of that peer's reach for a second,
-the peer retires the *successor*, and the link stayed down until one of them restarted. Now a process that is refused by a peer which lists it begins a new session with new keys (`Hello.alias`).
+the peer retires the *successor*, and the link stayed down until one of them restarted. Now a process that is refused and not told to stop [begins a new session](bug-successor-shut-out-for-good.md) with new keys (`Hello.alias`).
 Messages may have been lost with the first session, so both ends leave the views that they shared, and join again.
 
 ## Test

@@ -177,8 +177,8 @@ final class HandshakeProtocol {
       // A refusal is never answered, or two servers could refuse each other for ever.
       nameTaken |= hello.refusal() == Refusal.NAME_TAKEN && answersUs(hello);
       if (link != null
-          && (link.session() == null || link.isInSessionWith(hello.alias()))
-          && isWronglyRetiredBy(hello)) {
+          && mayRenewAfter(hello)
+          && judgeRival(hello, link) == DuplicateNameDetector.Decision.ADMITTED) {
         end(link);
         link.renew(hello.alias(), hello.advertised());
       }
@@ -208,12 +208,13 @@ final class HandshakeProtocol {
 
   /**
    * Whether the peer gave this process's session to another with its name, as it may when this one
-   * is out of reach for a second, although it lists this one as the name's holder.
+   * is out of reach for a second, and a registry will stop whichever of the two has lost the name.
+   * The peer need not list this one yet, because that news may depend on this very link.
    */
-  private boolean isWronglyRetiredBy(Hello hello) {
+  private boolean mayRenewAfter(Hello hello) {
     return hello.refusal() == Refusal.RETIRED
         && answersUs(hello)
-        && hello.holder().incarnation() == endpoint.self.incarnation();
+        && !names.equals(NameRegistry.NONE);
   }
 
   /**

@@ -12,16 +12,7 @@ import tessera.base.ServerId;
  */
 public interface NameRegistry {
   /** The registry of a program that keeps none. */
-  NameRegistry NONE =
-      new NameRegistry() {
-        @Override
-        public Holder holderOf(ServerId name) {
-          return Holder.UNKNOWN;
-        }
-
-        @Override
-        public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {}
-      };
+  NameRegistry NONE = name -> Holder.UNKNOWN;
 
   /**
    * The incarnation that held a name at one point in the registry's history. The statement stays
@@ -48,5 +39,5 @@ public interface NameRegistry {
    *
    * @param isShutOut whether the peer has given its session with this name to another process
    */
-  void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut);
+  default void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {}
 }

@@ -144,6 +144,32 @@ final class HandshakeTest {
   }
 
   @Test
+  void twoServersThatHaveRetiredEachOtherMeetAgainOnceTheirNamesakesHaveDied() {
+    deliver(b, a);
+    displace(b, a);
+    displace(a, b);
+    a.links.useRegistry(name -> NameRegistry.Holder.UNKNOWN);
+    b.links.useRegistry(name -> NameRegistry.Holder.UNKNOWN);
+
+    a.send(b, 0, MESSAGE);
+    network.runMillis(2_000);
+
+    assertThat(a.sessions).last().isEqualTo(b.member);
+    deliver(a, b);
+    deliver(b, a);
+  }
+
+  /** Has a namesake take the server's session with its peer, and die. */
+  private void displace(TestServer server, TestServer peer) {
+    TestServer twin = network.start(server.id.name(), new Address("twin", 1), SECRET);
+    twin.links.learn(peer.id, peer.address);
+    peer.links.learn(twin.id, twin.address);
+    deliver(twin, peer);
+    network.kill(twin);
+    peer.links.learn(server.id, server.address);
+  }
+
+  @Test
   void anIncarnationWhoseAddressWentToItsSuccessorIsRefusedWhereItsHelloCameFrom() {
     deliver(b, a);
     Datagram hello =

@@ -190,6 +190,25 @@ class ReplacedServerTest extends GroupScenario {
     recover();
   }
 
+  @Test
+  void aSuccessorThatHasYetToRegisterGetsBackTheLinksThatTheFirstProcessTook() {
+    begin(THREE);
+    List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(F)).toList();
+    SimulatedServer first = fleet.server(F).replace(true);
+    network.confine(first, List.of());
+    fleet.restart(F);
+    fleet.runUntil(() -> board.hasView(D, E, F));
+
+    // The directory still lists the first process, so its peers take it back at once.
+    fleet.pause(F);
+    network.confine(first, others);
+    fleet.runFor(ofSeconds(2));
+    first.crash();
+    fleet.resume(F);
+
+    recover();
+  }
+
   private SimulatedServer beginWithGInPlaceOfFrozenD() {
     begin(THREE);
     SimulatedServer spare = fleet.addServer();

@@ -119,7 +119,7 @@ public final class SimulatedServer {
 
   /** Keeps peers' hellos from stopping the process, so that only the quorum rules restrain it. */
   public void ignoreNotices() {
-    node().stack().links().useRegistry(NameRegistry.NONE);
+    node().stack().links().useRegistry(name -> NameRegistry.Holder.UNKNOWN);
   }
 
   /** Returns why a process last stopped itself, having found another with its name. */
