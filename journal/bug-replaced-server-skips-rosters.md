@@ -23,12 +23,14 @@ A log of disk format 7 or earlier passes the test until its first flush.
 ## Test
 
 `ReplacedServerTest.theFirstProcessMakesNoMajorityOfALaterRosterWithAPeerThatOnlyHeardOfThatRoster` breaks promise 2 without the fix.
+The model `two-processes.pml` has the rule too. Its variant `HEARSAY_SUFFICES` lacks it, and forks a roster that shrinks from five servers to three.
 
 ## Cost
 
 One more number in the hard state (disk format 8), and in statuses and reports (wire 5).
 If a majority of a group goes back to disks from before its latest roster change, which is outside the assumptions, the board now waits for `accept-loss`. Before, it went on and lost edits in silence.
 
-## What is left
+## The attempt to break it
 
-The model `two-processes.pml` lacks this rule, and its searches did not reach the case, so only the simulator checks it.
+The rule was read against a member that was flushed into a joint view which was then passed over, learners that return, eras that overtake a rival, and logs of format 7. No way round it was found.
+It leaves the number of states unchanged in each of the model's five earlier searches, so within their bounds it refuses no view that could be reached without it.

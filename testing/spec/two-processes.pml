@@ -15,7 +15,7 @@
 #define SERVERS 3
 #endif
 #ifndef FOUNDERS
-#define FOUNDERS SERVERS /* the size of the first roster, which changes only if SERVERS is 4 */
+#define FOUNDERS SERVERS /* the size of the first roster, which changes if SERVERS is 4, or with -DSHRINKING */
 #endif
 #ifndef TWINS
 #define TWINS 1          /* servers with a second process, 1 or 2 */
@@ -78,7 +78,7 @@ unsigned views : 3;
 unsigned edits : 3;
 byte running, intact, proven; /* sets of processes, as each sees itself */
 
-hidden byte i, judgedIntact, judgedProven, set;
+hidden byte i, judgedIntact, judgedProven, knowsAdmissions, set;
 hidden int cut, known;
 
 #define my process[me]
@@ -197,17 +197,22 @@ inline work(n) {
 /* ---- Changing the view ----------------------------------------------------------------------- */
 
 #define isReplaced(p) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> process[p].flushedView) != 0)
+#define flushedEpochOf(p) (view[process[p].flushedView].epoch)
 
 inline judge() {
-  cut = 0; known = 0;
+  cut = 0; known = 0; knowsAdmissions = false;
   for (i : 0 .. PROCESSES - 1) {
     if
     :: has(reporters, i) ->
       known = known | process[i].admissions;
+      knowsAdmissions = knowsAdmissions || (has(rosterAt[base], nameOf(i)) && flushedEpochOf(i) >= base);
       cut = (process[i].log > cut -> process[i].log : cut)
     :: else
     fi
   }
+#ifdef HEARSAY_SUFFICES
+  knowsAdmissions = true;
+#endif
   set = 0;
 #ifndef TRUST_REPLACED
   for (i : 0 .. PROCESSES - 1) { set = set | (isReplaced(i) << i) }
@@ -296,7 +301,10 @@ proctype Coordinator() {
       fi;
       m++
     od;
-#if SERVERS == 4
+#ifdef SHRINKING
+    /* The servers without a second process are alike, so it may as well be the last that leaves. */
+    toggled = (size(rosterAt[base]) > 3 -> only(size(rosterAt[base]) - 1) : 0);
+#elif SERVERS == 4
     if
     :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
     :: skip
@@ -305,7 +313,7 @@ proctype Coordinator() {
     d_step {
       judge();
       if
-      :: isQuorum(rosterAt[base]) && cutView.base <= base -> startView()
+      :: knowsAdmissions && isQuorum(rosterAt[base]) && cutView.base <= base -> startView()
       :: else
       fi;
       m = 0; base = 0; reporters = 0; named = 0; toggled = 0
