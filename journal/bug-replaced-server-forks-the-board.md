@@ -45,11 +45,8 @@ There is no further round trip. A server with an empty disk that joins a stalled
 
 ## What is left
 
-- The random faults are off unless `tessera.replacements` is set, because five of 3,500 seeds with them still fail. In three, a board waits for the operator. In the two of those that were traced, a first process
-  had founded the board and was then switched off, so that it lost more disks than the fault had counted. In two others an edit was refused as `expired` after all clocks were set back.
-  Those were not traced; the fault does not set the clock of a former machine.
-- A peer that has not noticed the death of a first process may have the group admit it again. The successor then counts as lost until its next flush, a fraction of a second later.
-  If another disk is lost in that time, the board rightly waits for the operator, since nobody can tell what the first process logged.
+- A first process that is not stopped at once may be proposed again, as when the directory does not list its successor yet. The successor then counts as lost until it is flushed together with the member that logged that proposal.
+  If another disk is lost in that time, the board waits for the operator, since nobody can tell what the first process logged.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one.
 - If a server's disk is wiped twice within one view change, a late proposal may still discount the newer log. That log then counts as lost until its next flush, which is safe.
 - After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).
@@ -63,5 +60,15 @@ Its first processes ignored all notices and could be taken back.
 Two forks were found and fixed, both through roster changes: [a learner that was not admitted again](bug-returning-learner-is-not-admitted.md), and [a process that skipped rosters](bug-replaced-server-skips-rosters.md).
 After those fixes, about 3,000 runs of that driver and 3,500 seeds with `REPLACEMENT` broke no order and lost no edit.
 
-Two faults of the simulator were mended. `Replacements.ambush` now restarts its witness, which could otherwise take a dead process back while the successor's disk counted as good.
-A server that stops itself is no longer taken to have synced that turn's changes.
+One fault of the simulator was mended: a server that stops itself is no longer taken to have synced that turn's changes.
+
+The random faults were at first off by default, because one in 1,500 of their seeds failed. Eleven of those were traced, and had four causes, all in the simulator:
+
+| symptom | cause | correction |
+| --- | --- | --- |
+| An edit was `expired` after all clocks were set back. | The clock of a replaced machine stayed days ahead, unknown to the checker, and that machine answered. | A server's clock is set on all of its machines. |
+| A server was blamed for `not_a_replica`. | The checker took the status of the first process for that of its successor. | `HonestErrors` ignores it. |
+| A new board waited for the operator. | A first process founded it and was switched off, and a second founder had crashed before it synced. That is two lost disks of three. | The operator accepts that loss, as it does for any roster that is half empty. |
+| A board waited for the operator. | A member that was cut off proposed a first process again, and the fault then took another disk before the successor was flushed. | The successor's disk counts as bad until each group has had its whole roster in one view. |
+
+The faults no longer restart the successor or the witness when a first process ends. Those restarts had hidden [a successor that stayed without a link](bug-successor-shut-out-for-good.md).

@@ -200,10 +200,14 @@ public final class SimulatedBoard {
     replicas().forEach(replica -> replica.group().deliverDeferred());
   }
 
+  /** Whether the whole roster works in one view. */
+  public boolean isInOneView() {
+    return !roster().isEmpty() && hasView(roster().toArray(ServerId[]::new));
+  }
+
   /** Whether the whole roster works in one view, with the same {@code seq} and hash. */
   public boolean isCaughtUp() {
-    return !roster().isEmpty()
-        && hasView(roster().toArray(ServerId[]::new))
+    return isInOneView()
         && !isTampered()
         && replicas().stream()
                 .map(replica -> List.of(replica.seq(), replica.stateHash()))

@@ -334,7 +334,9 @@ final class DiskAssumption implements Observer {
           history.rosters.stream()
               .anyMatch(
                   roster ->
-                      roster.epoch() > 0 && roster.contains(victim) && history.isHalfEmpty(roster));
+                      (roster.epoch() > 0 || held.contains(victim))
+                          && roster.contains(victim)
+                          && history.isHalfEmpty(roster));
     }
   }
 

@@ -5,8 +5,10 @@ import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
 import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
 
 /**
@@ -14,7 +16,9 @@ import tessera.sim.world.SimulatedServer;
  * machine, and later lets the first process meet some of the others.
  *
  * <p>A group may rightly take the first process back, and then depends on a disk that is about to
- * be thrown away. So the server's disk counts as bad for as long as that is possible.
+ * be thrown away. A mere proposal to do so discounts the successor, as soon as one member has
+ * logged it. So the server's disk counts as bad from the time at which the first process wakes,
+ * until that has ended and each group has had all of its roster in one view.
  */
 final class Replacements {
   private static final int MOST_ASLEEP = 3;
@@ -24,14 +28,10 @@ final class Replacements {
   /** Frozen machines, whose servers do not count as bad once their successors have caught up. */
   private final List<SimulatedServer> asleep = new ArrayList<>();
 
-  /** The machines whose servers count as bad until they end. */
-  private final List<SimulatedServer> counted = new ArrayList<>();
+  private final List<SimulatedServer> awake = new ArrayList<>();
 
-  /** The machines that are awake in an {@link #ambush}. */
-  private final List<SimulatedServer> ambushing = new ArrayList<>();
-
-  /** The one server that those machines can reach. */
-  private @Nullable ServerId witness;
+  /** The servers whose first processes have ended, and whose disks still count as bad. */
+  private final Set<ServerId> discounted = new TreeSet<>();
 
   Replacements(FaultContext context) {
     this.context = context;
@@ -42,20 +42,14 @@ final class Replacements {
   }
 
   static void wake(FaultContext context, SimulatedServer victim) {
-    context.replacements.wake(victim);
+    if (!context.replacements.releaseIfWhole()) {
+      context.replacements.wake(victim);
+    }
   }
 
   /** Switches off the machines that are awake, since all wires are about to be mended. */
   void endAwake() {
-    List.copyOf(counted).forEach(this::end);
-    ambushing.forEach(SimulatedServer::crash);
-    ambushing.clear();
-    if (witness != null) {
-      // Until it noticed their death, it would have the group admit them in place of their
-      // successors, whose disks count as good.
-      context.fleet.restart(witness);
-      witness = null;
-    }
+    List.copyOf(awake).forEach(this::end);
   }
 
   void endAll() {
@@ -125,7 +119,8 @@ final class Replacements {
 
   /**
    * Wakes all frozen machines beside one server that is cut off from the rest, and that has
-   * restarted, so that its links have forgotten them. They are too few to be taken back.
+   * restarted, so that its links have forgotten them. They are too few to be taken back, but may be
+   * proposed.
    */
   private void ambush(ServerId witness) {
     context.runExclusively(4 * SECONDS);
@@ -134,9 +129,9 @@ final class Replacements {
         1 * SECONDS,
         () -> {
           context.network().partition(List.of(witness));
-          this.witness = witness;
-          ambushing.addAll(asleep);
+          List<SimulatedServer> ambushing = List.copyOf(asleep);
           asleep.clear();
+          ambushing.forEach(this::count);
           ambushing.forEach(former -> context.network().confine(former, List.of(witness)));
           context.network().join(ambushing);
           ambushing.forEach(SimulatedServer::resume);
@@ -145,7 +140,8 @@ final class Replacements {
   }
 
   private boolean isEverythingSound() {
-    return counted.isEmpty()
+    return awake.isEmpty()
+        && discounted.isEmpty()
         && context.groups().stream()
             .allMatch(board -> board.group().filter(context.disks::isSound).isPresent());
   }
@@ -156,16 +152,28 @@ final class Replacements {
   }
 
   private void count(SimulatedServer former) {
-    counted.add(former);
+    awake.add(former);
     context.disks.hold(former.id());
   }
 
-  /** The successor restarts, because a disk counts as good again only in a later process. */
   private void end(SimulatedServer former) {
-    if (counted.remove(former)) {
+    if (awake.remove(former)) {
       former.crash();
-      context.disks.release(former.id());
-      context.fleet.restart(former.id());
+      context.disks.damage(former.id());
+      discounted.add(former.id());
     }
+  }
+
+  /** The successors restart, because a disk counts as good again only in a later process. */
+  private boolean releaseIfWhole() {
+    if (discounted.isEmpty() || !context.groups().stream().allMatch(SimulatedBoard::isInOneView)) {
+      return false;
+    }
+    for (ServerId server : discounted) {
+      context.disks.release(server);
+      context.fleet.restart(server);
+    }
+    discounted.clear();
+    return true;
   }
 }
