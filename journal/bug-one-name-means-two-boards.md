@@ -13,18 +13,25 @@ The recovery ended after 5 s, whichever servers had yet to offer their boards.
 The directory's sequencer asks every server on record whether it has offered all that it has (`DirectoryRecovery`). After 5 s, moves and repairs resume, and the directory records who is missing (`AwaitServers`).
 Until those have answered or have been removed, it makes no board, denies none, and lists none for a backup. Each refusal names them. Only the directory's own lost members are excused.
 
+The survivor may never have heard of a server. `accept-loss` used to answer "there is no server" if the operator named one, and then denied its boards. For the directory it now asks for such names, and the recovery waits for them too (`AwaitStrangers`).
+
 ## Test
 
-`DirectoryLossTest.aBoardThatNoMirrorRemembersKeepsItsNameUntilItsServersReturn`.
+`DirectoryLossTest.aBoardThatNoMirrorRemembersKeepsItsNameUntilItsServersReturn` and `serversThatOnlyTheOperatorKnowsOfAreAwaitedUntilTheyReturnOrAreRemoved`.
 
 ## Cost
 
-After a loss of the directory, a server that is gone for good must be removed before boards can be made or backed up. There is one new change of the directory, and a new field in a survey.
+After a loss of the directory, a server that is gone for good must be removed before boards can be made or backed up. So must a name that was mistyped in `--lost`. There are two new changes of the directory, and a new field in a survey.
 
 ## What is left
 
-The directory cannot wait for a server that it has never heard of. If all servers of a forgotten board are forgotten too, or are removed, its name can be taken. The board then returns as `recovered-N.NAME`.
-`DirectoryLossTest.aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied` shows that, and is expected to fail.
+If all servers of a forgotten board are forgotten too, and the operator does not name them or removes them, its name can be taken. The board then returns as `recovered-N.NAME`.
+`DirectoryLossTest.aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied` shows that, and is expected to fail. The names are also lost if the server that took the command stops in the moment before the directory has them.
+
+The survivor's disk, and all that it hears, are the same whether or not those servers ever joined. P30 forbids a 404 in the first run, and P29 and P112 demand that boards can be made in the second. There are two ways out, and both break more than they mend:
+
+- The recovery could last until the operator says that no other server exists. That was tried: the test above passed, and 20 of the other 23 cases of `DirectoryLossTest` failed, as would every script that makes a board after `accept-loss`.
+- No board could be placed on a new server until every member of the directory knew of it. One member that is down would then stop a fleet from growing, although the directory has its majority. A member that was replaced meanwhile could still be the survivor.
 
 ## The attempt to break it
 

@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import tessera.api.Command.Survey.RollCall;
 import tessera.base.ServerId;
 import tessera.board.Board;
@@ -58,6 +60,12 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /** The servers that are known to have offered all that they have, in this era. */
   private final Set<ServerId> recovered = new HashSet<>();
 
+  /** The servers without a record that the directory has yet to be told to wait for. */
+  private final Set<ServerId> strangers = new TreeSet<>();
+
+  /** The servers that an operator has named for a loss whose era has not begun here. */
+  private List<ServerId> named = List.of();
+
   /** Whether some replica may yet turn out to hold an edit, once its group has formed a view. */
   private boolean hasUndecidedReplica;
 
@@ -82,8 +90,16 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     fleetSurvey.answerForRecovery(this::hasOfferedAll);
   }
 
+  /** Has the next recovery wait for these servers, of which this one has no record. */
+  void expect(List<ServerId> servers) {
+    named = servers;
+  }
+
   @Override
   public void onEraBegun(Directory former) {
+    strangers.addAll(named);
+    strangers.addAll(awaitedStrangersIn(former));
+    named = List.of();
     lost.addAll(former);
     recovered.clear();
     boards.all().forEach(this::onReplicaChanged);
@@ -116,6 +132,11 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     DirectoryChange.Adopt offer = lost.nextOffer(copy);
     if (!isEmpty(offer)) {
       call(offer, () -> lost.remove(offer));
+    } else if (!strangers.isEmpty()) {
+      List<ServerId> told = List.copyOf(strangers);
+      call(
+          new DirectoryChange.AwaitStrangers(copy.eraNumber(), told),
+          () -> told.forEach(strangers::remove));
     } else if (copy.whyIncomplete().isPresent()) {
       Board own = boards.get(DirectoryApp.GROUP);
       timer.setWithin(own != null ? ROLL_CALL_PAUSE_NANOS : MAX_PAUSE_NANOS);
@@ -136,6 +157,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     }
     noteChanged();
     return !(hasUndecidedReplica && clock.nanos() < endNanos)
+        && strangers.isEmpty()
         && isEmpty(lost.nextOffer(mirror.directory()));
   }
 
@@ -152,7 +174,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       timer.setWithin(endNanos - clock.nanos());
     } else if (awaited.isEmpty()) {
       call(new DirectoryChange.EndRecovery(era), () -> {});
-    } else if (!awaited.equals(copy.awaitedServers())) {
+    } else if (copy.isRecovering() || !awaited.equals(copy.awaitedServers())) {
       call(new DirectoryChange.AwaitServers(era, awaited), () -> {});
     }
   }
@@ -171,15 +193,24 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
    * The directory's own lost members are excused: if they are not gone, neither is the directory.
    */
   private List<ServerId> awaitedIn(Directory copy) {
-    if (recovered.isEmpty() && !copy.awaitedServers().isEmpty()) {
+    if (recovered.isEmpty() && !copy.isRecovering() && !copy.awaitedServers().isEmpty()) {
       // An earlier sequencer has heard the others.
       copy.positions().forEach(position -> recovered.add(position.id()));
       copy.awaitedServers().forEach(recovered::remove);
     }
-    return copy.positions().stream()
-        .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
-        .map(FleetPosition::id)
+    Stream<ServerId> onRecord =
+        copy.positions().stream()
+            .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
+            .map(FleetPosition::id);
+    return Stream.concat(onRecord, awaitedStrangersIn(copy).stream())
         .filter(server -> !recovered.contains(server) && !copy.roster().lost().contains(server))
+        .toList();
+  }
+
+  /** An excerpt lacks the record of most servers, and so cannot tell. */
+  private static List<ServerId> awaitedStrangersIn(Directory copy) {
+    return copy.awaitedServers().stream()
+        .filter(server -> copy.isWhole() && copy.position(server) == null)
         .toList();
   }
 

@@ -324,6 +324,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return recoveryRules().endRecovery(end);
     } else if (change instanceof DirectoryChange.AwaitServers await) {
       return recoveryRules().awaitServers(await);
+    } else if (change instanceof DirectoryChange.AwaitStrangers await) {
+      return recoveryRules().awaitStrangers(await);
     }
     return boardRules().apply(change);
   }

@@ -15,8 +15,8 @@ import tessera.group.api.GroupId;
  * @param keptSeq the last edit before this era that was not lost
  * @param isRecovering whether servers are still being given time to report lost entries
  * @param completeBelow for each earlier era, the group number below which no entry was lost
- * @param awaited the servers that have not reported in that time. It is left out if there are none,
- *     so that older data keeps its hash
+ * @param awaited the servers that have not reported in that time, and during it those that only the
+ *     operator knows of. It is left out if there are none, so that older data keeps its hash
  */
 record Era(
     int number,
@@ -74,6 +74,12 @@ record Era(
 
   Era awaiting(List<ServerId> servers) {
     return new Era(number, keptSeq, false, completeBelow, List.copyOf(servers));
+  }
+
+  /** Changes who is awaited, without ending the time that servers are given. */
+  Era withAwaited(List<ServerId> servers) {
+    List<ServerId> left = servers.isEmpty() ? null : List.copyOf(servers);
+    return new Era(number, keptSeq, isRecovering, completeBelow, left);
   }
 
   private static int firstGroupOf(int era) {

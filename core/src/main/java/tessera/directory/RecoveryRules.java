@@ -2,8 +2,10 @@ package tessera.directory;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
+import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
@@ -42,10 +44,21 @@ record RecoveryRules(Directory directory, ServerRules servers) {
   }
 
   Optional<Rejection> awaitServers(DirectoryChange.AwaitServers await) {
-    if (isOver(await.era()) || await.servers().equals(directory.awaitedServers())) {
+    if (isOver(await.era())
+        || (await.servers().equals(directory.awaitedServers()) && !directory.isRecovering())) {
       return ChangeRejection.STALE.because("that is known, or the recovery is over");
     }
     directory.setEra(directory.era().awaiting(await.servers()));
+    return Optional.empty();
+  }
+
+  Optional<Rejection> awaitStrangers(DirectoryChange.AwaitStrangers await) {
+    if (isOver(await.era())) {
+      return ChangeRejection.STALE.because("that recovery is over");
+    }
+    Stream<ServerId> all =
+        Stream.concat(directory.awaitedServers().stream(), await.servers().stream());
+    directory.setEra(directory.era().withAwaited(all.distinct().toList()));
     return Optional.empty();
   }
 

@@ -1,5 +1,6 @@
 package tessera.directory;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tessera.app.Rejection;
@@ -68,7 +69,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
   Optional<Rejection> assign(DirectoryChange.Assign assign) {
     FleetPosition old = directory.position(assign.server());
     if (old == null) {
-      return ChangeRejection.NO_SUCH_SERVER.because("there is no server " + assign.server());
+      return excuseStranger(assign);
     }
     if (old.duty() == assign.duty()) {
       return ChangeRejection.STALE.because("that was asked before");
@@ -95,6 +96,16 @@ record ServerRules(Directory directory, LoadIndex loads) {
       }
     }
     return objection;
+  }
+
+  /** A recovery may wait for a server that has no record. Its removal ends only that wait. */
+  private Optional<Rejection> excuseStranger(DirectoryChange.Assign assign) {
+    var awaited = new ArrayList<>(directory.awaitedServers());
+    if (assign.duty() != FleetPosition.Duty.REMOVED || !awaited.remove(assign.server())) {
+      return ChangeRejection.NO_SUCH_SERVER.because("there is no server " + assign.server());
+    }
+    directory.setEra(directory.era().withAwaited(awaited));
+    return Optional.empty();
   }
 
   /**

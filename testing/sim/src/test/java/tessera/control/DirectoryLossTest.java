@@ -280,6 +280,42 @@ class DirectoryLossTest extends FleetScenario {
         .isInstanceOf(Answer.Refused.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversThatOnlyTheOperatorKnowsOfAreAwaitedUntilTheyReturnOrAreRemoved(boolean doReturn) {
+    fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
+    fleet.foundCluster();
+    stopC();
+    Stream.generate(fleet::addServer)
+        .limit(3)
+        .toList()
+        .forEach(server -> await(() -> server.service().isReady()));
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.crash(D, E, F);
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    order(new Command.AcceptLoss(List.of(A, B, D, E, F), DirectoryApp.NAME, true), C);
+    fleet.restart(A, B);
+    fleet.runFor(RECOVERY);
+
+    var read = new Request.Read("rotterdam", OptionalLong.empty());
+    for (Request request : List.of(read, creationOf("rotterdam", A, B, C))) {
+      assertThat(ask(request, C))
+          .isInstanceOfSatisfying(
+              Answer.Refused.class, refused -> assertThat(refused.message()).contains("[D, E, F]"));
+    }
+    if (doReturn) {
+      fleet.restart(D, E, F);
+    } else {
+      removeVia(C, D, E, F);
+    }
+    fleet.runFor(RECOVERY);
+    assertThat(ask(read, C)).isInstanceOf(doReturn ? Answer.Found.class : Answer.Invalid.class);
+    assertThat(ask(creationOf("hamburg", A, B, C), C)).isEqualTo(new Answer.Created(true));
+  }
+
   @Test
   void groupsDoNotRepeatWhenTheSecondSurvivorNeverHeardOfTheFirstLoss() {
     fleet = SimulatedFleet.unchecked(9, FleetLayout.of(6));
