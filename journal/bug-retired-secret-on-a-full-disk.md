@@ -11,6 +11,7 @@ After all three steps of a rotation, a server whose disk was full still confirme
 ## Fix
 
 `owner` is written on a thread of its own, and retried. A step that drops a secret waits for nothing; another waits 3 s at most. If the write fails, the stale file is deleted, and a server starts without one. A running server ignores an unusable file beside the secret, with a warning.
+While the secret file itself is unreadable, or empty because it is being overwritten, the server keeps the secrets that it has, but still drops the one whose `F.previous` is deleted.
 
 ## Test
 
@@ -22,4 +23,4 @@ While `owner` is missing, a wrong `--name` or secret is found only later, by the
 
 ## What is left
 
-If the secret file itself cannot be read, the server cannot learn of a rotation, and `tessera secrets` shows it lagging.
+A server cannot learn a new secret from a file that it cannot read. `tessera secrets` then shows it lagging at the first step.

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ import tessera.server.runtime.StartupException;
 public // picocli sets the fields.
 final class SecretFile {
   private static final int MAX_BYTES = 1 << 20;
+  private static final String PREVIOUS = ".previous";
   private static final String RECIPE = "`head -c 32 /dev/urandom > FILE` makes one";
 
   @Option(
@@ -33,8 +35,13 @@ final class SecretFile {
       description = "The cluster's secret: 32 bytes or more, the same on every server.")
   Path path;
 
-  /** What was last logged about each file beside the secret. */
+  /** What was last logged about each file, by its suffix. */
   private final Map<String, String> complaints = new HashMap<>();
+
+  private List<Secret> held = List.of();
+
+  /** What {@code FILE.previous} held when it was last read. */
+  private Optional<Secret> previous = Optional.empty();
 
   Secret read() {
     return read(path);
@@ -51,10 +58,30 @@ final class SecretFile {
 
   /**
    * Works like {@link #readAll}, but leaves out a file beside the secret that cannot be used. Such
-   * a file, which another user may have put there, must not keep a retired secret in force.
+   * a file, which another user may have put there, must not keep a retired secret in force. Nor
+   * must an unusable {@code FILE}: the secrets then stay as they were, except for one whose {@code
+   * FILE.previous} is deleted.
    */
   Secrets readUsable() {
-    return readAll(this::readBesideIfUsable);
+    try {
+      Secrets secrets = readAll(this::readBesideIfUsable);
+      complaints.remove("");
+      return secrets;
+    } catch (StartupException e) {
+      complain("", e);
+      if (Files.notExists(Path.of(path + PREVIOUS)) && held.size() > 1) {
+        held = held.stream().filter(secret -> !previous.equals(Optional.of(secret))).toList();
+      }
+      previous = readBesideIfUsable(PREVIOUS).or(() -> previous);
+      return new Secrets(held);
+    }
+  }
+
+  private void complain(String suffix, StartupException e) {
+    String complaint = String.valueOf(e.getMessage());
+    if (!complaint.equals(complaints.put(suffix, complaint))) {
+      LoggerFactory.getLogger("Server").warn("Ignoring {}{}: {}", path, suffix, complaint);
+    }
   }
 
   private Optional<Secret> readBesideIfUsable(String suffix) {
@@ -63,10 +90,7 @@ final class SecretFile {
       complaints.remove(suffix);
       return secret;
     } catch (StartupException e) {
-      String complaint = String.valueOf(e.getMessage());
-      if (!complaint.equals(complaints.put(suffix, complaint))) {
-        LoggerFactory.getLogger("Server").warn("Ignoring {}{}: {}", path, suffix, complaint);
-      }
+      complain(suffix, e);
       return Optional.empty();
     }
   }
@@ -74,9 +98,13 @@ final class SecretFile {
   private Secrets readAll(Function<String, Optional<Secret>> beside) {
     Optional<Secret> next = beside.apply(".next");
     Secret current = read();
-    Optional<Secret> previous = beside.apply(".previous");
-    return new Secrets(
-        Stream.of(Optional.of(current), next, previous).flatMap(Optional::stream).toList());
+    previous = beside.apply(PREVIOUS);
+    held =
+        Stream.of(Optional.of(current), next, previous)
+            .flatMap(Optional::stream)
+            .distinct()
+            .toList();
+    return new Secrets(held);
   }
 
   private Optional<Secret> readBeside(String suffix) {

@@ -1,6 +1,7 @@
 package tessera.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -11,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.base.ServerId;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
@@ -62,6 +65,28 @@ final class SecretRotationFaultsTest {
 
     assertThat(tokens.secrets()).isEqualTo(Secrets.of(NEW));
     disk.complete(null);
+  }
+
+  /** A file that is being overwritten in place is just as empty. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecretIsRetiredThoughTheMainFileCannotBeUsed(boolean missesStepTwo, @TempDir Path dir)
+      throws IOException {
+    var file = new SecretFile();
+    file.path = Files.write(dir.resolve("secret"), OLD.bytes());
+    Path next = Files.write(dir.resolve("secret.next"), NEW.bytes());
+    file.readAll();
+    Path previous = Files.copy(file.path, dir.resolve("secret.previous"));
+    Files.move(next, file.path, REPLACE_EXISTING);
+    if (!missesStepTwo) {
+      file.readUsable();
+    }
+
+    Files.writeString(file.path, "");
+    assertThat(file.readUsable().all()).containsExactlyInAnyOrder(OLD, NEW);
+    Files.delete(previous);
+
+    assertThat(file.readUsable()).isEqualTo(Secrets.of(NEW));
   }
 
   @Test
