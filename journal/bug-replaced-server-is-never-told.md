@@ -38,4 +38,4 @@ The renewal of sessions was checked by reading, and ran in the random seeds with
 Calls and feeds are numbered for the life of a process, so a late answer matches no later call. A renewal cannot repeat a pair of aliases, and so cannot repeat a key, even if both ends renew or the link was dormant.
 No way was found to stop the rightful process. The seeds found [a storm of hellos](bug-hello-storm-at-a-former-address.md), which is fixed.
 
-One older limit was noticed and not reproduced. A link remembers only 64 retired incarnations, so a frozen process whose successor has restarted more often than that could begin its session again with the same keys, unless the answer to its hello stops it first.
+One older limit was noticed, and [is fixed](bug-retired-incarnations-forgotten.md): a link remembered only 64 retired incarnations.

@@ -1,6 +1,6 @@
 package tessera.link;
 
-import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.Member;
@@ -21,7 +21,7 @@ record IdleSession(
     SequenceNumbers marks,
     long challenge,
     @Nullable Address learned,
-    List<Member> retired,
+    Set<Member> retired,
     Renewals renewals) {
 
   /** How often each end has taken a new {@link Hello#alias} towards the other. */

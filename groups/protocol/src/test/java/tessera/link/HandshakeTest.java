@@ -123,6 +123,27 @@ final class HandshakeTest {
     assertThat(a.metric("datagrams_dropped_superseded_total")).isPositive();
   }
 
+  /** A second session would have the same keys, and would use each nonce again. */
+  @Test
+  void anIncarnationThatWasReplacedStaysOutHoweverOftenItsSuccessorRestarts() {
+    deliver(b, a);
+    var elsewhere = new Address("twin", 1);
+    a.links.learn(b.id, elsewhere);
+    network.blocked = datagram -> datagram.isFrom(b);
+    for (int start = 0; start < 70; start++) {
+      TestServer twin = network.start("b", elsewhere, SECRET);
+      twin.links.learn(a.id, a.address);
+      deliver(twin, a);
+      network.kill(twin);
+    }
+
+    network.blocked = datagram -> false;
+    b.send(a, 0, MESSAGE);
+    network.runMillis(10_000);
+
+    assertThat(a.sessions).containsOnlyOnce(b.member);
+  }
+
   @Test
   void anIncarnationThatWasReplacedStaysOutAfterItsSuccessorHasDied() {
     deliver(b, a);
