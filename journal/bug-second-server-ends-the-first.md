@@ -12,11 +12,12 @@ Only a peer with a session to the first could object, and a registration replace
 
 If the directory lists its name at another address, a process first reports the listed incarnation as down (`NameClaim`). A running server refutes such a report at once,
 whether or not the newcomer can reach it. After two refutations the newcomer stops; one might be a dead process's last message. If the report stands for 3 s, the newcomer registers.
+The newcomer also greets the listed address, and stops if the listed incarnation answers. So a server that is cut off from the directory keeps its name too.
 This holds for any disk, so a replaced machine that is switched on again does not end its successor either.
 
 ## Test
 
-`ReplacedServerTest.aSecondServerThatReachesOnlyASeedWhichNeverMetTheFirstIsTurnedAway`.
+`ReplacedServerTest.aSecondServerThatReachesOnlyASeedWhichNeverMetTheFirstIsTurnedAway` and `NamesakeTest`.
 
 ## Cost
 
@@ -24,4 +25,4 @@ A server that starts at a new address becomes ready about 3 s later, and makes a
 
 ## What is left
 
-A first server that cannot use the directory for those 3 s cannot be told from a dead one, and loses its name.
+A first server that reaches neither the directory nor the newcomer, nor any peer of the newcomer, for those 3 s is replaced, as a dead one must be. It stops on its return, and its disk is untouched.

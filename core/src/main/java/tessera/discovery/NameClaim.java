@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import tessera.api.Answer;
 import tessera.base.Member;
 import tessera.directory.DirectoryChange;
+import tessera.directory.ServerEntry;
+import tessera.link.DatagramLinks;
 import tessera.runtime.Clock;
 
 /**
  * Finds out whether the incarnation that the directory lists under this server's name, at another
  * address, is still running. The claimant reports it as down, which a running server refutes at
- * once. This works even if neither the claimant nor any of its peers can reach that server.
+ * once. This works even if neither the claimant nor any of its peers can reach that server. One
+ * that cannot use the directory still keeps its name if it answers the claimant directly.
  */
 final class NameClaim {
   private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -21,7 +24,8 @@ final class NameClaim {
   /** One refutation is not enough, because it may have been under way when its sender died. */
   private static final int DECISIVE_REFUTATIONS = 2;
 
-  private final Member incumbent;
+  private final ServerEntry incumbent;
+  private final DatagramLinks links;
   private final DirectoryClient directory;
   private final Clock clock;
   private long nextReportNanos;
@@ -29,14 +33,15 @@ final class NameClaim {
   private int refutations;
   private boolean isGranted;
 
-  NameClaim(Member incumbent, DirectoryClient directory, Clock clock) {
+  NameClaim(ServerEntry incumbent, DatagramLinks links, DirectoryClient directory, Clock clock) {
+    this.links = links;
     this.incumbent = incumbent;
     this.directory = directory;
     this.clock = clock;
   }
 
   Member incumbent() {
-    return incumbent;
+    return incumbent.member();
   }
 
   boolean isGranted() {
@@ -47,12 +52,17 @@ final class NameClaim {
     return refutations >= DECISIVE_REFUTATIONS;
   }
 
+  void onIncumbentAnswered() {
+    refutations = DECISIVE_REFUTATIONS;
+  }
+
   void step() {
     long nowNanos = clock.nanos();
     if (nowNanos >= nextReportNanos) {
       nextReportNanos = Clock.NEVER;
+      links.askNamesake(incumbent.address());
       directory.submit(
-          new DirectoryChange.Testify(incumbent, true), answer -> onAnswer(answer, nowNanos));
+          new DirectoryChange.Testify(incumbent(), true), answer -> onAnswer(answer, nowNanos));
     }
   }
 

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.Address;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.ChangeRejection;
 import tessera.directory.Directory;
@@ -133,6 +134,13 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   }
 
   @Override
+  public void onNamesakeRunning(Member namesake) {
+    if (claim != null && claim.incumbent().equals(namesake)) {
+      claim.onIncumbentAnswered();
+    }
+  }
+
+  @Override
   public void onAdvanced(Event event) {
     long cluster = mirror.directory().cluster();
     if (identity.cluster() == 0) {
@@ -201,7 +209,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       return true;
     }
     if (claim == null || !claim.incumbent().equals(recorded.member())) {
-      claim = new NameClaim(recorded.member(), directory, clock);
+      claim = new NameClaim(recorded, links, directory, clock);
     }
     claim.step();
     return claim.isGranted();

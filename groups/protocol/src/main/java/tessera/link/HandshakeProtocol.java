@@ -105,6 +105,10 @@ final class HandshakeProtocol {
     }
   }
 
+  void askNamesake(Address address) {
+    ask(address, 0, 0, 0);
+  }
+
   void onHello(Address from, byte[] datagram) {
     if (datagram.length != Hello.DATAGRAM_BYTES) {
       endpoint.metrics.count(DropReason.MALFORMED);
@@ -160,7 +164,7 @@ final class HandshakeProtocol {
     } else if (endpoint.isForeign(hello.cluster())) {
       onForeignHello(hello, link);
     } else if (hello.sender().server().equals(endpoint.self.server())) {
-      endpoint.metrics.count(DropReason.SUPERSEDED);
+      onNamesakesHello(hello);
     } else {
       if (answersUs(hello) && hello.cluster() == endpoint.cluster()) {
         names.onOwnNameListed(
@@ -169,6 +173,16 @@ final class HandshakeProtocol {
             hello.refusal() == Refusal.NAME_TAKEN || hello.refusal() == Refusal.RETIRED);
       }
       onClustersHello(hello, link, source);
+    }
+  }
+
+  /** Two processes with one name have no session, but each can show the other that it runs. */
+  private void onNamesakesHello(Hello hello) {
+    endpoint.metrics.count(DropReason.SUPERSEDED);
+    if (hello.refusal() == Refusal.NONE) {
+      refuse(hello, Refusal.NAME_TAKEN);
+    } else if (answersUs(hello)) {
+      names.onNamesakeRunning(hello.sender());
     }
   }
 

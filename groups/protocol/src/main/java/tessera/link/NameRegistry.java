@@ -2,6 +2,7 @@ package tessera.link;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Member;
 import tessera.base.ServerId;
 
 /**
@@ -33,6 +34,9 @@ public interface NameRegistry {
   }
 
   Holder holderOf(ServerId name);
+
+  /** Is told of another process with this server's name, which has answered this one. */
+  default void onNamesakeRunning(Member namesake) {}
 
   /**
    * Is told whom a peer lists under this server's name.

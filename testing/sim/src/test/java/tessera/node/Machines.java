@@ -76,6 +76,12 @@ final class Machines {
     }
   }
 
+  /** Starts a second server with the name of another machine's, on an empty disk. */
+  void startNamesake(List<Integer> seeds, int number, int original) {
+    var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+    machines.put(number, new Machine(number, name(original), seeds, disk));
+  }
+
   void restart(int... numbers) {
     for (int number : numbers) {
       restartWith(get(number).seeds, number);
