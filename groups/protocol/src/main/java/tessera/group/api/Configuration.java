@@ -2,6 +2,7 @@ package tessera.group.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -54,13 +55,16 @@ public record Configuration(Roster installed, @Nullable Roster next) {
    * Chooses the members of a view with this configuration, or returns nothing if the candidates are
    * not a majority of both rosters. The first candidate is the coordinator, and is kept even if it
    * is leaving the roster. Any other leaving member is kept only if the majorities need it.
+   *
+   * @param isReliable whether a candidate can be counted on to flush
    */
-  public Optional<List<Member>> installersAmong(List<Member> members) {
+  public Optional<List<Member>> installersAmong(
+      List<Member> members, Predicate<Member> isReliable) {
     List<Member> staying =
         members.stream()
             .filter(each -> each.equals(members.get(0)) || latest().contains(each.server()))
             .toList();
-    if (areMajorityOfBoth(staying)) {
+    if (areMajorityOfBoth(staying.stream().filter(isReliable).toList())) {
       return Optional.of(staying);
     }
     return Optional.of(members.stream().filter(each -> includes(each.server())).toList())

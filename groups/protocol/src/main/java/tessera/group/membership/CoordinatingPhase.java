@@ -194,7 +194,10 @@ final class CoordinatingPhase implements MembershipPhase {
       return nextView().map(view -> next.work(logView(view, decided))).orElseGet(next::seek);
     }
     if (!transferReceiver.isIdle()) {
-      return this;
+      // The members stay wedged meanwhile, so a full disk must not keep another from leading.
+      boolean isInTheWay =
+          transferReceiver.awaitsRoom() && !peers.self().hasRoom() && peers.couldAnyLead();
+      return isInTheWay ? next.seek() : this;
     }
     if (hasFetched) {
       return next.seek();
@@ -233,7 +236,7 @@ final class CoordinatingPhase implements MembershipPhase {
     long eraBeganMillis = beginsEra ? Math.max(1, trigger.wallMillis()) : 0;
     long certainProgress = beginsEra ? progress.getAsLong() : 0;
     return configuration
-        .installersAmong(present)
+        .installersAmong(present, member -> requireNonNull(peers.find(member.server())).hasRoom())
         .map(members -> new View(number, members, configuration, eraBeganMillis, certainProgress));
   }
 

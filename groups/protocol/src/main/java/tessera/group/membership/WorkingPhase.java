@@ -162,16 +162,19 @@ public final class WorkingPhase implements MembershipPhase {
    * slowly, or be unable to flush. A joiner has already caught up and can take that member's place
    * in the majority, so it does not wait for the installation.
    *
-   * <p>The server that this view removes from the roster does not count as a joiner. The next view
-   * would leave it out as well, so it would ask again and again, and each request would restart the
-   * slow flush.
+   * <p>The server that this view removes from the roster counts as a joiner only if full disks make
+   * it necessary. Otherwise the next view would leave it out as well, so it would ask again and
+   * again, and each request would restart the slow flush.
    */
   private MembershipPhase admitBeforeInstalled(Next next) {
     Roster latest = start.view().roster();
+    boolean needsLeaver =
+        !viewMembers.canInstall(
+            viewMembers.where(index -> viewMembers.isPresent(index) && viewMembers.hasRoom(index)));
     boolean hasJoiner =
         peers.all().stream()
-            .anyMatch(
-                peer -> peer.isOnRoster() && latest.contains(peer.server()) && isJoiner(peer));
+            .filter(peer -> needsLeaver || latest.contains(peer.server()))
+            .anyMatch(peer -> peer.isOnRoster() && isJoiner(peer));
     if (!hasJoiner || !isChangeDue()) {
       return this;
     }
@@ -235,12 +238,7 @@ public final class WorkingPhase implements MembershipPhase {
   private boolean isStarvedNeedlessly() {
     return viewMembers.peer(components.groupLog().sequencer()).memberStatus().reachability()
             == QuorumReachability.STARVED
-        && !peers
-            .alive(
-                peer ->
-                    peer.isOnRoster()
-                        && peer.memberStatus().reachability() == QuorumReachability.ENOUGH)
-            .isEmpty();
+        && peers.couldAnyLead();
   }
 
   private boolean hasStarvedTooLong() {

@@ -86,6 +86,11 @@ public final class StateTransferReceiver {
     return transfer == null && !memoryWait.isWaiting() && trigger.isPast(retryAtNanos);
   }
 
+  /** Returns whether the transfer has stopped until the disk has room. */
+  public boolean awaitsRoom() {
+    return transfer != null && transfer.awaitsRoom;
+  }
+
   public long lastId() {
     return lastId;
   }

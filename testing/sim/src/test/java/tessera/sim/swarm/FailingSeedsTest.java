@@ -12,22 +12,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class FailingSeedsTest {
   @Test
   @ExpectedToFail(
-      value = "the only member that reaches a majority with disk space does not take over",
-      withExceptions = AssertionError.class)
-  void aBoardOfFourGoesOnWithAFullDiskAndASequencerThatReachesOnlyOneMember() {
-    assertThat(SeedRun.of(20039029, null).failure()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the board stalls about a second after it has grown to four",
-      withExceptions = AssertionError.class)
-  void aBoardWithAFullDiskGoesOnWhileAnotherMemberIsBeingReplaced() {
-    assertThat(SeedRun.of(20080395, null).failure()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a decider that has had a loss answers unknown while a voter is silent",
       withExceptions = AssertionError.class)
   void aMoveToAMinorityIsRefusedSoonAfterAnAcceptedLoss() {
