@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import tessera.torture.record.Entry.Action;
 import tessera.torture.record.Entry.Experiment.Kind;
 import tessera.torture.record.Exchange;
@@ -16,7 +17,7 @@ final class ReturningServers {
   private static final int PARTITIONS = 6;
   private static final int DRAINS = 3;
 
-  /** How long the operator waits for a wiped server before he repairs the network. */
+  /** How long the operator waits for a wiped server before repairing the network. */
   private static final long PATIENCE = 8 * Time.SECOND;
 
   private final Cluster main;
@@ -130,39 +131,44 @@ final class ReturningServers {
       cluster.make("south", choices.some(3));
       cluster.make("five", choices.some(5));
       cluster.load(true);
-      for (int i = 0; i < DRAINS; i++) {
-        long from = recorder.now();
+      boolean works = true;
+      for (int i = 0; works && i < DRAINS; i++) {
         var placement = side.client.get("s1", "/v1/placement").answer().path("boards");
         var trio = choices.named(Json.strings(placement.path(i % 2 == 0 ? "north" : "south")));
-        var drained = trio.get(i == 0 ? 0 : choices.random.nextInt(trio.size()));
-        cluster.cut(trio.subList(2, 3), trio.subList(0, 2));
-        choices.sleep(1_500, 2_500);
-        for (var server : trio) {
-          side.recordExits();
-          side.destroy(server.name);
-          if (server.equals(trio.get(0))) {
-            order(side, choices.anyBut(trio), "drain", drained);
-          }
-          server.start();
-          var ready =
-              SideCluster.retry(
-                  recorder.now() + PATIENCE,
-                  () -> side.client.get(server.name, "/readyz"),
-                  SideCluster::succeeded);
-          if (!ready.is("ok")) {
-            cluster.heal();
-            if (!side.require("a wipe", () -> side.client.get(server.name, "/readyz"))) {
-              break;
-            }
-          }
-        }
-        cluster.heal();
-        side.require("an undrain", () -> order(side, drained, "undrain", drained));
-        side.awaitReady();
-        side.recordFault("%s wiped, %s drained".formatted(Faults.names(trio), drained.name), from);
+        works = wipeInTurn(cluster, trio, i == 0 ? trio.get(0) : choices.any(trio));
       }
       cluster.readBack();
     }
+  }
+
+  /** Returns whether every server became ready again. */
+  private boolean wipeInTurn(LoadedCluster cluster, List<Server> trio, Server drained)
+      throws IOException, InterruptedException {
+    var side = cluster.side;
+    long from = recorder.now();
+    cluster.cut(trio.subList(2, 3), trio.subList(0, 2));
+    cluster.choices.sleep(1_500, 2_500);
+    for (var server : trio) {
+      side.recordExits();
+      side.destroy(server.name);
+      if (server.equals(trio.get(0))) {
+        order(side, cluster.choices.anyBut(trio), "drain", drained);
+      }
+      server.start();
+      Supplier<Exchange> readiness = () -> side.client.get(server.name, "/readyz");
+      if (!SideCluster.retry(recorder.now() + PATIENCE, readiness, SideCluster::succeeded)
+          .is("ok")) {
+        cluster.heal();
+        if (!side.require(server.name + " to be ready", readiness)) {
+          return false;
+        }
+      }
+    }
+    cluster.heal();
+    side.require("an undrain", () -> order(side, drained, "undrain", drained));
+    side.awaitReady();
+    side.recordFault("%s wiped, %s drained".formatted(Faults.names(trio), drained.name), from);
+    return true;
   }
 
   private static Exchange order(SideCluster side, Server through, String verb, Server server) {
