@@ -10,7 +10,7 @@ Two lawful multi-board edits of 5,000 calls each stopped three servers for 35 s,
 
 ## Fix
 
-`TimeReservations` keeps each piece's windows sorted, at four bytes each, for holds and drafts alike. A stored call's cranes stay in their array, and unchanged cranes are not counted again. Pieces are comparable, so that colliding names do not slow a hash table. Every outcome is as before.
+`TimeReservations` keeps the calls sorted, each with the set of its pieces, for holds and drafts alike. A stored call's cranes stay in their array, and unchanged cranes are not counted again. Every outcome is as before.
 
 ## Test
 
@@ -20,10 +20,6 @@ Two lawful multi-board edits of 5,000 calls each stopped three servers for 35 s,
 
 None.
 
-## What is left
-
-The largest lawful edit names millions of crane windows, and two of them still stopped other boards for 4 s on a busy machine. A writer can repeat that.
-
 ## The attempt to break it
 
-The same work needs no hold and no large edit: [a flood of small ones](bug-expensive-edits-freeze-servers.md) stopped other boards for 30 s.
+The same work needs no hold and no large edit: [a flood of small ones](bug-expensive-edits-freeze-servers.md) stopped other boards for 30 s. That file also has the fix for the largest edits.

@@ -90,7 +90,7 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
       return rejection.get();
     }
     if (holds == null) {
-      holds = new Holds();
+      holds = new Holds(berths, cranes);
     }
     return new HeldPart(ops, footprint, holds);
   }

@@ -3,7 +3,6 @@ package tessera.berthplan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.List;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.Rejection;
@@ -33,28 +32,16 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
-  /** Builds a plan one call at a time, so that each call is a {@link SingleCallEdit}. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();
     plan.calls().reserveFor(contents.calls());
-    boolean isValid =
-        plan.apply(List.of(contents.equipment()), 0).isEmpty()
-            && contents.calls().stream()
-                .allMatch(call -> plan.apply(List.of(new Op.Book(call)), call.version()).isEmpty());
-    if (!isValid) {
-      throw explain(contents);
+    var draft = new Draft(plan);
+    Rejection rejection = draft.evaluate(contents.equipment(), contents.calls()).orElse(null);
+    if (rejection != null) {
+      throw new BadInputException(
+          "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
     }
+    draft.commit();
     return plan;
-  }
-
-  /**
-   * Describes why a plan is invalid. Of several errors, it reports the one that a single edit with
-   * the same contents would get.
-   */
-  private static BadInputException explain(Parser.Contents contents) {
-    var draft = new Draft(new BerthPlan());
-    Rejection rejection = draft.evaluate(contents.equipment(), contents.calls()).orElseThrow();
-    return new BadInputException(
-        "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
   }
 }

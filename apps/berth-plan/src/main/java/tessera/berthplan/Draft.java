@@ -28,7 +28,7 @@ final class Draft {
    * exist.
    */
   private static final class Change {
-    int slot;
+    final int slot;
     final @Nullable Call before;
     @Nullable Call after;
 
@@ -199,26 +199,24 @@ final class Draft {
 
   /** Applies the draft to the plan, in steps that keep every timeline sorted. */
   void commit() {
+    List<Call> replaced = replaced();
+    berths.commit(replaced, superseded);
+    cranes.commit(replaced, superseded);
     for (Change change : changes.values()) {
-      if (change.before != null) {
-        plan.release(change.slot, change.before, change.after);
-        if (change.after == null) {
-          plan.calls().remove(change.slot);
-        }
+      if (change.before != null && change.after == null) {
+        plan.calls().remove(change.slot);
       }
     }
-    berths.commit();
-    cranes.commit();
-    for (Change change : changes.values()) {
-      if (change.after != null) {
-        change.slot = plan.calls().put(change.slot, change.after);
-      }
-    }
+    List<Call> written = written();
+    var slots = new int[written.size()];
+    int index = 0;
     for (Change change : changes.values()) {
       if (change.after != null) {
-        plan.occupy(change.slot, change.before, change.after);
+        slots[index++] = plan.calls().put(change.slot, change.after);
       }
     }
+    berths.occupy(written, slots);
+    cranes.occupy(written, slots);
     plan.growBy(grownBytes());
     if (timeZone != null) {
       plan.setTimeZone(timeZone);

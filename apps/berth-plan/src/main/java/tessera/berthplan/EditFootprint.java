@@ -20,8 +20,8 @@ record EditFootprint(
     List<Call> before,
     List<Call> after,
     SizeDelta peak) {
-  /** One berth or crane. Its order keeps a hash table fast if a client's names collide. */
-  record Piece(EquipmentKind kind, Utf8Text name) implements Comparable<Piece> {
+  /** One berth or crane. */
+  record Piece(EquipmentKind kind, Utf8Text name) {
     static List<Piece> neededBy(Call call) {
       var pieces = new ArrayList<Piece>(1 + call.cranes().size());
       pieces.add(new Piece(EquipmentKind.BERTH, call.berth()));
@@ -29,11 +29,6 @@ record EditFootprint(
         pieces.add(new Piece(EquipmentKind.CRANE, crane));
       }
       return pieces;
-    }
-
-    @Override
-    public int compareTo(Piece other) {
-      return kind != other.kind ? kind.compareTo(other.kind) : name.compareTo(other.name);
     }
 
     @Override

@@ -63,6 +63,26 @@ final class Equipment {
     return pieces.find(name) != NONE;
   }
 
+  /**
+   * Returns a number below {@link Limits#MAX_EQUIPMENT} that stands for the piece until it is
+   * removed, or {@link Arena#NONE} if there is no such piece.
+   */
+  int numberOf(Utf8Text name) {
+    return pieces.find(name);
+  }
+
+  /** Returns the numbers of those of the call's pieces that exist. */
+  BitSet piecesOf(Call call) {
+    var numbers = new BitSet();
+    for (int i = 0; i < call.needs(kind); i++) {
+      int piece = pieces.find(call.piece(kind, i));
+      if (piece != NONE) {
+        numbers.set(piece);
+      }
+    }
+    return numbers;
+  }
+
   /** Returns the names in list order. They are valid until the plan next changes. */
   List<Utf8Text> inOrder() {
     var names = new ArrayList<Utf8Text>(size());
@@ -76,11 +96,7 @@ final class Equipment {
    * Returns the slot of the earliest call that occupies the piece during the window and is not
    * ignored, or {@link Arena#NONE}.
    */
-  int firstHolder(Utf8Text name, long start, long end, BitSet ignored) {
-    int piece = pieces.find(name);
-    if (piece == NONE) {
-      return NONE;
-    }
+  int firstHolder(int piece, long start, long end, BitSet ignored) {
     int value = pieces.valueAt(piece);
     int limit = endOfTimeline(value);
     for (int at = firstEndingAfter(value, start); at < limit; at += ENTRY_BYTES) {
@@ -156,6 +172,43 @@ final class Equipment {
         && before.piece(kind, i).equals(after.piece(kind, i));
   }
 
+  /** Removes the calls in these slots from the pieces' timelines, in one pass over each. */
+  void releaseAll(BitSet numbers, BitSet slots) {
+    byte[] bytes = pieces.bytes();
+    for (int piece = numbers.nextSetBit(0); piece >= 0; piece = numbers.nextSetBit(piece + 1)) {
+      int value = pieces.valueAt(piece);
+      int kept = value + TIMELINE;
+      for (int at = kept, limit = endOfTimeline(value); at < limit; at += ENTRY_BYTES) {
+        int call = Bytes.getShort(bytes, at);
+        if (!slots.get(call)) {
+          Bytes.putShort(bytes, kept, call);
+          kept += ENTRY_BYTES;
+        }
+      }
+      set(piece, HOLDER_COUNT, (kept - value - TIMELINE) / ENTRY_BYTES);
+    }
+  }
+
+  /**
+   * Merges the first {@code count} slots, which are sorted by time, into a piece's timeline. It
+   * works from the end, so that no entry moves twice.
+   */
+  void holdAll(int piece, char[] slots, int count) {
+    int unmoved = get(piece, HOLDER_COUNT);
+    pieces.resize(piece, TIMELINE + (unmoved + count) * ENTRY_BYTES);
+    set(piece, HOLDER_COUNT, unmoved + count);
+    byte[] bytes = pieces.bytes();
+    int timeline = pieces.valueAt(piece) + TIMELINE;
+    for (int i = count - 1; i >= 0; i--) {
+      int earlier = countEndingBy(timeline, unmoved, calls.startOf(slots[i]));
+      int from = timeline + earlier * ENTRY_BYTES;
+      int to = from + i * ENTRY_BYTES;
+      System.arraycopy(bytes, from, bytes, to + ENTRY_BYTES, (unmoved - earlier) * ENTRY_BYTES);
+      Bytes.putShort(bytes, to, slots[i]);
+      unmoved = earlier;
+    }
+  }
+
   private void hold(Utf8Text name, int call) {
     int piece = pieces.find(name);
     int count = get(piece, HOLDER_COUNT) + 1;
@@ -205,17 +258,23 @@ final class Equipment {
    * end of the timeline.
    */
   private int firstEndingAfter(int value, long time) {
+    int count = Bytes.getShort(pieces.bytes(), value + HOLDER_COUNT);
+    return value + TIMELINE + countEndingBy(value + TIMELINE, count, time) * ENTRY_BYTES;
+  }
+
+  /** Returns how many of the first {@code count} calls of a timeline have ended at that time. */
+  private int countEndingBy(int timeline, int count, long time) {
     byte[] bytes = pieces.bytes();
     int low = 0;
-    for (int high = Bytes.getShort(bytes, value + HOLDER_COUNT); low < high; ) {
+    for (int high = count; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (calls.endOf(Bytes.getShort(bytes, value + TIMELINE + middle * ENTRY_BYTES)) > time) {
+      if (calls.endOf(Bytes.getShort(bytes, timeline + middle * ENTRY_BYTES)) > time) {
         high = middle;
       } else {
         low = middle + 1;
       }
     }
-    return value + TIMELINE + low * ENTRY_BYTES;
+    return low;
   }
 
   private void unlink(int piece) {

@@ -1,12 +1,18 @@
 package tessera.berthplan;
 
+import static java.util.Comparator.comparingLong;
 import static tessera.berthplan.Arena.NONE;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import tessera.app.Rejection;
 
 /** The berths, or the cranes, that a {@link Draft} would add to a plan and remove from it. */
@@ -25,6 +31,13 @@ final class EquipmentDraft {
   private Set<Utf8Text> removed = UNCHANGED;
 
   private Set<Utf8Text> added = UNCHANGED;
+
+  /** Provisional numbers for the pieces that the plan lacks, beyond those of the others. */
+  private final Map<Utf8Text, Integer> newNumbers = new HashMap<>();
+
+  /** The pieces of each call that the draft writes. */
+  private final List<BitSet> writtenPieces = new ArrayList<>();
+
   private int grownCount;
   private int grownBytes;
 
@@ -68,14 +81,19 @@ final class EquipmentDraft {
         : Optional.empty();
   }
 
+  /** Checks that the written calls' pieces exist, and notes their numbers for the later steps. */
   Optional<Rejection> checkEquipped(List<Call> written) {
     for (Call call : written) {
+      var numbers = new BitSet();
       for (int i = 0; i < call.needs(equipment.kind()); i++) {
         Utf8Text name = call.piece(equipment.kind(), i);
-        if (!has(name)) {
+        int piece = numberOf(name);
+        if (piece == NONE) {
           return Rejections.unequipped(call.id(), equipment.kind(), name);
         }
+        numbers.set(piece);
       }
+      writtenPieces.add(numbers);
     }
     return Optional.empty();
   }
@@ -89,7 +107,8 @@ final class EquipmentDraft {
       int holder =
           has(name)
               ? NONE
-              : equipment.firstHolder(name, Long.MIN_VALUE, Long.MAX_VALUE, superseded);
+              : equipment.firstHolder(
+                  equipment.numberOf(name), Long.MIN_VALUE, Long.MAX_VALUE, superseded);
       if (holder != NONE) {
         return Rejections.unequipped(calls.get(holder).id(), equipment.kind(), name);
       }
@@ -101,27 +120,48 @@ final class EquipmentDraft {
    * Checks that each call's equipment is free during its window, both in the draft and in the plan.
    */
   Optional<Rejection> checkOverlaps(List<Call> written, Calls calls, BitSet superseded) {
-    TimeReservations<Utf8Text> claims = written.size() > 1 ? new TimeReservations<>() : null;
-    for (Call call : written) {
-      for (int i = 0; i < call.needs(equipment.kind()); i++) {
-        Utf8Text name = call.piece(equipment.kind(), i);
-        if (claims != null) {
-          Call other = claims.overlapping(name, call);
-          if (other != null) {
-            return Rejections.overlap(call, equipment.kind(), name, other);
-          }
-          claims.add(name, call);
-        }
-        int holder = equipment.firstHolder(name, call.start(), call.end(), superseded);
-        if (holder != NONE) {
-          return Rejections.overlap(call, equipment.kind(), name, calls.get(holder));
-        }
+    var claims = new TimeReservations();
+    for (int index = 0; index < written.size(); index++) {
+      Call call = written.get(index);
+      BitSet numbers = writtenPieces.get(index);
+      boolean isTaken = claims.overlapping(numbers, call) != null;
+      for (int piece = numbers.nextSetBit(0);
+          piece >= 0 && !isTaken;
+          piece = numbers.nextSetBit(piece + 1)) {
+        isTaken = holderOf(piece, call, superseded) != NONE;
       }
+      if (isTaken) {
+        return firstOverlapOf(call, claims, calls, superseded);
+      }
+      claims.add(numbers, call);
     }
     return Optional.empty();
   }
 
-  void commit() {
+  private Optional<Rejection> firstOverlapOf(
+      Call call, TimeReservations claims, Calls calls, BitSet superseded) {
+    for (int i = 0; ; i++) {
+      Utf8Text name = call.piece(equipment.kind(), i);
+      Call other = claims.overlapping(numberOf(name), call);
+      int holder = holderOf(numberOf(name), call, superseded);
+      if (other != null || holder != NONE) {
+        return Rejections.overlap(
+            call, equipment.kind(), name, other != null ? other : calls.get(holder));
+      }
+    }
+  }
+
+  private int holderOf(int piece, Call call, BitSet superseded) {
+    return piece < Limits.MAX_EQUIPMENT
+        ? equipment.firstHolder(piece, call.start(), call.end(), superseded)
+        : NONE;
+  }
+
+  /** Takes the replaced calls off their timelines, and then changes the equipment. */
+  void commit(List<Call> replaced, BitSet superseded) {
+    var touched = new BitSet();
+    replaced.forEach(call -> touched.or(equipment.piecesOf(call)));
+    equipment.releaseAll(touched, superseded);
     if (isUnchanged()) {
       return;
     }
@@ -131,6 +171,48 @@ final class EquipmentDraft {
       }
     }
     added.forEach(equipment::append);
+  }
+
+  /**
+   * Puts the written calls on their timelines, once they are stored.
+   *
+   * @param slots the slot of each
+   */
+  void occupy(List<Call> written, int[] slots) {
+    if (!newNumbers.isEmpty()) {
+      writtenPieces.clear();
+      written.forEach(call -> writtenPieces.add(equipment.piecesOf(call)));
+    }
+    int bound = writtenPieces.stream().mapToInt(BitSet::length).max().orElse(0);
+    var byPiece = new char[bound][0];
+    var counts = new int[bound];
+    var order =
+        IntStream.range(0, slots.length).boxed().sorted(comparingLong(i -> written.get(i).start()));
+    for (int index : order.toList()) {
+      BitSet numbers = writtenPieces.get(index);
+      for (int piece = numbers.nextSetBit(0); piece >= 0; piece = numbers.nextSetBit(piece + 1)) {
+        if (counts[piece] == byPiece[piece].length) {
+          byPiece[piece] = Arrays.copyOf(byPiece[piece], 2 * counts[piece] + 2);
+        }
+        byPiece[piece][counts[piece]++] = (char) slots[index];
+      }
+    }
+    for (int piece = 0; piece < bound; piece++) {
+      if (counts[piece] > 0) {
+        equipment.holdAll(piece, byPiece[piece], counts[piece]);
+      }
+    }
+  }
+
+  /** Returns the number of a piece that the draft has, or {@link Arena#NONE}. */
+  private int numberOf(Utf8Text name) {
+    if (!isUnchanged() && !has(name)) {
+      return NONE;
+    }
+    int piece = equipment.numberOf(name);
+    return piece != NONE || isUnchanged()
+        ? piece
+        : newNumbers.computeIfAbsent(name, unused -> Limits.MAX_EQUIPMENT + newNumbers.size());
   }
 
   private boolean has(Utf8Text name) {

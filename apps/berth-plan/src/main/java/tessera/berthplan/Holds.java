@@ -1,7 +1,13 @@
 package tessera.berthplan;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -18,22 +24,47 @@ import tessera.app.Rejection;
  */
 final class Holds {
   /** The heap that a call takes in a footprint, beside its texts. */
-  private static final int CALL_BYTES = 320;
+  private static final int CALL_BYTES = 600;
+
+  private static final int FIELD_BYTES = 80;
 
   /** The same for each crane of a call. */
   private static final int CRANE_BYTES = 12;
 
+  private record Windows(Equipment equipment, TimeReservations taken) {
+    void add(Call call) {
+      taken.add(equipment.piecesOf(call), call);
+    }
+
+    boolean isTaken(Utf8Text piece, Call call) {
+      int number = equipment.numberOf(piece);
+      return number != Arena.NONE && taken.overlapping(number, call) != null;
+    }
+
+    boolean isAnyTaken(Call call) {
+      return taken.overlapping(equipment.piecesOf(call), call) != null;
+    }
+  }
+
   private final Set<Utf8Text> ids = new HashSet<>();
   private final Set<EditFootprint.Piece> equipped = new HashSet<>();
 
-  // A part may want a window that it vacates, so the two kinds are kept apart.
-  private final TimeReservations<EditFootprint.Piece> vacated = new TimeReservations<>();
-  private final TimeReservations<EditFootprint.Piece> wanted = new TimeReservations<>();
+  /**
+   * The windows on pieces that the plan has. Those cannot be removed meanwhile, and any other piece
+   * that a part needs is {@link #equipped}.
+   */
+  private final Map<EquipmentKind, Windows> windows = new EnumMap<>(EquipmentKind.class);
 
   private long footprintBytes;
   private SizeDelta reserved = SizeDelta.NONE;
   private boolean holdsTimeZone;
   private int count;
+
+  Holds(Equipment... kinds) {
+    for (Equipment equipment : kinds) {
+      windows.put(equipment.kind(), new Windows(equipment, new TimeReservations()));
+    }
+  }
 
   int count() {
     return count;
@@ -51,8 +82,7 @@ final class Holds {
     reserved = reserved.plus(part.peak(), 1);
     ids.addAll(part.ids());
     equipped.addAll(part.equipped());
-    forEachWindow(part.before(), vacated::add);
-    forEachWindow(part.after(), wanted::add);
+    forEachCall(part, Windows::add);
   }
 
   void remove(EditFootprint part) {
@@ -62,8 +92,7 @@ final class Holds {
     reserved = reserved.plus(part.peak(), -1);
     part.ids().forEach(ids::remove);
     part.equipped().forEach(equipped::remove);
-    forEachWindow(part.before(), vacated::remove);
-    forEachWindow(part.after(), wanted::remove);
+    forEachCall(part, (kind, call) -> kind.taken().remove(call));
   }
 
   Optional<Rejection> collision(EditFootprint edit, BerthPlan plan) {
@@ -72,8 +101,12 @@ final class Holds {
         return Rejections.held("call '" + id + "'");
       }
     }
+    var inUse = new EnumMap<EquipmentKind, BitSet>(EquipmentKind.class);
     for (EditFootprint.Piece piece : edit.equipped()) {
-      if (equipped.contains(piece) || vacated.has(piece) || wanted.has(piece)) {
+      Windows kind = windowsOf(piece);
+      int number = kind.equipment().numberOf(piece.name());
+      if (equipped.contains(piece)
+          || inUse.computeIfAbsent(piece.kind(), unused -> kind.taken().pieces()).get(number)) {
         return Rejections.held(piece.toString());
       }
     }
@@ -81,8 +114,11 @@ final class Holds {
       return Rejections.held("the time zone");
     }
     for (Call call : edit.after()) {
+      if (!collides(call)) {
+        continue;
+      }
       for (EditFootprint.Piece piece : EditFootprint.Piece.neededBy(call)) {
-        if (equipped.contains(piece) || isTaken(piece, call)) {
+        if (equipped.contains(piece) || windowsOf(piece).isTaken(piece.name(), call)) {
           return Rejections.held(piece + ", which call '" + call.id() + "' needs,");
         }
       }
@@ -93,14 +129,21 @@ final class Holds {
         : Optional.empty();
   }
 
-  private boolean isTaken(EditFootprint.Piece piece, Call call) {
-    return vacated.overlapping(piece, call) != null || wanted.overlapping(piece, call) != null;
+  /** Tests all of a call's pieces at once, before they are searched for the one that is held. */
+  private boolean collides(Call call) {
+    return windows.values().stream().anyMatch(kind -> kind.isAnyTaken(call))
+        || (!equipped.isEmpty()
+            && !Collections.disjoint(equipped, EditFootprint.Piece.neededBy(call)));
   }
 
-  private static void forEachWindow(
-      List<Call> calls, BiConsumer<EditFootprint.Piece, Call> action) {
-    for (Call call : calls) {
-      EditFootprint.Piece.neededBy(call).forEach(piece -> action.accept(piece, call));
+  private Windows windowsOf(EditFootprint.Piece piece) {
+    return requireNonNull(windows.get(piece.kind()));
+  }
+
+  private void forEachCall(EditFootprint part, BiConsumer<Windows, Call> action) {
+    for (Windows kind : windows.values()) {
+      part.before().forEach(call -> action.accept(kind, call));
+      part.after().forEach(call -> action.accept(kind, call));
     }
   }
 
@@ -109,7 +152,7 @@ final class Holds {
     for (Call call : calls) {
       bytes += CALL_BYTES + call.textBytes() + (long) CRANE_BYTES * call.cranes().size();
       for (CustomField field : call.fields()) {
-        bytes += CALL_BYTES / 4 + field.textBytes();
+        bytes += FIELD_BYTES + field.textBytes();
       }
     }
     return bytes;

@@ -13,8 +13,7 @@ final class PackedHashTable {
 
   /**
    * Each cell holds the high half of a name's hash, and below it the slot plus one. At most three
-   * quarters of the cells are in use. Names that were chosen to collide cost at worst one scan of
-   * this array.
+   * quarters of the cells are in use.
    */
   private int[] cells = new int[4];
 

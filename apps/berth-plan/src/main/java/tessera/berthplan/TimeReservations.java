@@ -1,54 +1,71 @@
 package tessera.berthplan;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time windows that some calls need on each piece of equipment. One piece's windows must not
- * overlap each other, so their order by start is also their order by end.
+ * The time windows that some calls need on the pieces of one kind of equipment.
  *
- * <p>One edit can name millions of windows, so they are kept in sorted lists, which take four bytes
- * for each.
- *
- * @param <P> what identifies a piece
+ * <p>One edit can name millions of windows, but only thousands of calls. So the calls are sorted by
+ * their start, each with the set of its {@linkplain Equipment#numberOf pieces' numbers}, and a
+ * search compares 64 pieces at a time.
  */
-final class TimeReservations<P> {
-  private final Map<P, List<Call>> byPiece = new HashMap<>();
+final class TimeReservations {
+  private record Reservation(Call call, BitSet pieces) {}
 
-  boolean has(P piece) {
-    return byPiece.containsKey(piece);
+  private final List<Reservation> byStart = new ArrayList<>();
+
+  /** No call that was added has lasted longer, which ends a search. */
+  private long longest;
+
+  /** Returns the pieces that are reserved at any time. */
+  BitSet pieces() {
+    var all = new BitSet();
+    byStart.forEach(reservation -> all.or(reservation.pieces()));
+    return all;
   }
 
-  /** Returns the latest call on the piece that overlaps this one, or null. */
-  @Nullable Call overlapping(P piece, Call call) {
-    List<Call> calls = byPiece.getOrDefault(piece, List.of());
-    int later = firstStartingFrom(calls, call.end());
-    return later > 0 && calls.get(later - 1).overlaps(call) ? calls.get(later - 1) : null;
-  }
-
-  void add(P piece, Call call) {
-    List<Call> calls = byPiece.computeIfAbsent(piece, unused -> new ArrayList<>(2));
-    calls.add(firstStartingFrom(calls, call.start()), call);
-  }
-
-  void remove(P piece, Call call) {
-    List<Call> calls = requireNonNull(byPiece.get(piece));
-    calls.remove(firstStartingFrom(calls, call.start()));
-    if (calls.isEmpty()) {
-      byPiece.remove(piece);
+  /** Returns the latest call that overlaps this one on any of the pieces, or null. */
+  @Nullable Call overlapping(BitSet pieces, Call call) {
+    for (int i = pieces.isEmpty() ? -1 : firstStartingFrom(call.end()) - 1; i >= 0; i--) {
+      Reservation other = byStart.get(i);
+      if (other.call().start() + longest <= call.start()) {
+        break;
+      }
+      if (other.call().overlaps(call) && other.pieces().intersects(pieces)) {
+        return other.call();
+      }
     }
+    return null;
   }
 
-  private static int firstStartingFrom(List<Call> calls, long time) {
+  @Nullable Call overlapping(int piece, Call call) {
+    var one = new BitSet();
+    one.set(piece);
+    return overlapping(one, call);
+  }
+
+  void add(BitSet pieces, Call call) {
+    byStart.add(firstStartingFrom(call.start() + 1), new Reservation(call, pieces));
+    longest = Math.max(longest, call.end() - call.start());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void remove(Call call) {
+    int index = firstStartingFrom(call.start());
+    while (byStart.get(index).call() != call) {
+      index++;
+    }
+    byStart.remove(index);
+  }
+
+  private int firstStartingFrom(long time) {
     int low = 0;
-    for (int high = calls.size(); low < high; ) {
+    for (int high = byStart.size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (calls.get(middle).start() < time) {
+      if (byStart.get(middle).call().start() < time) {
         low = middle + 1;
       } else {
         high = middle;

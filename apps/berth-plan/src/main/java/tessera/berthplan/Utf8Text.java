@@ -2,6 +2,7 @@ package tessera.berthplan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.SecureRandom;
 import java.util.Arrays;
 
 /**
@@ -10,6 +11,12 @@ import java.util.Arrays;
  */
 record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Text> {
   static final Utf8Text EMPTY = of("");
+
+  /**
+   * Keeps a client from choosing names that collide, which would make each of an edit's millions of
+   * lookups a scan. No outcome depends on the order of a hash table.
+   */
+  private static final long HASH_SEED = new SecureRandom().nextLong();
 
   static Utf8Text of(String string) {
     byte[] utf8 = string.getBytes(UTF_8);
@@ -47,11 +54,11 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
   /** Returns a hash whose high bits are the best mixed. */
   @Override
   public int hashCode() {
-    int hash = length;
+    long hash = HASH_SEED;
     for (int i = from; i < end(); i++) {
-      hash = (hash + bytes[i]) * 0x9E3779B9;
+      hash = (hash ^ (hash >>> 29) ^ bytes[i]) * 0x9E3779B97F4A7C15L;
     }
-    return hash;
+    return (int) (hash >>> Integer.SIZE);
   }
 
   @Override

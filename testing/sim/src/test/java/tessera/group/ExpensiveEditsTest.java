@@ -57,6 +57,21 @@ class ExpensiveEditsTest extends GroupScenario {
     assertThat(board.on(D).seq()).isBetween(2L, 5L);
   }
 
+  @Test
+  void aRestartLeavesALongReplayToItsTurns() {
+    begin(THREE);
+    IntStream.range(0, 12).forEach(i -> fleet.runUntil(submitVia(D)::isConfirmed));
+    fleet.server(F).setReplayNanos(ofSeconds(1).toNanos());
+
+    fleet.restart(F);
+
+    assertThat(board.on(F).seq()).isLessThan(board.seq() - 2);
+    fleet.server(F).setReplayNanos(0);
+    fleet.server(F).setDeliveryNanos(0);
+    fleet.runUntil(board::isCaughtUp);
+    recover();
+  }
+
   private List<Submission> flood() {
     List.of(D, E, F).forEach(id -> fleet.server(id).setDeliveryNanos(ofMillis(10).toNanos()));
     List<Submission> edits = IntStream.range(0, EDITS).mapToObj(i -> submitVia(D)).toList();

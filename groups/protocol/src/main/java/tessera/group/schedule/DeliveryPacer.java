@@ -26,19 +26,38 @@ public final class DeliveryPacer {
   private final Clock clock;
   private long bookedUntilNanos;
 
+  // What the deliveries of this turn have taken: in the latest slice, and before it.
+  private long latestSliceNanos;
+  private long earlierSlicesNanos;
+
   public DeliveryPacer(Clock clock) {
     this.clock = clock;
   }
 
   /** Returns the start of a slice, for {@link #overrunSince}. */
   public long beginSlice() {
+    earlierSlicesNanos += latestSliceNanos;
+    latestSliceNanos = 0;
     return clock.stopwatchNanos();
   }
 
   /** Returns how long the slice has taken if it is used up, and otherwise 0. */
   public long overrunSince(long start) {
-    long nanos = clock.stopwatchNanos() - start;
-    return nanos > SLICE_NANOS ? nanos : 0;
+    latestSliceNanos = clock.stopwatchNanos() - start;
+    return latestSliceNanos > SLICE_NANOS ? latestSliceNanos : 0;
+  }
+
+  void beginTurn() {
+    earlierSlicesNanos = 0;
+    latestSliceNanos = 0;
+  }
+
+  /**
+   * Returns whether the remaining steps must wait for the next turn. Many replicas that each stay
+   * within their slice would otherwise keep the server from sending heartbeats.
+   */
+  boolean isTurnSpent() {
+    return earlierSlicesNanos + latestSliceNanos > SLICE_NANOS;
   }
 
   /** Returns whether a replay that began at this {@link #beginSlice} may go on without a rest. */

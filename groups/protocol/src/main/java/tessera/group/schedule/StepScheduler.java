@@ -40,6 +40,7 @@ public final class StepScheduler {
   private final ArrayDeque<StepTrigger> highPriority = new ArrayDeque<>();
   private final ArrayDeque<StepTrigger> lowPriority = new ArrayDeque<>();
   private final CatchUpLimiter catchUps;
+  private final DeliveryPacer pacer;
   private final int workPerTurn;
   private final Clock clock;
   private long floodUntilNanos;
@@ -48,8 +49,9 @@ public final class StepScheduler {
   /** When the last run began, if it left low-priority work for the next turn. */
   private long unfinishedNanos = Clock.NEVER;
 
-  public StepScheduler(CatchUpLimiter catchUps, int workPerTurn, Clock clock) {
+  public StepScheduler(CatchUpLimiter catchUps, DeliveryPacer pacer, int workPerTurn, Clock clock) {
     this.clock = clock;
+    this.pacer = pacer;
     this.catchUps = catchUps;
     this.workPerTurn = workPerTurn;
   }
@@ -79,6 +81,7 @@ public final class StepScheduler {
       // The event loop does not sleep while work is queued, so this is the length of that turn.
       adaptTo(clock.nanos() - unfinishedNanos);
     }
+    pacer.beginTurn();
     runHighPriority();
     runLowPriority();
     unfinishedNanos = lowPriority.isEmpty() ? Clock.NEVER : clock.nanos();
@@ -103,7 +106,7 @@ public final class StepScheduler {
   }
 
   private void runHighPriority() {
-    for (int work = 0; work < workPerTurn && !highPriority.isEmpty(); ) {
+    for (int work = 0; work < workPerTurn && !highPriority.isEmpty() && !pacer.isTurnSpent(); ) {
       StepTrigger next = highPriority.remove();
       work += next.isDisturbed() ? FULL_STEP_WORK : 1;
       next.stepAtHighPriority();

@@ -13,7 +13,8 @@ final class CatchUpLimiterTest {
 
   private final Clock clock = new Clock();
   private final CatchUpLimiter limiter = new CatchUpLimiter(64, clock);
-  private final StepScheduler scheduler = new StepScheduler(limiter, 1024, clock);
+  private final StepScheduler scheduler =
+      new StepScheduler(limiter, new DeliveryPacer(clock), 1024, clock);
   private final List<Long> begunNanos = new ArrayList<>();
 
   @Test

@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tessera.runtime.Clock;
 
 /** Runs the scheduler in an event loop in which each step takes time. */
 final class StepSchedulerTest {
   private final Clock clock = new Clock();
+  private final DeliveryPacer pacer = new DeliveryPacer(clock);
   private final StepScheduler scheduler =
-      new StepScheduler(new CatchUpLimiter(1, clock), 1024, clock);
+      new StepScheduler(new CatchUpLimiter(1, clock), pacer, 1024, clock);
   private int steps;
 
   @Test
@@ -31,6 +33,28 @@ final class StepSchedulerTest {
     assertThat(stepsPerTurn(MILLISECONDS.toNanos(50), 0)).containsOnly(2);
   }
 
+  @Test
+  void deliveriesThatEachStayWithinTheirSliceDoNotAddUpToALongTurn() {
+    var stopwatch = new AtomicLong();
+    clock.setStopwatch(stopwatch::get);
+    for (int i = 0; i < 100; i++) {
+      new IdleReplica() {
+        @Override
+        public void step() {
+          super.step();
+          long start = pacer.beginSlice();
+          stopwatch.addAndGet(MILLISECONDS.toNanos(40));
+          assertThat(pacer.overrunSince(start)).isZero();
+        }
+      }.nudge();
+    }
+
+    scheduler.run();
+    assertThat(steps).isEqualTo(2);
+    scheduler.run();
+    assertThat(steps).isEqualTo(4);
+  }
+
   private List<Integer> stepsPerTurn(long otherWorkNanos, long stepNanos) {
     for (int i = 0; i < 1_000; i++) {
       new IdleReplica().wake();
@@ -45,7 +69,7 @@ final class StepSchedulerTest {
     return counts;
   }
 
-  private final class IdleReplica extends StepTrigger {
+  private class IdleReplica extends StepTrigger {
     IdleReplica() {
       super(clock, scheduler);
     }

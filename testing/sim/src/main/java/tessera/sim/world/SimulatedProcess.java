@@ -81,17 +81,16 @@ final class SimulatedProcess {
     this.random = world.newRandom();
     this.startNanos = world.nanos();
     this.disk = new ObservedDisk(world, server.id(), server.disk(), this::post);
-    this.node =
-        new Node(
-            config,
-            new GroupNode(
-                config.forGroupNode(),
-                network,
-                disk,
-                world.newRandom(),
-                server.wallMillis(),
-                this::onFatal),
-            this::observe);
+    var stack =
+        new GroupNode(
+            config.forGroupNode(),
+            network,
+            disk,
+            world.newRandom(),
+            server.wallMillis(),
+            this::onFatal);
+    server.onStarting(stack.clock());
+    this.node = new Node(config, stack, this::observe);
     // With small settings, every second server has a slow processor, and so batches its datagrams.
     boolean isSlow =
         config.groups().equals(GroupSettings.small()) && config.name().name().charAt(0) % 2 == 0;

@@ -23,6 +23,7 @@ import tessera.group.api.GroupId;
 import tessera.link.NameRegistry;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
+import tessera.runtime.Clock;
 import tessera.sim.check.HonestErrors;
 import tessera.sim.check.Observer;
 
@@ -44,6 +45,7 @@ public final class SimulatedServer {
   private @Nullable SimulatedProcess process;
   private @Nullable SimulatedShutdown stop;
   private int incarnations;
+  private long replayNanos;
   private long clockOffsetMillis;
   private boolean diskStalled;
   private boolean hasHadRival;
@@ -163,8 +165,23 @@ public final class SimulatedServer {
 
   /** Makes the running process measure this much time for each entry that it delivers. */
   public void setDeliveryNanos(long nanos) {
+    measure(node().stack().clock(), nanos);
+  }
+
+  /** Works like {@link #setDeliveryNanos}, for later processes, from their start. */
+  public void setReplayNanos(long nanos) {
+    replayNanos = nanos;
+  }
+
+  void onStarting(Clock clock) {
+    if (replayNanos > 0) {
+      measure(clock, replayNanos);
+    }
+  }
+
+  private static void measure(Clock clock, long deliveryNanos) {
     var stopwatch = new AtomicLong();
-    node().stack().clock().setStopwatch(() -> stopwatch.addAndGet(nanos));
+    clock.setStopwatch(() -> stopwatch.addAndGet(deliveryNanos));
   }
 
   public SimulatedDisk disk() {
