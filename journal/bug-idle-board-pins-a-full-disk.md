@@ -14,16 +14,19 @@ A member with a full disk cannot log a comparison of hashes. It could only copy 
 
 A member whose disk is full is sent the latest hash once, even by an idle group (`StabilityTracker`).
 
+If no peer can confirm the state, the log is copied with its damage. A piece that cannot be read becomes a frame that says so (`LOST_PIECE`), and recovery treats that as it would have treated the original:
+the ledger ends there, and the replica is not intact. Only a full disk does this, since a failed read may succeed later. A replica that has met damage makes a checkpoint as soon as its state is confirmed.
+Writing the unconfirmed state instead would give a wrong state a second vote.
+
 ## Test
 
-`PinnedLogTest.aBadBitInAnIdleBoardDoesNotKeepAFullDiskFull`.
+`PinnedLogTest`, `DamagedCopyTest`.
 
 ## Cost
 
-One lazy report for each group when a server's disk fills, and eight bytes for each member of a view.
+One lazy report for each group when a server's disk fills, and eight bytes for each member of a view. A new kind of frame in disk format 9.
 
 ## What is left
 
-If no peer can confirm the state, because they are down or have moved on without the full member, a damaged log or one of over 40 MiB still cannot be moved.
-The server then refuses edits until room is made, or its state is confirmed. `PinnedLogTest.norDoesItIfTheBoardsOtherServersAreDown` shows it.
-Writing the unconfirmed state instead would give a wrong state a second vote.
+A copy or a checkpoint frees nothing until it is complete, so one of over 40 MiB does not fit the reserve. The server then refuses edits until room is made, or until the board's state is confirmed and its checkpoint is smaller than that.
+`DamagedCopyTest.aLedgerThatIsLargerThanTheReserveIsMoved` shows it.

@@ -15,14 +15,20 @@ At its end, one such sector is a torn write, and is overwritten with zeros. More
 one that follows a bad batch. Every ledger then counts as damaged, and the log goes on in a later segment, with serial numbers that no hidden batch can have.
 `PageCacheRepair` leaves such sectors alone, and no longer rewrites the good ones after them.
 
+That left a wait. If a torn write leaves its first sector and another one unreadable, the segments hold exactly what they would if a confirmed batch and its seal had gone bad, so on a majority the board waited for `accept-loss`.
+Each batch is therefore synced together with a mark in another file, which holds its serial number (`WriteMarks`). The marks take turns in two sectors, so a power loss destroys at most one.
+If they show that only one batch was begun after the last readable one, the end is torn, however many sectors are bad. If they show two, it is damage, also if the sectors are readable and hold zeros or garbage,
+which used to pass for a torn write. Without marks, as in an older folder, the rule above holds.
+
 ## Test
 
-`SectorReaderTest`, `PageCacheRepairTest.aSectorThatCouldNotBeReadIsNotOverwrittenWithZeros`, and the four tests of unreadable sectors in `LogRecoveryTest`.
+`SectorReaderTest`, `PageCacheRepairTest.aSectorThatCouldNotBeReadIsNotOverwrittenWithZeros`, the tests of unreadable and wiped sectors in `LogRecoveryTest`, those of marks in `FileDiskTest`,
+and `RestartTest.aBoardGoesOnAfterAPowerLossThatLeavesTheNextWriteOfEveryReplicaUnreadable`.
 
 ## Cost
 
-Availability: if one power loss leaves several unreadable sectors at the end of the log on a majority of a board's servers, the board waits for an operator.
-A last batch that was synced, and whose only sector goes bad before the log is sealed 100 ms later, cannot be told from a torn write, as with a flipped bit.
+Speed: each batch takes a second write and sync, of one sector, which runs on another thread at the same time.
+Format: a data folder has the file `log.marks`. Availability: a folder that was copied file by file from a running server may now count as damaged, where it used to count as old.
 
 ## The attempt to break it
 
@@ -31,8 +37,4 @@ That is now a torn write (`LogRecoveryTest.unreadableSectorsOfAWriteWhoseFirstSe
 
 ## What is left
 
-If a torn write leaves its first sector and another one unreadable, the disk holds exactly what it would if a confirmed batch and its seal had gone bad, so no recovery can tell the two apart.
-Calling it torn would make that disk an old one, of which a board tolerates only one. So if this happens to a majority, the board waits
-(`RestartTest.aBoardGoesOnAfterAPowerLossThatLeavesTheNextWriteOfEveryReplicaUnreadable`).
-On three real servers with three such sectors each, `board accept-loss --lost s2,s3` brought back the directory and the board, with its edit.
-A fix needs a second write, far from the first, in every sync. It has not been tried.
+A last batch that was synced, and that goes bad in a crash before the log is sealed 100 ms later, leaves the same disk as a torn write, as with a flipped bit. That disk counts as an old one.

@@ -96,7 +96,7 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public boolean canAfford(long bytes) {
+  public boolean reserve(long bytes) {
     throw new UnsupportedOperationException();
   }
 

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -20,10 +21,15 @@ import tessera.runtime.Disk;
  * recovery starts never complete, as on a stalled disk.
  */
 public final class ReadOnlyDisk implements Disk {
+  private final List<byte[]> marks = new ArrayList<>();
   private final TreeMap<Long, Path> files = new TreeMap<>();
   private final TreeMap<Long, Set<Integer>> unreadable = new TreeMap<>();
 
   public ReadOnlyDisk(Path directory) throws IOException {
+    // They are read first, so that they are not ahead of the segments if the server is running.
+    for (int slot = 0; slot < MARK_SLOTS; slot++) {
+      marks.add(MarkFile.read(directory, slot));
+    }
     try (var paths = Files.newDirectoryStream(directory)) {
       for (Path path : paths) {
         var name = SegmentFiles.SEGMENT.matcher(path.getFileName().toString());
@@ -64,6 +70,11 @@ public final class ReadOnlyDisk implements Disk {
   @Override
   public List<Integer> unreadableSectors(long segment) {
     return List.copyOf(unreadable.getOrDefault(segment, Set.of()));
+  }
+
+  @Override
+  public byte[] readMark(int slot) {
+    return marks.get(slot);
   }
 
   @Override

@@ -23,6 +23,7 @@ import tessera.log.Log.Namespace;
 import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
+import tessera.runtime.Disk;
 
 @Timeout(120)
 final class FileDiskTest {
@@ -48,6 +49,37 @@ final class FileDiskTest {
       assertThat(disk.segments()).containsExactly(7L);
       assertThat(disk.sizeOf(7)).isEqualTo(SEGMENT_BYTES);
       assertThat(disk.readNow(7, 289_999, 5)).containsExactly(0, 1, 2, 3, 0);
+    }
+  }
+
+  @Test
+  void aMarkIsSyncedWithItsWrite() throws Exception {
+    try (FileDisk disk = open()) {
+      create(disk, 7);
+      var mark = new Disk.Mark(1, new byte[] {4, 5});
+      disk.writeFrom(7, 0, new byte[] {1}, 1, mark, () -> results.add("synced"));
+      runUntil(() -> results.contains("synced"));
+    }
+
+    try (FileDisk disk = open()) {
+      assertThat(disk.readMark(0)).containsOnly(0);
+      assertThat(disk.readMark(1)).startsWith(4, 5, 0);
+      assertThat(new ReadOnlyDisk(directory).readMark(1)).startsWith(4, 5, 0);
+    }
+  }
+
+  @Test
+  void aDiskWithNoRoomForTheMarksWorksWithoutThem() throws Exception {
+    assumeTrue(Files.isWritable(FULL_DEVICE));
+    Files.createSymbolicLink(directory.resolve("log.marks"), FULL_DEVICE);
+
+    try (FileDisk disk = open()) {
+      create(disk, 7);
+      var mark = new Disk.Mark(1, new byte[] {4, 5});
+      disk.writeFrom(7, 0, new byte[] {1}, 1, mark, () -> results.add("synced"));
+      runUntil(() -> results.contains("synced"));
+
+      assertThat(fatal).isEmpty();
     }
   }
 

@@ -109,6 +109,13 @@ final class BatchBuilder {
     return FrameLocation.of(at, length);
   }
 
+  /**
+   * Returns about how much the headers and the padding add to a payload that takes many batches.
+   */
+  long overheadOf(long payloadBytes) {
+    return payloadBytes / maxFramesBytes * (sectorBytes + 2L * BatchHeader.BYTES);
+  }
+
   /** Payloads up to this size are never split. */
   private int smallestPiece() {
     return maxFramesBytes / 4;

@@ -8,6 +8,7 @@ import java.util.List;
 final class CheckpointPieces {
   private final long firstPosition;
   private final List<long[]> places = new ArrayList<>();
+  private int soundCount;
 
   CheckpointPieces(long firstPosition) {
     this.firstPosition = firstPosition;
@@ -21,7 +22,13 @@ final class CheckpointPieces {
     return places.size();
   }
 
-  void add(long[] piece) {
+  /** Returns how many pieces come before the first lost one. */
+  int soundCount() {
+    return soundCount;
+  }
+
+  void add(long[] piece, boolean isLost) {
+    soundCount += soundCount == places.size() && !isLost ? 1 : 0;
     places.add(piece);
   }
 

@@ -15,6 +15,10 @@ final class ContentCursor {
    * @param cost its size, with a minimum for each frame
    */
   record Step(boolean isOfCheckpoint, List<long[]> payloads, long cost) {
+    Step limitedTo(int count) {
+      return new Step(isOfCheckpoint, payloads.stream().limit(count).toList(), cost);
+    }
+
     long[] places() {
       return payloads.stream().flatMapToLong(Arrays::stream).toArray();
     }

@@ -88,7 +88,8 @@ public interface Ledger {
    * it, or something cannot be read, it waits for the next call. A call while it runs does nothing.
    *
    * @param ifUnreadable is told of damage. The ledger then pins its segments, and with them the
-   *     whole log, until the owner makes a checkpoint or erases it
+   *     whole log, until the owner makes a checkpoint or erases it, or the disk is full. The copy
+   *     then goes on, and is damaged where the original is
    */
   void carryForward(Runnable ifUnreadable);
 

@@ -43,7 +43,8 @@ final class LedgerCarrier {
 
   /**
    * One ledger's copy. If it meets damage or a full disk, it pauses and keeps its progress, so that
-   * repeated requests do not fill the log with the same pieces.
+   * repeated requests do not fill the log with the same pieces. On a full disk the damage is copied
+   * too, since the owner may never be able to replace it, and no segment is freed until then.
    */
   final class Copy {
     private final StoredLedger ledger;
@@ -94,13 +95,16 @@ final class LedgerCarrier {
     }
 
     private void onRead(Step step, List<byte[]> read) {
-      if (read.size() < step.payloads().size()) {
-        isRunning = false;
+      boolean isDamaged = read.size() < step.payloads().size();
+      if (isDamaged) {
         ifUnreadable.run();
-      } else if (!writer.canAfford(FrameLocation.bytes(step.places()))) {
+      }
+      if (isCancelled
+          || (isDamaged && !writer.isDiskFull())
+          || !writer.canAfford(FrameLocation.bytes(step.places()))) {
         isRunning = false;
       } else {
-        write(step, read);
+        write(step.limitedTo(read.size() + 1), read);
         takeUnsynced();
         if (cursor.isAtEnd()) {
           ledger.completeCopy(checkpointPieces);
@@ -124,8 +128,8 @@ final class LedgerCarrier {
     }
 
     private void write(Step step, List<byte[]> payloads) {
-      for (byte[] payload : payloads) {
-        ledger.writeCopiedPiece(pieces++, payload);
+      for (int i = 0; i < step.payloads().size(); i++) {
+        ledger.writeCopiedPiece(pieces++, i < payloads.size() ? payloads.get(i) : null);
       }
       checkpointPieces += step.isOfCheckpoint() ? 1 : 0;
       cursor.pass(step);

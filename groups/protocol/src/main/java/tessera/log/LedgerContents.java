@@ -18,6 +18,8 @@ final class LedgerContents {
    */
   static final int BASE_OVERHEAD_BYTES = 2 * BatchHeader.BYTES;
 
+  private static final long NOTHING_LOST = -1;
+
   private final RecordIndex records = new RecordIndex();
   private byte @Nullable [] state;
   private long @Nullable [] checkpoint;
@@ -26,6 +28,9 @@ final class LedgerContents {
 
   /** The pieces that the open base has adopted. */
   private @Nullable CheckpointPieces adopted;
+
+  /** The index of the first record of a copy that is lost, or that of its checkpoint if that is. */
+  private long firstLost = NOTHING_LOST;
 
   private boolean damaged;
   private long basePosition = LogOffset.NONE;
@@ -46,7 +51,7 @@ final class LedgerContents {
           countInBase(checkpoint);
         }
       }
-      case PIECE -> onPiece(part, changePosition);
+      case PIECE, LOST_PIECE -> onPiece(part, changePosition);
       case STATE -> {
         state = part.payload();
         damaged = false;
@@ -97,6 +102,25 @@ final class LedgerContents {
     for (int piece = checkpointPieces; piece < adopted.count(); piece++) {
       records.put(checkpointIndex + 1 + piece - checkpointPieces, adopted.placesOf(piece));
     }
+    if (adopted.soundCount() < adopted.count()) {
+      firstLost = checkpointIndex + Math.max(0, adopted.soundCount() - checkpointPieces + 1);
+    }
+  }
+
+  /** Drops everything from the first lost piece of a copy on, and returns whether there is one. */
+  boolean endAtLostPiece() {
+    if (firstLost == NOTHING_LOST) {
+      return false;
+    }
+    if (firstLost > checkpointIndex) {
+      records.endAt(firstLost - 1);
+    } else {
+      checkpoint = null;
+      checkpointIndex = 0;
+      records.clear();
+    }
+    firstLost = NOTHING_LOST;
+    return true;
   }
 
   /** Adds another ledger's checkpoint and later records to the open base, where they lie. */
@@ -119,7 +143,7 @@ final class LedgerContents {
       pieces = new CheckpointPieces(position);
     }
     if (pieces != null && piece.index() == pieces.count()) {
-      pieces.add(piece.places());
+      pieces.add(piece.places(), piece.kind() == LedgerOperation.Kind.LOST_PIECE);
     } else {
       dropPieces();
     }
@@ -139,6 +163,7 @@ final class LedgerContents {
     checkpoint = null;
     checkpointIndex = 0;
     pieces = null;
+    firstLost = NOTHING_LOST;
     damaged = false;
     basePosition = position;
     baseBytes = BASE_OVERHEAD_BYTES + LogFrame.HEADER_BYTES;

@@ -45,11 +45,20 @@ record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
      */
     TAKEN_OVER,
     /** Gives its base a checkpoint that consists of earlier frames ({@link FrameReferences}). */
-    REFERENCES;
+    REFERENCES,
+    /**
+     * Takes the place of a {@link #PIECE} of a copy that could not be read. Reading it fails, and
+     * recovery treats it as the damage that it stands for.
+     */
+    LOST_PIECE;
 
     /** Returns whether recovery needs the payload. Others are read from their frames on demand. */
     boolean hasPayloadInMemory() {
       return this == STATE || this == CARRIED || this == REFERENCES;
+    }
+
+    boolean isPiece() {
+      return this == PIECE || this == LOST_PIECE;
     }
 
     boolean opensBase() {

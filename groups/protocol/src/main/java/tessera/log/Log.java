@@ -50,10 +50,11 @@ public interface Log {
   boolean isExhausted();
 
   /**
-   * Returns whether this much may be written. On a full disk it must fit the reserve, since a write
-   * that does not would hold up every later one.
+   * Returns whether the segments for a write of this size exist. Without them it could meet a full
+   * disk, and hold up every later write. If they do not, the log tries to create them, and {@link
+   * #afterRoom} tells when to ask again.
    */
-  boolean canAfford(long bytes);
+  boolean reserve(long bytes);
 
   /** Counts the bytes of the records that have been appended to any ledger since the start. */
   long recordBytes();

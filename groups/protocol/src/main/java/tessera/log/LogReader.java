@@ -186,7 +186,8 @@ final class LogReader {
           long position = FrameLocation.position(place, oldestSegment);
           var frame = new LogFrame(span.bytes, (int) (position - span.start));
           if (!frame.isSound(checksum, position, span.length())
-              || frame.length() != FrameLocation.length(place)) {
+              || frame.length() != FrameLocation.length(place)
+              || frame.kind() == LedgerOperation.Kind.LOST_PIECE) {
             onFailure(position);
             return payloads;
           }

@@ -61,7 +61,7 @@ final class LogRecovery implements LogScanner.Listener {
 
     private void onChange(List<LedgerOperation> parts, long position) {
       LedgerOperation first = parts.get(0);
-      if (first.kind() == Kind.PIECE) {
+      if (first.kind().isPiece()) {
         contents.apply(first, position); // Like its base, it depends on nothing before it.
         return;
       }
@@ -88,6 +88,7 @@ final class LogRecovery implements LogScanner.Listener {
             takeOver(ledgers.get(part.index()));
           }
         }
+        flawed |= contents.endAtLostPiece();
         lastChange = position;
       }
     }

@@ -19,7 +19,8 @@ import tessera.runtime.Disk;
  *
  * <p>An unreadable sector is read as zeros, and so is judged like any other bad one. But at the end
  * of the log it may hide the very batch that would prove an earlier one synced. If such a pair can
- * be hidden there, the end counts as lost, and not as torn.
+ * be hidden there, the end counts as lost, and not as torn. The {@link WriteMarks} usually settle
+ * that, and also reveal such a pair if it is readable but destroyed.
  */
 final class LogScanner {
   /** Receives the content of the log, in order. */
@@ -79,6 +80,7 @@ final class LogScanner {
       return tail(newSalt, newSegmentBytes, LogOffset.of(start, 0), LogOffset.NONE);
     }
     var checksum = new Checksum(salt.getAsLong());
+    WriteMarks marks = WriteMarks.read(disk, checksum);
     Supplier<byte[]> next = disk.readAhead(oldestSegment());
     for (int i = 0; i < segments.size(); i++) {
       byte[] bytes = next.get();
@@ -88,7 +90,7 @@ final class LogScanner {
       scanSegment(segments.get(i), bytes, salt.getAsLong(), checksum);
     }
     onBatch(Objects.requireNonNull(newest), checksum);
-    return judgeLast(Objects.requireNonNull(latest));
+    return judgeLast(Objects.requireNonNull(latest), marks);
   }
 
   /**
@@ -221,7 +223,7 @@ final class LogScanner {
     }
   }
 
-  private LogTail judgeLast(ScannedBatch last) {
+  private LogTail judgeLast(ScannedBatch last, WriteMarks marks) {
     BatchHeader header = last.header();
     if (last.isWhole()) {
       accept(last);
@@ -234,18 +236,20 @@ final class LogScanner {
     long position = last.end();
     long sound = segmentAfterHoles(LogOffset.segment(position), header.segmentBytes());
     List<Long> unreadable = unreadableFrom(position);
-    if (unreadable.size() > (last.isWhole() ? 1 : 0) && mayHaveBatchFrom(position)) {
+    if (unreadable.size() > (last.isWhole() ? 1 : 0)
+        && !marks.ruleOutTwoAfter(judgedSerial)
+        && mayHaveBatchFrom(position)) {
       // The sectors may be readable again later, so no serial number in them may be used again.
       long resumed = LogOffset.of(Math.max(sound, segmentAfter(unreadable)), 0);
       reportBlindFlaw();
-      judgedSerial += resumed - position;
+      judgedSerial = Math.max(judgedSerial + resumed - position, marks.begun());
       position = resumed;
-    } else if (sound > LogOffset.segment(position)) {
+    } else if (sound > LogOffset.segment(position) || marks.proveLossAfter(judgedSerial)) {
       // The skipped serial number shows this flaw to later recoveries, which will see a different
       // tail.
       reportBlindFlaw();
-      judgedSerial++;
-      position = LogOffset.of(sound, 0);
+      judgedSerial = Math.max(judgedSerial + 1, marks.begun());
+      position = Math.max(position, LogOffset.of(sound, 0));
     }
     if (last.isWhole() && header.floor() < oldestSegment()) {
       listener.onHeadMissing();

@@ -23,6 +23,10 @@ final class SegmentAllocator {
   private long oldest;
   private long reached;
   private long end;
+
+  /** The segments before this one are wanted for a write that the reserve cannot take. */
+  private long wantedEnd;
+
   private long waitingSinceNanos;
   private boolean creating;
   private boolean full;
@@ -40,7 +44,7 @@ final class SegmentAllocator {
     this.settings = settings;
     this.onCreationEnded = onCreationEnded;
     this.clock = clock;
-    this.retry = clock.timer(this::createSpare);
+    this.retry = clock.timer(this::onRetry);
     this.oldest = tail.oldestSegment();
     this.end = tail.endSegment();
   }
@@ -57,8 +61,28 @@ final class SegmentAllocator {
     createSpare();
   }
 
+  /**
+   * Creates segments until this many bytes after the position would leave the reserve complete. A
+   * failure ends the attempt, and does not count as a full disk while the reserve is there.
+   */
+  void extendFor(long position, long bytes) {
+    long last = LogOffset.segment(position) + (LogOffset.offset(position) + bytes) / segmentBytes;
+    wantedEnd = Math.max(wantedEnd, last + settings.spareSegments() + 1);
+    createSpare();
+  }
+
+  /** Returns true until {@link #extendFor} has succeeded, or has failed and may be tried again. */
+  boolean isExtending() {
+    return end < wantedEnd;
+  }
+
+  private void onRetry() {
+    wantedEnd = 0;
+    createSpare();
+  }
+
   private void createSpare() {
-    if (!creating && !retry.isSet() && lacksSpare()) {
+    if (!creating && !retry.isSet() && (lacksSpare() || isExtending())) {
       creating = true;
       waitingSinceNanos = clock.nanos();
       disk.create(end, segmentBytes, this::onCreated);
@@ -81,7 +105,7 @@ final class SegmentAllocator {
       }
       createSpare();
     } else {
-      if (!full) {
+      if (!full && lacksSpare()) {
         full = true;
         LOG.warn("The disk is full: refusing edits, and giving up history to make room");
       }

@@ -131,8 +131,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public boolean canAfford(long bytes) {
-    return writer.canAfford(bytes);
+  public boolean reserve(long bytes) {
+    return writer.reserve(bytes);
   }
 
   @Override
@@ -162,7 +162,7 @@ public final class SegmentedLog implements Log {
   }
 
   private boolean hasDueRoomWaiters() {
-    return !roomWaiters.isEmpty() && hasRoom();
+    return !roomWaiters.isEmpty() && hasRoom() && !segments.isExtending();
   }
 
   /**

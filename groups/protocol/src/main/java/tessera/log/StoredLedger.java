@@ -181,9 +181,11 @@ final class StoredLedger implements Ledger {
     copy.resume(ifUnreadable);
   }
 
-  void writeCopiedPiece(int number, byte[] piece) {
+  /** Writes a piece of a copy, which is null if it could not be read. */
+  void writeCopiedPiece(int number, byte @Nullable [] piece) {
     hasOwnersPieces = false;
-    write(Kind.PIECE, OPENS | CLOSES, number, piece);
+    Kind kind = piece == null ? Kind.LOST_PIECE : Kind.PIECE;
+    write(kind, OPENS | CLOSES, number, piece == null ? NO_PAYLOAD : piece);
   }
 
   /** Writes a base that adopts the copied pieces, of which the first are the checkpoint. */

@@ -20,6 +20,12 @@ public interface Disk {
   /** The sector of current devices, and the page and block of the usual kernel and file systems. */
   int SECTOR_BYTES = 4 << 10;
 
+  /** The number of sectors that hold a {@link Mark}. */
+  int MARK_SLOTS = 2;
+
+  /** A few bytes that have a sector to themselves, apart from all segments. */
+  record Mark(int slot, byte[] bytes) {}
+
   /** The unit in which the device writes. Every segment begins at the start of a sector. */
   default int sectorBytes() {
     return SECTOR_BYTES;
@@ -67,10 +73,20 @@ public interface Disk {
 
   /**
    * Like {@link #write}, for the first bytes of a buffer. The caller leaves them unchanged until
-   * {@code synced} runs, and may then reuse the buffer.
+   * {@code synced} runs, and may then reuse the buffer. The mark is written and synced at the same
+   * time, unless this disk keeps none.
    */
-  default void writeFrom(long segment, int offset, byte[] buffer, int length, Runnable synced) {
+  default void writeFrom(
+      long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
     write(segment, offset, Arrays.copyOf(buffer, length), synced);
+  }
+
+  /**
+   * Returns what the slot holds, which may be padded, empty or garbage. Only recovery may call
+   * this.
+   */
+  default byte[] readMark(int slot) {
+    return new byte[0];
   }
 
   /** Reads bytes that were synced earlier. Unreadable bytes are returned as zeros. */

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.log.LogSettings;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
@@ -114,9 +113,6 @@ final class LargeCheckpointTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the log learns that its disk is full only when it next creates a segment",
-      withExceptions = AssertionError.class)
   void aSnapshotLargerThanTheReserveDoesNotBlockALogWhoseDiskHasJustFilled() {
     createLargeBoard();
     fleet.crash(F);
@@ -130,6 +126,49 @@ final class LargeCheckpointTest extends GroupScenario {
     fleet.runFor(AGES.multipliedBy(3));
 
     assertThat(fleet.server(F).metric("log_backlog_bytes")).isLessThan(BOARD_BYTES / 2);
+  }
+
+  @Test
+  void aSnapshotThatHadNoRoomIsFetchedAgainOnlyOnceThereIsSome() {
+    createLargeBoard();
+    SimulatedServer server = fleet.server(F);
+    fleet.crash(F);
+    fleet.wipe(F);
+    network.partition(List.of(F));
+    fleet.restart(F);
+    fleet.runFor(ofMillis(500));
+    server.disk().setFull(true);
+    network.heal();
+    fleet.runFor(AGES);
+    long sent = bytesSentByDonors();
+
+    fleet.runFor(AGES);
+
+    assertThat(bytesSentByDonors() - sent).isLessThan(BOARD_BYTES);
+    server.disk().setFull(false);
+    recover();
+  }
+
+  @Test
+  void aCheckpointInOneTurnDoesNotBlockALogWhoseDiskHasJustFilled() {
+    createLargeBoard();
+    SimulatedServer server = fleet.server(F);
+    while (server.metric("group_checkpoint_bytes") < BOARD_BYTES) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", NOTE_BYTES), cancel("aurora"));
+    }
+    // The burst ends the checkpoint in pieces, so that the next one is written at once.
+    exhaustTheLog();
+    server.disk().setFull(true);
+
+    fleet.runFor(AGES);
+
+    assertThat(server.metric("log_backlog_bytes")).isLessThan(BOARD_BYTES / 2);
+    server.disk().setFull(false);
+    recover();
+  }
+
+  private long bytesSentByDonors() {
+    return fleet.server(D).metric("sent_bytes_total") + fleet.server(E).metric("sent_bytes_total");
   }
 
   private void createLargeBoard() {

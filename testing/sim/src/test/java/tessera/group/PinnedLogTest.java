@@ -13,7 +13,6 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.ServerId;
 import tessera.log.LogSettings;
 import tessera.sim.fleet.SimulatedBoard;
@@ -37,10 +36,6 @@ final class PinnedLogTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a state that no peer can confirm is not written, and its damaged log cannot be moved",
-      withExceptions = AssertionError.class)
   void norDoesItIfTheBoardsOtherServersAreDown() {
     begin(THREE.withSmallSettings());
     createIdleBoard(A, B, F);

@@ -17,7 +17,6 @@ import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
@@ -195,9 +194,6 @@ final class RestartTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the same unreadable sectors could hide a confirmed batch and its seal",
-      withExceptions = AssertionError.class)
   void aBoardGoesOnAfterAPowerLossThatLeavesTheNextWriteOfEveryReplicaUnreadable() {
     begin(THREE);
     confirmVia(E);

@@ -99,6 +99,66 @@ final class LogRecoveryTest {
   }
 
   @Test
+  void aLastWriteIsTornHoweverManyOfItsSectorsAreUnreadable() {
+    appendAndSync(1, "kept");
+    for (int round = 1; round <= 6; round++) {
+      appendAndSync(1, "torn" + "x".repeat(2 * rig.disk.sectorBytes()));
+      spoilSectors("torn", 3);
+      if (round > 2) {
+        rig.disk.loseMark(slotOfLatestMark());
+      }
+
+      rig.restart();
+      assertThat(damaged()).isEmpty();
+      appendAndSync(2, "next");
+    }
+
+    rig.restart();
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+    assertThat(replay(rig.group(2))).hasSize(6);
+    assertThat(damaged()).isEmpty();
+  }
+
+  @Test
+  void unreadableSectorsThatCouldHideABatchAndItsSealAreDamageWhicheverMarksAreLost() {
+    appendAndSync(1, "kept", "confirmed");
+    rig.settle();
+    spoilSectors("confirmed", 2);
+    SimulatedDisk.Image spoiled = rig.disk.image();
+
+    for (List<Integer> slots : List.of(List.of(0), List.of(1), List.of(0, 1))) {
+      rig.disk.restore(spoiled);
+      slots.forEach(rig.disk::loseMark);
+      rig.restart();
+
+      assertThat(damaged()).as("without the marks in %s", slots).containsExactly(1);
+    }
+  }
+
+  @Test
+  void aBatchAndItsSealThatAreWipedOutAreDamage() {
+    appendAndSync(1, "kept", "confirmed");
+    rig.settle();
+    long position = rig.find("confirmed");
+    int sector = rig.disk.sectorBytes();
+    rig.overwrite(position - position % sector, new byte[2 * sector]);
+
+    rig.restart();
+    assertThat(damaged()).containsExactly(1);
+
+    rig.group(1).putState(bytes("not intact"));
+    appendAndSync(1, "again");
+    rig.restart();
+    assertThat(damaged()).isEmpty();
+    assertThat(replay(rig.group(1))).containsExactly("kept", "again");
+  }
+
+  private int slotOfLatestMark() {
+    long first = ByteBuffer.wrap(rig.disk.readMark(0)).getLong();
+    return first > ByteBuffer.wrap(rig.disk.readMark(1)).getLong() ? 0 : 1;
+  }
+
+  @Test
   void aBadBatchWhoseSuccessorIsUnreadableIsDamage() {
     appendAndSync(1, "kept");
     appendAndSync(1, "x".repeat(rig.disk.sectorBytes()) + "confirmed");

@@ -70,9 +70,9 @@ final class LargeCheckpoint {
     }
     // The first piece is never the last, which must have others to adopt.
     long paced = written == 0 ? 0 : PIECE_BYTES_PER_RECORD_BYTE * (log.recordBytes() - recordBytes);
+    int size = (int) Math.max(pieceBytes, Math.min(paced, (long) MAX_GROWTH * pieceBytes));
     recordBytes = log.recordBytes();
-    byte[] piece =
-        bytes.read((int) Math.max(pieceBytes, Math.min(paced, (long) MAX_GROWTH * pieceBytes)));
+    byte[] piece = bytes.read(log.reserve(Math.min(size, bytes.remaining())) ? size : pieceBytes);
     if (bytes.remaining() == 0) {
       groupLog.completeCheckpoint(position, piece);
       return true;

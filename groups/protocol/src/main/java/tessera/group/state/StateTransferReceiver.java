@@ -201,15 +201,19 @@ public final class StateTransferReceiver {
 
   /**
    * The disk may have filled since the transfer began. Only a transfer that the group is waiting
-   * for may use the reserve, and none may write more than the reserve holds.
+   * for may use the reserve, and none may write more than the log has segments for.
    */
   private boolean hasDiskRoomFor(Transfer current, StateTransferMessage answer) {
     if (current.hasPermit && current.chunks.isEmpty() && !resources.log().hasRoom()) {
       return false;
     }
-    boolean isLast = !(answer instanceof StateTransferMessage.Chunk chunk && chunk.more());
-    return !isLast
-        || resources.log().canAfford(current.bytes - current.bytesBeforeAnswer + answer.weight());
+    current.answerBytes = current.bytes - current.bytesBeforeAnswer + answer.weight();
+    if (answer instanceof StateTransferMessage.Chunk chunk && chunk.more()) {
+      // The segments are created meanwhile, so that the snapshot need not be fetched twice.
+      resources.log().reserve(current.answerBytes + current.answerBytes / 2);
+      return true;
+    }
+    return resources.log().reserve(current.answerBytes);
   }
 
   public void step() {
@@ -223,7 +227,7 @@ public final class StateTransferReceiver {
     } else if (memoryWait.isWaiting()) {
       end(); // Entries that cannot be delivered would only take the other groups' memory.
     } else if (current.awaitsRoom) {
-      if (resources.log().hasRoom()) {
+      if (resources.log().hasRoom() && resources.log().reserve(current.answerBytes)) {
         current.awaitsRoom = false;
         request(current, current.after, current.needsSnapshot);
       } else {
@@ -416,6 +420,7 @@ public final class StateTransferReceiver {
     long askedNanos;
     long bytes;
     long bytesBeforeAnswer;
+    long answerBytes;
     long after;
     long patienceNanos;
     long reminderNanos;

@@ -316,8 +316,8 @@ public final class GroupLog extends RingBuffer<LogEntry> {
    * Rewrites the existing checkpoint and entries, so that the log can reclaim its old segments
    * without a new checkpoint.
    */
-  public void carryForward() {
-    ledger.carryForward();
+  public void carryForward(Runnable ifUnreadable) {
+    ledger.carryForward(ifUnreadable);
   }
 
   /**

@@ -81,36 +81,41 @@ final class ObservedDisk implements Disk {
 
   @Override
   public void write(long segment, int offset, byte[] bytes, Runnable synced) {
+    disk.write(segment, offset, bytes, observe(bytes, synced));
+  }
+
+  /** Reports that a write begins, and returns the callback for its end. */
+  private Runnable observe(byte[] bytes, Runnable synced) {
     changesUnderWay++;
     world.tell(observer -> observer.onWriting(server, bytes));
-    disk.write(
-        segment,
-        offset,
-        bytes,
-        () -> {
-          if (isReplaced) {
-            world.tell(observer -> observer.onSyncedByReplaced(server, bytes));
-          } else {
-            world.tell(observer -> observer.onSynced(server, bytes));
-          }
-          finish(synced);
-        });
+    return () -> {
+      if (isReplaced) {
+        world.tell(observer -> observer.onSyncedByReplaced(server, bytes));
+      } else {
+        world.tell(observer -> observer.onSynced(server, bytes));
+      }
+      finish(synced);
+    };
   }
 
   /** A real disk may read the buffer at any time until the sync, whereas this one has a copy. */
   @Override
-  public void writeFrom(long segment, int offset, byte[] buffer, int length, Runnable synced) {
+  public void writeFrom(
+      long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
     byte[] bytes = Arrays.copyOf(buffer, length);
-    write(
-        segment,
-        offset,
-        bytes,
+    Runnable checked =
         () -> {
           invariant(
               Arrays.equals(bytes, 0, length, buffer, 0, length),
               "a buffer does not change while it is being written");
           synced.run();
-        });
+        };
+    disk.writeFrom(segment, offset, bytes, length, mark, observe(bytes, checked));
+  }
+
+  @Override
+  public byte[] readMark(int slot) {
+    return disk.readMark(slot);
   }
 
   @Override

@@ -31,6 +31,7 @@ public final class SimulatedDisk implements Disk {
   /** What the disk durably held at one moment. */
   public static final class Image {
     private final TreeMap<Long, File> files = new TreeMap<>();
+    private final Map<Integer, byte[]> marks = new TreeMap<>();
     private final Extent lastWrite;
     private final Set<Long> damaged;
 
@@ -61,6 +62,7 @@ public final class SimulatedDisk implements Disk {
   private final Scheduler scheduler;
   private final int sectorBytes;
   private final TreeMap<Long, File> files = new TreeMap<>();
+  private final Map<Integer, byte[]> marks = new TreeMap<>();
   private final OperationQueue writes = new OperationQueue();
   private final OperationQueue directory = new OperationQueue();
   private final OperationQueue reads = new OperationQueue();
@@ -119,6 +121,40 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void write(long segment, int offset, byte[] bytes, Runnable synced) {
+    write(segment, offset, bytes, synced, () -> {});
+  }
+
+  @Override
+  public void writeFrom(
+      long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
+    Runnable marked =
+        () -> {
+          marks.put(mark.slot(), mark.bytes());
+          synced.run();
+        };
+    write(segment, offset, Arrays.copyOf(buffer, length), marked, () -> tear(mark));
+  }
+
+  /** Keeps the old mark, the new one or neither, as the salted checksum in the mark decides. */
+  private void tear(Mark mark) {
+    switch (Math.floorMod(Arrays.hashCode(mark.bytes()), 3)) {
+      case 0 -> marks.put(mark.slot(), mark.bytes());
+      case 1 -> loseMark(mark.slot());
+      default -> {}
+    }
+  }
+
+  @Override
+  public byte[] readMark(int slot) {
+    return marks.getOrDefault(slot, new byte[0]);
+  }
+
+  /** Makes the sector of a mark unreadable, until it is written again. */
+  public void loseMark(int slot) {
+    marks.remove(slot);
+  }
+
+  private void write(long segment, int offset, byte[] bytes, Runnable synced, Runnable torn) {
     File file = file(segment);
     invariant(offset + bytes.length <= file.size, "a write stays inside its segment");
     file.written.set(offset, offset + bytes.length);
@@ -133,7 +169,10 @@ public final class SimulatedDisk implements Disk {
           lastWrite = new Extent(segment, offset, bytes.length);
           synced.run();
         },
-        () -> tear(file, offset, bytes));
+        () -> {
+          tear(file, offset, bytes);
+          torn.run();
+        });
   }
 
   /**
@@ -351,13 +390,16 @@ public final class SimulatedDisk implements Disk {
   }
 
   public Image image() {
-    return new Image(files, lastWrite, damaged);
+    var image = new Image(files, lastWrite, damaged);
+    image.marks.putAll(marks);
+    return image;
   }
 
   /** Crashes the disk and rolls it back to the image. */
   public void restore(Image image) {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
+    marks.putAll(image.marks);
     lastWrite = image.lastWrite;
     damaged.clear();
     damaged.addAll(image.damaged);
@@ -367,6 +409,7 @@ public final class SimulatedDisk implements Disk {
   public void wipe() {
     crash();
     files.clear();
+    marks.clear();
     damaged.clear();
     lastWrite = Extent.NONE;
   }

@@ -1,0 +1,74 @@
+package tessera.io;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static tessera.runtime.Disk.MARK_SLOTS;
+import static tessera.runtime.Disk.SECTOR_BYTES;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tessera.runtime.Disk;
+
+/** The file that holds the log's marks, each in a sector of its own. */
+final class MarkFile implements Closeable {
+  private static final String NAME = "log.marks";
+
+  private final Path path;
+
+  /** Is null until the file is open. */
+  private @Nullable FileChannel channel;
+
+  MarkFile(Path directory) {
+    this.path = directory.resolve(NAME);
+  }
+
+  /** Creates the file if it is missing. If there is no room for it, this run writes no marks. */
+  void open() throws IOException {
+    int bytes = MARK_SLOTS * SECTOR_BYTES;
+    try {
+      channel = FileChannel.open(path, CREATE, READ, WRITE);
+      if (channel.size() < bytes) {
+        SegmentFiles.writeFully(channel, ByteBuffer.allocate(bytes), 0);
+      }
+      channel.force(false);
+    } catch (IOException e) {
+      if (!SegmentFiles.isOutOfRoom(e)) {
+        throw e;
+      }
+      close();
+      channel = null;
+    }
+  }
+
+  /** Returns nothing if there is no such file, and zeros if the sector cannot be read. */
+  static byte[] read(Path directory, int slot) throws IOException {
+    try (var channel = FileChannel.open(directory.resolve(NAME), READ)) {
+      return SectorReader.read(channel::read, slot * SECTOR_BYTES, SECTOR_BYTES, unused -> {});
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    }
+  }
+
+  /** Writes the whole sector, which mends one that cannot be read. */
+  void write(Disk.Mark mark) throws IOException {
+    if (channel != null) {
+      var sector = ByteBuffer.wrap(Arrays.copyOf(mark.bytes(), SECTOR_BYTES));
+      SegmentFiles.writeFully(channel, sector, (long) mark.slot() * SECTOR_BYTES);
+      channel.force(false);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+}

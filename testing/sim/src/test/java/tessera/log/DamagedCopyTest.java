@@ -1,0 +1,104 @@
+package tessera.log;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.log.LogFixture.bytes;
+import static tessera.log.LogFixture.replay;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Tests a full disk whose oldest segment is pinned by a ledger that can make no checkpoint. */
+final class DamagedCopyTest {
+  private static final int SEGMENT_BYTES = LogSettings.small().segmentBytes();
+
+  private final LogFixture rig = new LogFixture(1, LogSettings.small().withBudgetBytes(1 << 30));
+
+  @Test
+  void aDamagedRecordIsMovedAndIsStillDamage() {
+    write("base", "first", "rots", "third");
+    rig.corrupt("rots");
+
+    fillTheDisk();
+
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+    assertThat(rig.read(rig.group(1), 2, 1_000)).containsExactly("first");
+    assertThat(rig.read(rig.group(1), 4, 1_000)).containsExactly("third");
+    rig.group(1).append(5, bytes("after the damage"));
+    rig.sync();
+    assertRecoversAsDamaged("[base]", "first");
+  }
+
+  @Test
+  void aDamagedCheckpointIsMovedAndIsStillDamage() {
+    write("rots", "first");
+    rig.corrupt("rots");
+
+    fillTheDisk();
+
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+    assertRecoversAsDamaged();
+  }
+
+  @Test
+  void aCheckpointMendsTheCopy() {
+    write("base", "rots");
+    rig.corrupt("rots");
+    fillTheDisk();
+
+    rig.group(1).checkpoint(2, bytes("mended"), List.of());
+    rig.sync();
+    rig.restart();
+
+    assertThat(rig.group(1).wasDamaged()).isFalse();
+    assertThat(replay(rig.group(1))).containsExactly("[mended]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy frees nothing until it is complete, so all of it must fit the reserve",
+      withExceptions = AssertionError.class)
+  void aLedgerThatIsLargerThanTheReserveIsMoved() {
+    String record = "x".repeat(SEGMENT_BYTES);
+    write("base", record, record, record, record, record);
+
+    fillTheDisk();
+
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+  }
+
+  private void write(String checkpoint, String... records) {
+    Ledger ledger = rig.group(1);
+    ledger.putState(bytes("promise"));
+    ledger.checkpoint(1, bytes(checkpoint), List.of());
+    for (String record : records) {
+      ledger.append(ledger.lastIndex() + 1, bytes(record));
+    }
+    ledger.onCheckpointWanted(ledger::carryForward);
+    rig.settle();
+  }
+
+  private void fillTheDisk() {
+    rig.disk.setCapacity(rig.disk.usedBytes() + 20L * SEGMENT_BYTES);
+    for (int index = 1; !rig.log.isDiskFull(); index++) {
+      rig.history(1).append(index, new byte[1_000]);
+      rig.sync();
+    }
+    rig.runFor(SECONDS.toNanos(2));
+  }
+
+  private void assertRecoversAsDamaged(String... kept) {
+    rig.restart();
+    assertThat(rig.group(1).wasDamaged()).isTrue();
+    assertThat(rig.group(1).state()).isEqualTo(bytes("promise"));
+    assertThat(replay(rig.group(1))).containsExactly(kept);
+
+    rig.group(1).putState(bytes("not intact"));
+    rig.group(1).append(rig.group(1).lastIndex() + 1, bytes("again"));
+    rig.sync();
+    rig.restart();
+    assertThat(rig.group(1).wasDamaged()).isFalse();
+    assertThat(replay(rig.group(1))).hasSize(kept.length + 1).endsWith("again");
+  }
+}
