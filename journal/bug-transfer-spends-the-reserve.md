@@ -15,7 +15,7 @@ Only the start of a transfer checked for room. And the log learns that its disk 
 Each response is checked. A transfer in the background pauses while the log has no room. One that a view waits for may use the reserve.
 
 A response, a checkpoint or a large piece of one is logged only if its segments exist (`Log.reserve`). Otherwise the log creates them first. For a snapshot it does so while the chunks arrive.
-If that fails, the log gives up some history and tries again a second later, and the other groups go on writing to the reserve.
+If that fails, the log gives up some history and tries again a second later, and the other groups go on writing to the reserve. The server reports its disk as full meanwhile, so a move to it is planned again.
 
 ## Test
 

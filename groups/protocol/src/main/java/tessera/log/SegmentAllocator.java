@@ -30,6 +30,7 @@ final class SegmentAllocator {
   private long waitingSinceNanos;
   private boolean creating;
   private boolean full;
+  private boolean hasFailed;
   private boolean starved;
   private boolean deletingHelps = true;
 
@@ -76,6 +77,11 @@ final class SegmentAllocator {
     return end < wantedEnd;
   }
 
+  /** Returns whether the last creation has failed, and a segment is still wanted. */
+  boolean isRetrying() {
+    return hasFailed && (creating || retry.isSet());
+  }
+
   private void onRetry() {
     wantedEnd = 0;
     createSpare();
@@ -95,6 +101,7 @@ final class SegmentAllocator {
 
   private void onCreated(boolean made) {
     creating = false;
+    hasFailed = !made;
     starved = !made;
     if (made) {
       end++;

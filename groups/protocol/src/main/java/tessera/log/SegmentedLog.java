@@ -47,7 +47,7 @@ public final class SegmentedLog implements Log {
     reclaimer = new SegmentReclaimer(segments, writer, pins, settings, clock, metrics);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
-    metrics.gauge("log_disk_full", "1 while the disk is full.", () -> segments.isFull() ? 1 : 0);
+    metrics.gauge("log_disk_full", "1 while the disk is full.", () -> isDiskFull() ? 1 : 0);
   }
 
   /**
@@ -121,8 +121,9 @@ public final class SegmentedLog implements Log {
     return !isExhausted() && !segments.isOutrun();
   }
 
+  /** Also returns true while the reserve is complete, but a large write finds no room. */
   public boolean isDiskFull() {
-    return segments.isFull();
+    return segments.isFull() || segments.isRetrying();
   }
 
   @Override

@@ -145,6 +145,7 @@ final class LargeCheckpointTest extends GroupScenario {
     fleet.runFor(AGES);
 
     assertThat(bytesSentByDonors() - sent).isLessThan(BOARD_BYTES);
+    assertThat(server.metric("log_disk_full")).isOne();
     server.disk().setFull(false);
     recover();
   }
