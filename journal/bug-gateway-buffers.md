@@ -27,7 +27,7 @@ An answer is encoded once, into an array of the right size. The rest now have th
 
 ## Test
 
-`HttpResponsesTest`, and `GatewayMemoryTest` for the budgets. The limit on scrapes and the charges for lists have no test of their own.
+`HttpResponsesTest`, and `GatewayMemoryTest` for the budgets, the limit on scrapes and the charges for lists.
 
 ## Cost
 

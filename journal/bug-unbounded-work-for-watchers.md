@@ -14,7 +14,7 @@ A board's new watchers start together, and the cache holds several states. `Snap
 
 ## Test
 
-`ReaderBudgetTest.largeBoardsTakeTurnsAndEachIsSerializedOnceForAllWhoWait`, `addingAndCancellingAWatchDoesNotCopyTheOthers` and `readersShareOneListOfThePendingEdits`; `RpcStreamsTest.aBoardForWhichThereIsNoRoomIsNotCopied`. No test pins the set in `WatchSubscriptions`.
+`ReaderBudgetTest.largeBoardsTakeTurnsAndEachIsSerializedOnceForAllWhoWait`, `addingAndCancellingAWatchDoesNotCopyTheOthers` and `readersShareOneListOfThePendingEdits`; `RpcStreamsTest.aBoardForWhichThereIsNoRoomIsNotCopied`. `ManyWatchersTest` pins the set in `WatchSubscriptions`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ list of recent hashes would not. Each request ends the comparison before it, so 
 
 ## Test
 
-`HashComparisonUnderLoadTest`. `DistantMembersTest` checks that the comparisons also end at a round trip of 700 ms.
+`HashComparisonUnderLoadTest`. `DistantMembersTest` checks that the comparisons also end at a round trip of 700 ms, and `DisputeWithoutAThirdTest` that the intervals double.
 
 ## Cost
 

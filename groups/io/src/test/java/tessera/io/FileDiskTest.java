@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,23 @@ final class FileDiskTest {
       runUntil(() -> results.contains("synced"));
 
       assertThat(fatal).isEmpty();
+    }
+  }
+
+  /** With a faked clock a timed wait may never end, and the log would get no segment. */
+  @Test
+  void segmentsAreCreatedByAThreadThatMakesNoTimedWait() throws Exception {
+    var allocator = new CompletableFuture<Thread>();
+    Executor onAllocator = completion -> allocator.complete(Thread.currentThread());
+    try (FileDisk disk = FileDisk.open(directory, onAllocator, fatal::add)) {
+      disk.create(0, SEGMENT_BYTES, made -> {});
+
+      Thread.State state;
+      do {
+        state = allocator.get().getState();
+      } while (state == Thread.State.RUNNABLE || state == Thread.State.BLOCKED);
+
+      assertThat(state).isEqualTo(Thread.State.WAITING);
     }
   }
 

@@ -140,10 +140,15 @@ final class EmbeddedGateway implements ServiceThread, AutoCloseable {
 
   /** Lets the service do what it was asked so far, and the event loop take its answers. */
   void turn() {
+    serve();
+    loop.runPendingTasks();
+  }
+
+  /** Lets the service do what it was asked so far. Its answers stay on their way to the loop. */
+  void serve() {
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
     }
-    loop.runPendingTasks();
   }
 
   SlowSenderGuard slowSenders() {

@@ -154,6 +154,26 @@ final class GatewayMemoryTest {
   }
 
   @Test
+  void scrapesWhoseClientsHaveGoneDoNotPileUp() {
+    for (int i = 0; i < 200; i++) {
+      gateway.connect().request("GET /metrics", ines, "").hangUp();
+    }
+
+    assertThat(gateway.waitingCalls()).isEqualTo(64);
+  }
+
+  @Test
+  void aListOfServersIsChargedOnItsWayToTheEventLoop() {
+    gateway.connect().request("GET /v1/cluster", ines, "");
+
+    gateway.serve();
+    assertThat(resources.unsent.usedBytes()).isPositive();
+
+    gateway.turn();
+    assertThat(resources.unsent.usedBytes()).isZero();
+  }
+
+  @Test
   void allowancesNeverAddUpToMoreThanTheBudget() {
     var unused = fill(resources.unsent);
     long budget = resources.unsent.usedBytes();

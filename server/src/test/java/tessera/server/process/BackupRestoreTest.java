@@ -59,6 +59,9 @@ class BackupRestoreTest {
         assertThat(http.insist("POST", "/v1/edits", move).field("reason")).isEqualTo("settled");
       }
       seqsGoOnBeyondAllThatWereGiven(http);
+      assertThat(succeed(run(fresh, "audit")))
+          .as("the steps between which no board is called missing")
+          .containsSubsequence("restore=begun", "restore=ended");
       assertThat(succeed(run(fresh, "verify"))).contains("agree");
     }
   }
