@@ -1,5 +1,7 @@
 package tessera.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +27,8 @@ import tessera.runtime.Clock;
  * <ul>
  *   <li>A turn admits a bounded number of edits. The subjects of access tokens take turns, and each
  *       subject's edits start in the order of their arrival.
- *   <li>Open edits share one window, of which no board or subject can take all ({@link #hasRoom}).
+ *   <li>Open edits share one window, of which no board or subject can take all ({@link
+ *       AdmissionWindow}).
  *   <li>An edit may wait for half of its timeout. Only a subject that keeps offering too much
  *       ({@link OverloadDetector}) has its excess refused at once.
  * </ul>
@@ -56,18 +59,23 @@ public final class AdmissionQueue {
   /** A few very large edits that wait for a cut-off peer must not fill their board's share. */
   private static final int MAX_WINDOW_WEIGHT = 64;
 
+  /** How often blocked flows look for the room that other boards' edits have freed. */
+  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(50);
+
   private final AdmissionSettings settings;
+  private final AdmissionWindow window;
   private final Handler handler;
   private final Clock clock;
   private final TimeoutQueue timeouts;
   private final Clock.Timer drain;
+  private final Clock.Timer recheck;
   private final Counter waiting;
   private final Counter open;
   private final Counter started;
   private final Counter refused;
 
   // These hold only the boards and subjects that have an open or a waiting edit.
-  private final Map<String, Board> boards = new HashMap<>();
+  private final Map<String, Board> boards = new LinkedHashMap<>();
   private final Map<String, Subject> subjects = new HashMap<>();
   private final Function<String, Subject> newSubject = Subject::new;
 
@@ -76,19 +84,18 @@ public final class AdmissionQueue {
 
   private final Set<Subject> overloaded = new LinkedHashSet<>();
 
-  /** The weight of the open edits that were within their share when they started. */
-  private int sharedWeight;
-
   private long arrivals;
   private long turnNanos = -1;
   private int leftInTurn;
 
   public AdmissionQueue(AdmissionSettings settings, Handler handler, Clock clock, Metrics metrics) {
     this.settings = settings;
+    this.window = new AdmissionWindow(settings.window());
     this.handler = handler;
     this.clock = clock;
     this.timeouts = new TimeoutQueue(clock);
     this.drain = clock.timer(this::drain);
+    this.recheck = clock.timer(this::recheck);
     this.waiting = metrics.counter("edits_waiting", "Clients' edits that are not yet admitted.");
     this.open = metrics.counter("edits_admitted", "Clients' edits that await their outcome.");
     this.started = metrics.counter("edits_started_total", "Clients' edits that were admitted.");
@@ -110,7 +117,7 @@ public final class AdmissionQueue {
     }
     if (ready.isEmpty()
         && !subject.flows.containsKey(board)
-        && hasRoom(board, subject)
+        && window.hasRoom(board, subject)
         && leftInTurn() > 0) {
       start(board, subject, edit, 0, deadlineNanos, reply);
     } else if (mayWait(board, subject)) {
@@ -140,29 +147,13 @@ public final class AdmissionQueue {
     return leftInTurn;
   }
 
-  /** An idle board always has room, since it has no open edit whose end would unblock its flows. */
-  private boolean hasRoom(Board board, Subject subject) {
-    return board.openWeight == 0 || isWithinShare(board, subject);
-  }
-
-  /**
-   * Shares the window as a switch shares its buffer by dynamic thresholds (Choudhury and Hahne,
-   * 1998): a board and a subject may together hold only as much as is still free. Stalled boards
-   * and greedy subjects therefore always leave some room for the others. What idle boards have
-   * started beyond a subject's share counts only against that subject, or enough of them would fill
-   * the window.
-   */
-  private boolean isWithinShare(Board board, Subject subject) {
-    int free = settings.window() - sharedWeight - subject.excessWeight;
-    return board.openWeight + subject.openWeight < free;
-  }
-
   /** A subject may hold as much of the queue as is still free, so it cannot fill the queue. */
   private boolean mayWait(Board board, Subject subject) {
     if (subject.waiting >= settings.maxWaiting() - waiting.value()) {
       return false;
     }
-    return !subject.detector.isOverloaded() || (subject.room() > 0 && hasRoom(board, subject));
+    return !subject.detector.isOverloaded()
+        || (subject.room() > 0 && window.hasRoom(board, subject));
   }
 
   private void enqueue(
@@ -175,8 +166,25 @@ public final class AdmissionQueue {
     subject.waiting++;
     board.waiting++;
     // Other boards' edits may have freed the window since the flow was blocked.
-    if (flow.edits.size() == 1 || (hasRoom(board, subject) && board.blocked.remove(flow))) {
+    if (flow.edits.size() == 1 || (window.hasRoom(board, subject) && board.blocked.remove(flow))) {
       makeReady(flow);
+    }
+  }
+
+  private void recheck() {
+    for (Board board : boards.values()) {
+      if (board.blocked.stream().anyMatch(flow -> window.hasRoom(board, flow.subject))) {
+        unblock(board);
+      } else if (!board.blocked.isEmpty()) {
+        recheck.setWithin(RECHECK_NANOS);
+      }
+    }
+  }
+
+  private void unblock(Board board) {
+    if (!board.blocked.isEmpty()) {
+      board.blocked.forEach(this::makeReady);
+      board.blocked.clear();
     }
   }
 
@@ -207,11 +215,12 @@ public final class AdmissionQueue {
       if (flow.edits.isEmpty()) {
         continue;
       }
-      if (!hasRoom(flow.board, subject)) {
+      if (!window.hasRoom(flow.board, subject)) {
         if (subject.detector.isOverloaded()) {
           flow.refuseAll();
         } else {
           flow.board.blocked.add(flow);
+          recheck.setWithin(RECHECK_NANOS);
         }
         continue;
       }
@@ -243,23 +252,12 @@ public final class AdmissionQueue {
       long deadlineNanos,
       Consumer<Reply> reply) {
     int weight = Math.min(weigh(edit), MAX_WINDOW_WEIGHT);
-    boolean isExcess = !isWithinShare(board, subject);
     leftInTurn--;
     open.increment();
     started.increment();
     subject.detector.onAdmitted(waitedNanos);
-    addOpenWeight(board, subject, weight, isExcess);
+    boolean isExcess = window.open(board, subject, weight);
     handler.start(edit, deadlineNanos, new OpenEdit(board, subject, weight, isExcess, reply));
-  }
-
-  private void addOpenWeight(Board board, Subject subject, int weight, boolean isExcess) {
-    if (isExcess) {
-      subject.excessWeight += weight;
-    } else {
-      sharedWeight += weight;
-    }
-    board.openWeight += weight;
-    subject.openWeight += weight;
   }
 
   private void refuse(Board board, Subject subject, Consumer<Reply> reply) {
@@ -292,6 +290,7 @@ public final class AdmissionQueue {
     final Subject subject;
     final int weight;
     final boolean isExcess;
+    final long startedNanos = clock.nanos();
     final Consumer<Reply> reply;
 
     OpenEdit(Board board, Subject subject, int weight, boolean isExcess, Consumer<Reply> reply) {
@@ -305,24 +304,20 @@ public final class AdmissionQueue {
     @Override
     public void accept(Reply given) {
       open.add(-1);
-      addOpenWeight(board, subject, -weight, isExcess);
-      if (!board.blocked.isEmpty()) {
-        board.blocked.forEach(AdmissionQueue.this::makeReady);
-        board.blocked.clear();
-      }
+      window.close(board, subject, weight, isExcess, clock.nanos() - startedNanos);
+      unblock(board);
       forgetIfIdle(board, subject);
       reply.accept(given);
     }
   }
 
   /** A multi-board edit counts against its first board, which decides it. */
-  private static final class Board {
+  private static final class Board extends AdmissionWindow.BoardShare {
     final String name;
 
     /** The flows that wait for one of this board's open edits to end. */
     final Set<Flow> blocked = new LinkedHashSet<>();
 
-    int openWeight;
     int waiting;
 
     Board(String name) {
@@ -330,7 +325,7 @@ public final class AdmissionQueue {
     }
   }
 
-  private final class Subject implements OverloadedSubject {
+  private final class Subject extends AdmissionWindow.SubjectShare implements OverloadedSubject {
     final String name;
     final OverloadDetector detector = new OverloadDetector(settings.longWaitNanos(), clock.nanos());
 
@@ -343,11 +338,7 @@ public final class AdmissionQueue {
      */
     final Queue<Flow> oldestFirst = new PriorityQueue<>(Flow.OLDEST_FIRST);
 
-    int openWeight;
     int waiting;
-
-    /** The part of the open weight that idle boards have started beyond this subject's share. */
-    int excessWeight;
 
     /** As in deficit round robin, an edit needs as many turns as it weighs. */
     int turnsSaved;

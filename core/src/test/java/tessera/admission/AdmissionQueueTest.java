@@ -390,6 +390,29 @@ final class AdmissionQueueTest {
   }
 
   @Test
+  void aLoneEditThatWaitedForTheWindowDoesNotGoOnWaitingForASlowEdit() {
+    ines.send(1);
+    fixture.abandonOpenEdits();
+    fixture.subject("ines", boards("b", 5_000)).send(5_000);
+    ines.send(1);
+
+    fixture.pass(1_000);
+
+    assertThat(ines.confirmed).isOne();
+  }
+
+  @Test
+  void aSubjectsThousandsOfStalledBoardsDoNotHoldUpItsHealthyOne() {
+    fixture.subject("ines", boards("sick", 5_000)).send(5_000);
+    fixture.pass(1_000);
+
+    ines.send(100);
+    fixture.pass(20);
+
+    assertThat(ines.confirmed).isEqualTo(100);
+  }
+
+  @Test
   void anEditWhoseTimeRanOutDuringAPauseIsRefusedAndNeverStarted() {
     Subject hasty = fixture.subject("hasty", boards("b", 200));
     hasty.timeoutMillis = 100;
