@@ -100,7 +100,7 @@ With the gate and a generator that holds nothing back it [confirmed 76%](../docs
 
 `./tessera torture` still breaks ANSWER_TIME when a surge confines three servers to a processor that other programs also use: 450 times in 330 s on a machine with a load average over 50.
 With that processor to themselves, the first version, the second and the code before either all kept it, in one run each. With two busy loops on it, all three broke it.
-Even answers that the gateway gives by itself came seconds late, mostly from a newly started server, and collections paused for up to 0.7 s. A request's timeout starts only when the gateway reads it.
+Even answers that the gateway gives by itself came seconds late, mostly from a newly started server, and collections paused for up to 0.7 s. A request's timeout started only when the gateway read it, which [is now fixed](bug-timeout-starts-late.md).
 
 The gateway threads are short of processor time, and do not waste it on one connection. In three samples of 4 s during such surges, the kernel's `schedstat` showed that none ran for
 more than 2% of the time, while the busier ones were runnable but waiting for 25% to 66% of it. Each protocol thread ran for 5% to 8%. Netty already limits each connection to 16 reads in a pass, so we added no limit.

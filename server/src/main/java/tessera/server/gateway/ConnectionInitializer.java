@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import tessera.api.StallDetector;
+import tessera.server.gateway.connection.ArrivalClock;
 import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
@@ -24,6 +25,7 @@ final class ConnectionInitializer {
   private final OriginPolicy origins;
   private final GatewayResources resources;
   private final StallDetector stalls;
+  private final ArrivalClock arrivals;
   private final ServiceBridge bridge;
   private final HttpRoutes routes;
   final SlowSenderGuard slowSenders;
@@ -40,7 +42,8 @@ final class ConnectionInitializer {
     this.origins = origins;
     this.resources = resources;
     this.stalls = stalls;
-    this.bridge = new ServiceBridge(thread, loop, resources);
+    this.arrivals = new ArrivalClock(loop);
+    this.bridge = new ServiceBridge(thread, loop, arrivals, resources);
     this.routes = new HttpRoutes(securityConfig, bridge, page);
     this.slowSenders = new SlowSenderGuard(resources, resources.maxArrivingBytesPerLoop);
   }
@@ -49,6 +52,7 @@ final class ConnectionInitializer {
     if (securityConfig.tls() != null) {
       securityConfig.tls().protect(channel, slowSenders.intakeOf(channel));
     }
+    channel.pipeline().addFirst(arrivals.newHandler());
     var decoder = new HttpRequestReader();
     StallDetector.Stamper stamper = stalls.newStamper();
     channel.config().setWriteBufferWaterMark(SlowReaderGuard.WATER_MARK);

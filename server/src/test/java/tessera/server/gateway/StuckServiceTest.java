@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.testing.Await;
@@ -76,11 +75,7 @@ final class StuckServiceTest {
     }
   }
 
-  /** A busy machine can only make the answer later, so this fails on any machine. */
   @Test
-  @ExpectedToFail(
-      value = "a request's timeout starts only when the gateway reads it",
-      withExceptions = AssertionError.class)
   void theTimeThatARequestWaitsForTheGatewaysThreadCountsTowardsItsTimeout() throws Exception {
     var starved = new CompletableFuture<Void>();
     var resumed = new CompletableFuture<Void>();

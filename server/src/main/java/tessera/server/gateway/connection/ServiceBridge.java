@@ -35,6 +35,7 @@ public final class ServiceBridge {
   private final Executor loop;
   private final GatewayResources resources;
   private final EventLoopTimeouts timeouts;
+  private final ArrivalClock arrivals;
   private final ConnectionMemoryBudget.Account inTransit;
   private final WriteFlusher flusher;
 
@@ -58,11 +59,15 @@ public final class ServiceBridge {
   }
 
   public ServiceBridge(
-      ServiceThread thread, ScheduledExecutorService loop, GatewayResources resources) {
+      ServiceThread thread,
+      ScheduledExecutorService loop,
+      ArrivalClock arrivals,
+      GatewayResources resources) {
     this.thread = thread;
     this.loop = loop;
     this.resources = resources;
     this.timeouts = new EventLoopTimeouts(loop);
+    this.arrivals = arrivals;
     this.inTransit = resources.unsent.newAccount();
     this.flusher = new WriteFlusher(loop);
   }
@@ -101,8 +106,9 @@ public final class ServiceBridge {
     return pendingCall(RequestValidator.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
   }
 
+  /** Starts a deadline, from which the time that the request spent in its socket is taken off. */
   public PendingCall pendingCall(long timeoutMillis, PendingCall.Expiry expiry) {
-    return new PendingCall(timeouts, timeoutMillis, expiry);
+    return new PendingCall(timeouts, Math.max(0, timeoutMillis - arrivals.waitedMillis()), expiry);
   }
 
   private PendingCall pendingCall(Request request, long timeoutMillis, Consumer<Reply> expired) {
@@ -351,7 +357,7 @@ public final class ServiceBridge {
       Service service, Request request, PendingCall pendingCall, Consumer<Reply> reply) {
     long timeoutMillis = pendingCall.timeoutMillis();
     long waitedMillis = pendingCall.waitedMillis();
-    if (waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
+    if (timeoutMillis == 0 || waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
       reply.accept(behind());
     } else {
       service.submit(request, timeoutMillis - waitedMillis, reply);

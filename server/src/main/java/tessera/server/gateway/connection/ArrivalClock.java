@@ -1,0 +1,88 @@
+package tessera.server.gateway.connection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Ticker;
+
+/**
+ * Estimates when the request that one event loop is reading arrived, so that its timeout can start
+ * then. Bytes in a socket carry no time. They wait there while the loop is held up, which a late
+ * tick reveals, and while their connection has more than one pass of the loop reads.
+ *
+ * <p>The estimate errs on the early side, except that it ignores two ticks. A request is therefore
+ * charged nothing on a loop that keeps up. That loop owns this clock.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The ticks end when the loop does.
+public final class ArrivalClock {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
+
+  private final Ticker ticker;
+  private long ticks;
+  private long lastTickNanos;
+
+  /** The loop has polled its sockets since this tick, but maybe not since the last. */
+  private long earlierTickNanos;
+
+  /** For how long the connection that is being read has had unread bytes without a break. */
+  private long backlogNanos;
+
+  public ArrivalClock(EventExecutor loop) {
+    ticker = loop.ticker();
+    lastTickNanos = ticker.nanoTime();
+    earlierTickNanos = lastTickNanos;
+    loop.scheduleWithFixedDelay(this::tick, TICK_NANOS, TICK_NANOS, NANOSECONDS);
+  }
+
+  private void tick() {
+    ticks++;
+    earlierTickNanos = lastTickNanos;
+    lastTickNanos = ticker.nanoTime();
+  }
+
+  /** Returns for how long a request that is read now may have waited. */
+  long waitedMillis() {
+    long nanos = Math.max(ticker.nanoTime() - earlierTickNanos, backlogNanos);
+    return NANOSECONDS.toMillis(Math.max(0, nanos - 2 * TICK_NANOS));
+  }
+
+  /** Returns the handler for one connection. It must come before any that decodes. */
+  public ChannelHandler newHandler() {
+    return new BacklogMeter();
+  }
+
+  private final class BacklogMeter extends ChannelInboundHandlerAdapter {
+    private int readsInPass;
+    private boolean isBacklogged;
+    private long emptiedNanos;
+    private long ticksAtPass;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      // A socket that the loop has polled in vain was emptied by its last, full pass.
+      if (readsInPass++ == 0 && (!isBacklogged || ticks - ticksAtPass > 2)) {
+        isBacklogged = false;
+        emptiedNanos = earlierTickNanos;
+      }
+      backlogNanos = isBacklogged ? ticker.nanoTime() - emptiedNanos : 0;
+      context.fireChannelRead(bytes);
+      backlogNanos = 0;
+    }
+
+    /** Netty reads only so many times in one pass. A shorter pass has emptied the socket. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      MaxMessagesRecvByteBufAllocator limit = context.channel().config().getRecvByteBufAllocator();
+      isBacklogged =
+          readsInPass >= limit.maxMessagesPerRead() && context.channel().config().isAutoRead();
+      readsInPass = 0;
+      ticksAtPass = ticks;
+      context.fireChannelReadComplete();
+    }
+  }
+}
