@@ -1,25 +1,31 @@
-# A server that is far behind refuses boards that have their majority (open)
+# A server that was far behind refused boards that had their majority
 
 ## How it showed
 
-On starved machines a server refused a working board's edits for up to 14 s, which breaks the torture's REFUSALS_END. If another server is told to stop
-meanwhile, edits can fail, which breaks HAND_OVER. After a power loss on slow machines, edits are refused for tens of seconds. The client libraries go to other
-servers, and nothing is lost.
+On starved machines a server refused a working board's edits for up to 14 s, which breaks P52 and the torture's REFUSALS_END. If another server was told to stop or was drained
+meanwhile, edits failed, which breaks P114 and P102. After a power loss on slow machines, edits are refused for tens of seconds. Nothing was lost.
 
 ## Cause
 
-A server that its peers find far behind sends its clients elsewhere, since whatever it forwards would wait in the same backlog ([why](slow-servers.md)). After a
-power loss the time goes into starting the JVMs, reading the logs and forming the views.
+A server that its peers found far behind sent its clients elsewhere for as long as that lasted, since whatever it forwards waits in the same backlog ([why](slow-servers.md)).
+A hand-over or a drain is just what puts a server behind.
 
 ## Fix
 
-None yet, and none was tried. The first could forward edits instead, and refuse only those that time out. The second needs more speed.
+It refuses for at most 2 s, in which the clients that can follow `try` have gone, and then forwards the edits of the others (`ClientRedirector`). It does so again only after it has kept up for 5 s.
+It refuses nothing while a server is being drained, or while a server that it monitors is stopping or slow. A restarted server that reports that it is ready, and then falls behind, therefore no longer fails the next hand-over.
 
 ## Test
 
-`SlowServerTest.itDoesNotRefuseABoardThatHasItsMajorityForOverThreeSeconds` and `CollapseTest.aFleetThatHasLostPowerIsReadyWithinFiveSecondsOfItsReturn` are
-expected to fail.
+`SlowServerTest.itDoesNotRefuseABoardThatHasItsMajorityForOverThreeSeconds`, `itGetsTheEditsOfClientsThatStayConfirmed`, `itRefusesNothingWhileAnotherServerHandsOver` and `itRefusesNothingWhileAnotherServerIsBeingDrained`.
 
 ## Cost
 
-None.
+A client that comes to such a server after those 2 s waits for a forwarded edit, at worst until its timeout, where it used to be sent elsewhere at once.
+
+## What is left
+
+After a power loss the time goes into starting the JVMs, reading the logs and forming the views, and a server can forward nothing before it has read its log. That needs more speed, and none was sought.
+`CollapseTest.aFleetThatHasLostPowerIsReadyWithinFiveSecondsOfItsReturn` is expected to fail.
+
+A server does not learn of the stop of one that it does not monitor, and so may still use its 2 s then.

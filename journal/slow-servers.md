@@ -2,7 +2,7 @@
 
 **Decision:** Peers tell a server when it falls behind, and the server then declares itself slow. It still counts
 towards majorities, but passes on its ordering tokens, sends its clients elsewhere, and is the last choice for any work.
-**Commit:** `e383c46`, then `c635711`. **Status:** still holds.
+**Commit:** `e383c46`, then `c635711`. **Status:** still holds, but it now [sends clients elsewhere for only 2 s](bug-slow-server-refuses.md).
 
 **The problem.** Heartbeats bypass every queue. So a server with a tenth of the bandwidth or CPU that it needs still
 looks alive, remains the sequencer of its boards, and is sent every step of their multi-board edits. We limited one of

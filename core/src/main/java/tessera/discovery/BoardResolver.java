@@ -47,6 +47,7 @@ public final class BoardResolver {
   private final BoardLocationCache locations;
   private final BoardTable boards;
   private final Router router;
+  private final ClientRedirector redirector;
   private final Clock clock;
 
   /**
@@ -76,6 +77,7 @@ public final class BoardResolver {
     this.directory = directory;
     this.boards = boards;
     this.router = router;
+    this.redirector = new ClientRedirector(mirror, router, clock);
     this.clock = clock;
     boards.addListener(this::onReplicaChanged);
     boards.addCloseListener(unused -> localRoutes.clear());
@@ -272,9 +274,8 @@ public final class BoardResolver {
       Request request,
       long deadlineNanos,
       Consumer<Reply> reply) {
-    ServerId relief = request instanceof Request.Edit ? router.redirectTargetFor(route) : null;
+    ServerId relief = request instanceof Request.Edit ? redirector.targetFor(route) : null;
     if (relief != null) {
-      // If the edit were forwarded, its answer would return through the same congested input.
       reply.accept(
           new Reply(RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief));
     } else {

@@ -24,6 +24,7 @@ import tessera.runtime.Clock;
  * and dispatches routing messages from peers.
  */
 public final class Router {
+  private final ServerId self;
   private final Liveness liveness;
   private final MonitoredServers monitoredServers;
   private final LocalReplicaHandler replicas;
@@ -46,6 +47,7 @@ public final class Router {
       Metrics metrics) {
     this.replicas = new LocalReplicaHandler(self, boards, serverHandler);
     var localFeeds = new LocalFeeds(replicas);
+    this.self = self;
     this.liveness = liveness;
     this.monitoredServers = monitoredServers;
     this.rpcStreams = new RpcStreams(links, metrics);
@@ -135,6 +137,13 @@ public final class Router {
         .filter(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether another server runs, and is slow or about to stop. */
+  public boolean isSlowPeer(ServerId server) {
+    return !server.equals(self)
+        && monitoredServers.isAlive(server)
+        && monitoredServers.isSlow(server);
   }
 
   /**

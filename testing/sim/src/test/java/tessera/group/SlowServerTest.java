@@ -10,7 +10,9 @@ import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
 import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 import static tessera.sim.world.RarePath.TOKENS_PASSED;
@@ -20,8 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
@@ -249,9 +251,6 @@ final class SlowServerTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server that is far behind refuses its clients' edits for as long as that lasts",
-      withExceptions = AssertionError.class)
   void itDoesNotRefuseABoardThatHasItsMajorityForOverThreeSeconds() {
     beginWithNarrow(D);
     var attempts = new ArrayList<Submission>();
@@ -263,6 +262,48 @@ final class SlowServerTest extends GroupScenario {
 
     assertThat(attempts)
         .anyMatch(edit -> !edit.isAnswered() || !(edit.lastAnswer() instanceof Answer.Refused));
+  }
+
+  @Test
+  void itGetsTheEditsOfClientsThatStayConfirmed() {
+    beginWithNarrow(D);
+    attemptVia(D);
+    keepBusy(ofSeconds(2));
+
+    var edit = attemptVia(D);
+    keepBusy(ofSeconds(5));
+
+    assertThat(edit.answers()).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void itRefusesNothingWhileAnotherServerHandsOver() {
+    beginWithNarrow(D);
+    fleet.server(F).terminate(ofSeconds(5).toNanos(), () -> {});
+    keepBusy(ofSeconds(1));
+
+    var edit = attemptVia(D);
+    keepBusy(ofSeconds(1));
+
+    assertThat(edit.answers()).noneMatch(answer -> answer instanceof Answer.Refused);
+  }
+
+  @Test
+  void itRefusesNothingWhileAnotherServerIsBeingDrained() {
+    fleet = SimulatedFleet.withSeed(7, FleetLayout.of(9));
+    board = fleet.createBoard("north-quay", D, E, F);
+    fleet.createBoard("south-quay", G, H, I);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    fleet.crash(H, I); // So that the drain lasts.
+    fleet.ask(new Command.Drain(G), A);
+    fleet.runFor(ofSeconds(1));
+    fleet.network().narrow(D, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+
+    var edit = attemptVia(D);
+    keepBusy(ofSeconds(1));
+
+    assertThat(edit.answers()).noneMatch(answer -> answer instanceof Answer.Refused);
   }
 
   private long resentBytes() {
