@@ -10,19 +10,19 @@ After a second any action went ahead with its record in memory. The log of edits
 
 ## Fix
 
-Each server allocates `audit.reserve` in advance, and writes there whatever a journal's file will not take. It is moved to the journals once there is room, also after a restart. Half of it is kept for deletions, backups and rescues. An action whose record is not durable is now refused. A deletion or a backup needs one disk, and only `vouch` and `accept-loss` need none.
+Each server allocates `audit.reserve` in advance, and writes there whatever a journal's file will not take. It is moved to the journals once there is room, also after a restart. Half of it is kept for deletions, backups and rescues. An action whose record is not durable is now refused. A deletion, a backup, `vouch` and `accept-loss` need one disk.
 
 ## Test
 
-`ReplicatedAuditLogTest.anActionOnFullDisksIsRecordedThoughEveryServerRestarts`, `onlyARescueStartsIfNoDiskTakesItsEntry` and `otherActionsLeaveRoomInTheReserveForDeletions`.
+`ReplicatedAuditLogTest.anActionOnFullDisksIsRecordedThoughEveryServerRestarts`, `noActionStartsIfNoDiskTakesItsEntry` and `otherActionsLeaveRoomInTheReserveForDeletions`.
 
 ## Cost
 
-There is a new file of 1 MiB in each data folder. Actions are refused while the audit log's disks are stalled. If no server can write even to its reserve, as on a full file system that copies on write, a deletion is refused until a few kilobytes are freed on one of them.
+There is a new file of 1 MiB in each data folder. Actions are refused while the audit log's disks are stalled. If no server can write even to its reserve, as on a full file system that copies on write, a deletion or a rescue is refused until a few kilobytes are freed on one of them.
 
 ## What is left
 
-If no disk takes the record of `vouch` or `accept-loss`, it is lost with the process. That is on purpose.
+A record that only one disk took is lost with that disk, until it has been copied. That is outside the assumption of P101.
 
 ## The attempt to break it
 

@@ -27,10 +27,8 @@ public record AdminAction(
   enum Minimum {
     /** The action waits, and is then refused. */
     TWO_SERVERS,
-    /** The action frees disks, or saves what is on them. */
-    ONE_DISK,
-    /** The action rescues a cluster that cannot work without it. */
-    MEMORY
+    /** The action frees disks, saves what is on them, or rescues a board. */
+    ONE_DISK
   }
 
   /** Describes an admin's action. */
@@ -45,8 +43,7 @@ public record AdminAction(
 
   Minimum minimum() {
     return switch (action) {
-      case "vouch", "accept-loss" -> Minimum.MEMORY;
-      case "delete", BACKUP -> Minimum.ONE_DISK;
+      case "vouch", "accept-loss", "delete", BACKUP -> Minimum.ONE_DISK;
       default -> Minimum.TWO_SERVERS;
     };
   }

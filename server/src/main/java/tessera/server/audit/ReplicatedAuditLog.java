@@ -102,8 +102,7 @@ public final class ReplicatedAuditLog implements AuditLog {
     }
 
     private void onTimeout() {
-      if (minimum == Minimum.MEMORY
-          || (minimum == Minimum.ONE_DISK && entry.endOffset <= oneDiskOffset)) {
+      if (minimum == Minimum.ONE_DISK && entry.endOffset <= oneDiskOffset) {
         start();
       } else if (clock.nanos() < refusalNanos) {
         timer.setAfter(refusalNanos - clock.nanos());

@@ -246,20 +246,18 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  void onlyARescueStartsIfNoDiskTakesItsEntry() throws IOException {
+  void noActionStartsIfNoDiskTakesItsEntry() throws IOException {
     for (Server server : cluster.servers.values()) {
       server.failDisk();
     }
     for (String action : List.of("create", "delete", "remove", "vouch", "accept-loss")) {
       a.ask(new AdminAction("ines", action, action, ""), DONE);
     }
-    network.runMillis(1_100);
-    assertThat(a.started).containsExactlyInAnyOrder("vouch", "accept-loss");
 
-    network.runMillis(10_000);
+    network.runMillis(11_100);
 
-    assertThat(a.started).hasSize(2);
-    assertThat(a.answers).filteredOn(Answer.Refused.class::isInstance).hasSize(3);
+    assertThat(a.started).isEmpty();
+    assertThat(a.answers).filteredOn(Answer.Refused.class::isInstance).hasSize(5);
   }
 
   @Test
