@@ -10,12 +10,12 @@ After `accept-loss`, a server came back with a disk that was not empty, as after
 
 ## Fix
 
-A server also waits for such a board if it has a replica or a tombstone of it.
+A server also waits for such a board if it has a replica or a tombstone of it. An excerpt of the directory has every such board whose copy on that server was declared lost.
 
 ## Test
 
-`ReadinessTest.aServerWhoseCopyWasDeclaredLostWaitsUntilTheBoardHasGrownAgain`.
+`ReadinessTest.aServerWhoseCopyWasDeclaredLostWaitsUntilTheBoardHasGrownAgain` and `aServerWithAnExcerptIsNotReadyForAMomentIfAnotherBoardLacksCopiesToo`.
 
 ## Cost
 
-The former holders of a board are not ready while it cannot grow again. A server with an excerpt learns of such a board a moment after it has joined, if several boards have too few copies.
+The former holders of a board are not ready while it cannot grow again.

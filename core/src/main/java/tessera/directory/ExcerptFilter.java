@@ -16,6 +16,7 @@ import tessera.group.api.GroupId;
  * sent. These are its own boards and the directory's, the servers of those boards, the keepers, and
  * the servers that it may have to monitor. While any board has too few copies after an accepted
  * loss, one such board is among them too, because a server with a new disk is not ready until then.
+ * So is each such board whose copy on this server was declared lost.
  *
  * <p>Once an entry has been sent, every change to it is sent for as long as the stream lasts. The
  * server therefore keeps hearing about a board that it has left, and none of its entries stays
@@ -114,7 +115,8 @@ public final class ExcerptFilter {
   private boolean concerns(BoardEntry board) {
     return board.roster().contains(server)
         || board.target().contains(server)
-        || board.isDirectory();
+        || board.isDirectory()
+        || (board.isExposed() && board.roster().lost().contains(server));
   }
 
   private void includeRequiredServers(Directory whole) {

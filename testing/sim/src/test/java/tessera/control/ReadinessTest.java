@@ -10,6 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,29 @@ final class ReadinessTest extends FleetScenario {
     fleet.heal();
     fleet.runUntil(() -> isReady(E));
     assertThat(north.roster().size() == 3 || north.roster().contains(E)).isTrue();
+  }
+
+  /** An excerpt has only the first board that lacks copies, unless the others concern it. */
+  @Test
+  void aServerWithAnExcerptIsNotReadyForAMomentIfAnotherBoardLacksCopiesToo() {
+    begin(4, 9, 3);
+    fleet.createBoard("east", D, G, H);
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(ofSeconds(1));
+    fleet.crash(E, F, G, H);
+    fleet.runFor(ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(E, F, G, H), Command.ALL_BOARDS, true), A);
+    fleet.runUntil(
+        () -> recordedRoster("north").equals(List.of(D)) && recordedRoster("east").size() == 1);
+    fleet.isolate(D);
+
+    for (int start = 0; start < 2; start++) {
+      fleet.restart(E);
+      for (int i = 0; i < 400; i++) {
+        fleet.runFor(ofMillis(10));
+        assertThat(isReady(E)).as("after %d ms of start %d", 10 * i, start).isFalse();
+      }
+    }
   }
 
   private List<ServerId> recordedRoster(String name) {
