@@ -11,17 +11,22 @@ A survivor applies the rest of its log before [`seq` jumps](bug-seq-reused-after
 ## Fix
 
 The first view of an era says how far its coordinator had delivered (`View.certainProgress`). The later entries are applied as before, with the same outcomes.
-At the jump, a berth plan then gives each call that they wrote the jump's own `seq` as its version (`VersionedState`), which no edit has had.
+At the jump, the board lets go of its holds, has the state give each item that those entries wrote the jump's own `seq` as its version, and takes the holds again (`VersionedState`). No edit has had that number.
+A hold that is taken again does not test versions, here or after a restore, so a held part that names the old one still applies. The longer numbers may take a berth plan over its size limit, and it may then not grow.
+A user's app that keeps `seq` as a version implements the same interface.
+
+Giving the tail new `seq`s, or dropping it, would need no help from the app. But under load nearly every survivor has a tail of edits that were confirmed at their `seq`s, and it sees the same whether they were or not.
+Dropping them breaks P112. Renumbering them breaks P40, and turns a confirmed edit that names the version of an earlier one into a rejection.
 
 ## Test
 
-`SurvivorsTailTest.aVersionFromALostEditMatchesNoEditThatTheSurvivorHadLogged` and `aVersionThatNoLostEditCanHaveHadStillMatches`. The random simulator checks the renewed plan, and that no lost `seq` counts as certain.
+`SurvivorsTailTest`, `BerthPlanTest.aPlanThatRenewedVersionsOverfillIsRestoredAndKeepsItsHolds` and `GuardTest.anAppRenewsItsVersionsAfterALossAndThatOutlivesARestart`. The random simulator checks the renewed plan, and that no lost `seq` counts as certain.
 
 ## Cost
 
-A field in the first view of an era. The state and its hash may change at the jump, where watchers get a snapshot anyway. A client whose edit was among those entries may be told `changed` once, although nobody wrote the call.
+A field in the first view of an era, and in disk format 9 a new marker for that view. A view of format 8 is replayed by its own rule, which skips held calls (`Format8Versions`).
+The state and its hash may change at the jump, where watchers get a snapshot anyway. A client whose edit was among those entries may be told `changed` once, although nobody wrote the call.
 
 ## What is left
 
-A call that a multi-board edit holds at the jump keeps its version, because the held part may name it, and must still apply. If that part is then released, the old version can match.
-`SurvivorsTailTest.aVersionFromALostEditMatchesNoCallThatWasHeldDuringTheLoss` is expected to fail. A call also keeps its version if the longer number would overfill the plan, and a user's app that takes versions from `seq` is not told to renew them.
+A user's app that keeps versions must implement two more methods, as its contract now says. The server cannot tell if it does not.

@@ -79,7 +79,7 @@ public final class Salvage {
 
   private void onView(View view) {
     if (machine != null) {
-      machine.content().jumpAt(view);
+      machine.jumpAt(view);
     }
   }
 

@@ -8,6 +8,7 @@ import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.app.VersionedState;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -99,7 +100,7 @@ final class ReplayLog {
     State state = app.restore(baseJson);
     for (Step step : steps) {
       if (step.wasHeld) {
-        ((Hold) state.hold(step.opsJson)).apply(step.seq);
+        ((Hold) VersionedState.holdAgain(state, step.opsJson)).apply(step.seq);
       } else {
         AppResultValidator.require(
             state.apply(step.opsJson, step.seq).isEmpty(), "what applied once applies again");

@@ -10,6 +10,7 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.app.VersionedState;
 
 /**
  * A test app whose state is its last edit, a single word. It fails at the point that the word
@@ -57,7 +58,7 @@ final class FaultyApp implements App {
     return word.equals(place) ? failIf(place, word) + "!" : word;
   }
 
-  private final class Word implements State {
+  private final class Word implements VersionedState {
     private String word;
     private int holds;
 
@@ -101,6 +102,16 @@ final class FaultyApp implements App {
           holds--;
         }
       };
+    }
+
+    @Override
+    public void renewVersionsAfter(long certainSeq, long version) {
+      word = failIf("renew", word) + version;
+    }
+
+    @Override
+    public HoldAttempt holdAgain(byte[] opsJson) {
+      return hold(opsJson);
     }
 
     @Override

@@ -196,6 +196,17 @@ class GuardTest {
   }
 
   @Test
+  void anAppRenewsItsVersionsAfterALossAndThatOutlivesARestart() {
+    state.apply(json("second"), 1);
+
+    state.renewVersionsAfter(0, 9);
+
+    assertThat(wordIn(app.restore(state.snapshot()).toJson())).isEqualTo("second9");
+    state.apply(json("renew"), 10);
+    assertFailsWithoutAMark(() -> state.renewVersionsAfter(0, 99));
+  }
+
+  @Test
   void aStateMustBeUtf8() {
     saboteur.written = new byte[] {'"', (byte) 0xff, '"'};
 

@@ -7,7 +7,8 @@ public interface State {
   /**
    * Applies a validated edit atomically, or rejects it and changes nothing.
    *
-   * @param seq the board's sequence number if this edit is applied
+   * @param seq the board's sequence number if this edit is applied. A state that keeps it as a
+   *     version must be a {@link VersionedState}
    * @return why the edit was rejected, or empty if it was applied
    */
   Optional<Rejection> apply(byte[] opsJson, long seq);

@@ -3,8 +3,10 @@ package tessera.berthplan;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Format7Reasons;
+import tessera.app.Format8Versions;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -16,7 +18,7 @@ import tessera.app.VersionedState;
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
+final class BerthPlan implements SizedState, VersionedState, Format7Reasons, Format8Versions {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -24,6 +26,7 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
   private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls);
   private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls);
   private int jsonBytes = PlanJson.EMPTY_BYTES;
+  private boolean isOverflowAllowed;
 
   /**
    * The name of the port's time zone, or empty. It is not looked up in the JDK's list of zones,
@@ -73,7 +76,16 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
   public HoldAttempt hold(byte[] opsJson) {
     prefetch();
     // The array is copied because the operations point into it and outlive this call.
-    List<Op> ops = Parser.ops(opsJson.clone());
+    return hold(Parser.ops(opsJson.clone()));
+  }
+
+  @Override
+  public HoldAttempt holdAgain(byte[] opsJson) {
+    List<Op> ops = Parser.ops(opsJson.clone()).stream().map(Op::withoutVersion).toList();
+    return allowingOverflow(() -> hold(ops));
+  }
+
+  private HoldAttempt hold(List<Op> ops) {
     // The part's seq is not known yet, so reserve room for the longest possible version.
     SingleCallEdit single = SingleCallEdit.check(this, ops, Limits.MAX_INTEGER);
     if (single != null) {
@@ -97,6 +109,15 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
 
   @Override
   public void renewVersionsAfter(long certainSeq, long version) {
+    allowingOverflow(
+        () -> {
+          renewVersionsInFormat8(certainSeq, version);
+          return this;
+        });
+  }
+
+  @Override
+  public void renewVersionsInFormat8(long certainSeq, long version) {
     // The ids are copied, because they point into memory that an edit may move.
     List<Utf8Text> ids =
         calls.inOrderOfId().stream()
@@ -106,6 +127,26 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
     for (Utf8Text id : ids) {
       var unused = apply(List.of(new Op.Amend(id, OptionalLong.empty(), Op.Fields.NONE)), version);
     }
+  }
+
+  /**
+   * Runs something that must not fail because renewed versions, which are longer, have taken the
+   * plan over its limit.
+   */
+  <T> T allowingOverflow(Supplier<T> action) {
+    isOverflowAllowed = true;
+    try {
+      return action.get();
+    } finally {
+      isOverflowAllowed = false;
+    }
+  }
+
+  /** Returns the size that the JSON may reach. A plan that is over the limit may not grow. */
+  int maxJsonBytes() {
+    return isOverflowAllowed
+        ? Limits.MAX_PLAN_BYTES + Limits.MAX_OVERFLOW_BYTES
+        : Math.max(Limits.MAX_PLAN_BYTES, jsonBytes);
   }
 
   /** Format 7 looked only at the windows of the operations that had run. */
@@ -221,17 +262,24 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons {
     @Override
     public void apply(long seq) {
       release();
-      SingleCallEdit single = SingleCallEdit.check(BerthPlan.this, ops, seq);
-      if (single != null) {
-        single.commit(BerthPlan.this);
-        return;
-      }
-      var draft = new Draft(BerthPlan.this);
-      Optional<Rejection> rejection = draft.evaluate(ops, seq);
+      Optional<Rejection> rejection = allowingOverflow(() -> commit(seq));
       if (rejection.isPresent()) {
         throw new IllegalStateException("a held part does not apply: " + rejection.get().message());
       }
-      draft.commit();
+    }
+
+    private Optional<Rejection> commit(long seq) {
+      SingleCallEdit single = SingleCallEdit.check(BerthPlan.this, ops, seq);
+      if (single != null) {
+        single.commit(BerthPlan.this);
+        return Optional.empty();
+      }
+      var draft = new Draft(BerthPlan.this);
+      Optional<Rejection> rejection = draft.evaluate(ops, seq);
+      if (rejection.isEmpty()) {
+        draft.commit();
+      }
+      return rejection;
     }
 
     @Override

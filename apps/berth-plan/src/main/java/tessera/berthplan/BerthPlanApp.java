@@ -19,12 +19,14 @@ public final class BerthPlanApp implements App {
   @Override
   public State create(byte[] initJson) {
     boolean isAbsent = initJson.length == 0 || Arrays.equals(initJson, "null".getBytes(UTF_8));
-    return isAbsent ? new BerthPlan() : build(Parser.plan(initJson, "init", false));
+    var plan = new BerthPlan();
+    return isAbsent ? plan : fill(plan, Parser.plan(initJson, "init", false));
   }
 
   @Override
   public State restore(byte[] stateJson) {
-    return build(Parser.plan(stateJson, "state", true));
+    var plan = new BerthPlan();
+    return plan.allowingOverflow(() -> fill(plan, Parser.plan(stateJson, "state", true)));
   }
 
   @Override
@@ -32,8 +34,7 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
-  private static State build(Parser.Contents contents) {
-    var plan = new BerthPlan();
+  private static State fill(BerthPlan plan, Parser.Contents contents) {
     plan.calls().reserveFor(contents.calls());
     var draft = new Draft(plan);
     Rejection rejection = draft.evaluate(contents.equipment(), contents.calls()).orElse(null);

@@ -175,7 +175,7 @@ final class Draft {
     if (plan.calls().size() + grownCalls > Limits.MAX_CALLS) {
       return Rejections.full(Limits.MAX_CALLS, "calls");
     }
-    return plan.jsonBytes() + grownBytes() > Limits.MAX_PLAN_BYTES
+    return plan.jsonBytes() + grownBytes() > plan.maxJsonBytes()
         ? Rejections.full(Limits.MAX_PLAN_BYTES, "bytes of JSON")
         : Optional.empty();
   }

@@ -14,6 +14,9 @@ final class Limits {
   /** The limit on the size of the state's JSON. */
   static final int MAX_PLAN_BYTES = 16 << 20;
 
+  /** How far versions that were renewed after a loss can take a plan over that limit. */
+  static final int MAX_OVERFLOW_BYTES = 32 * MAX_CALLS;
+
   /** The largest integer that JavaScript represents exactly, and so can send back or hash. */
   static final long MAX_INTEGER = (1L << 53) - 1;
 

@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation of an edit. */
 sealed interface Op {
+  /** Returns the operation without its {@code ifVersion}. */
+  default Op withoutVersion() {
+    if (this instanceof Amend amend) {
+      return new Amend(amend.id(), OptionalLong.empty(), amend.set());
+    }
+    return this instanceof Cancel cancel ? new Cancel(cancel.id(), OptionalLong.empty()) : this;
+  }
+
   /** An operation on one call. */
   sealed interface OnCall extends Op {
     Utf8Text id();

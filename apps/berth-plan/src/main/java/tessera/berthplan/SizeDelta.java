@@ -22,7 +22,7 @@ record SizeDelta(int calls, int bytes, int berths, int cranes) {
 
   boolean fits(BerthPlan plan) {
     return plan.calls().size() + calls <= Limits.MAX_CALLS
-        && plan.jsonBytes() + bytes <= Limits.MAX_PLAN_BYTES
+        && plan.jsonBytes() + bytes <= plan.maxJsonBytes()
         && plan.berths().size() + berths <= Limits.MAX_EQUIPMENT
         && plan.cranes().size() + cranes <= Limits.MAX_EQUIPMENT;
   }

@@ -381,6 +381,45 @@ class BerthPlanTest {
         .contains("changed");
   }
 
+  @Test
+  void aPlanThatRenewedVersionsOverfillIsRestoredAndKeepsItsHolds() {
+    String note = "x".repeat(4_096);
+    int calls = 0;
+    while (!note.isEmpty()) {
+      String id = "c" + calls;
+      if (edit(book(id, "B1", calls, calls + 1), amend(id, "'note':'" + note + "'"))
+          .equals(APPLIED)) {
+        calls++;
+      } else {
+        note = note.substring(0, note.length() / 2);
+      }
+    }
+    edit(cancel("c1"));
+    byte[] part = json("[{'op':'amend','id':'c0','ifVersion':1,'set':{'vessel':'Aurora'}}]");
+    ((Hold) plan.hold(part)).release();
+    long era = 1L << 40;
+
+    plan.renewVersionsAfter(0, era);
+    plan = (BerthPlan) app.restore(plan.toJson());
+    ((Hold) plan.holdAgain(part)).apply(era + 1);
+    seq = era + 1;
+
+    assertThat(plan.toJson().length).isGreaterThan(Limits.MAX_PLAN_BYTES);
+    assertThat(plan.calls().inOrderOfId()).allMatch(call -> call.version() >= era);
+    assertThat(edit(book("more", "B2", 0, 1))).isEqualTo("full");
+    assertThat(edit(cancel("c2"))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aLogOfFormat8LeavesAHeldCallItsVersion() {
+    edit(book("held", "B1", 0, 1), book("free", "B2", 0, 1));
+    plan.hold(json("[" + cancel("held") + "]"));
+
+    plan.renewVersionsInFormat8(0, 9);
+
+    assertThat(plan.calls().inOrderOfId()).extracting(Call::version).containsExactly(9L, 1L);
+  }
+
   private String edit(String... ops) {
     var rejection = plan.apply(json("[" + String.join(",", ops) + "]"), seq + 1);
     seq += rejection.isEmpty() ? 1 : 0;

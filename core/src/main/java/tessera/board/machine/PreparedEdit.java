@@ -111,6 +111,10 @@ public final class PreparedEdit {
     return true;
   }
 
+  void holdAgainIn(BoardContent content) {
+    hold = content.holdAgain(part);
+  }
+
   void releaseFrom(BoardContent content) {
     if (hold != null) {
       content.release(hold);
@@ -141,7 +145,7 @@ public final class PreparedEdit {
     prepared.timestamp = in.number();
     prepared.seq = in.number();
     if (!prepared.isFence() && prepared.seq == 0) {
-      prepared.hold = content.holdAgain(prepared.part);
+      prepared.holdAgainIn(content);
     }
     return prepared;
   }

@@ -6,6 +6,7 @@ import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.ifVersion;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -13,7 +14,6 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
@@ -62,9 +62,6 @@ class SurvivorsTailTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a held call cannot be given a new version, since its hold may name the old one",
-      withExceptions = AssertionError.class)
   void aVersionFromALostEditMatchesNoCallThatWasHeldDuringTheLoss() {
     cutOffTheSequencer();
     var omar = fleet.planner("omar").via(D).withAttempts(1);
@@ -76,6 +73,31 @@ class SurvivorsTailTest extends FleetScenario {
 
     assertThat(finish(D, ifVersion(lostVersion, annotate("aurora", 3))).isRejectedAs("changed"))
         .isTrue();
+  }
+
+  /** The decider is down during the loss, so the part is still held after the jump. */
+  @Test
+  void aHeldPartThatNamesARenewedVersionIsStillHeld() {
+    cutOffTheSequencer();
+    var omar = fleet.planner("omar").via(D).withAttempts(1);
+    omar.submit(board, annotate("aurora", 1));
+    fleet.runFor(Duration.ofMillis(10));
+    omar.submit(decider.part(), board.part(ifVersion(2, annotate("aurora", 4))));
+    fleet.runFor(NOTICED);
+    finish(E, annotate("aurora", 2));
+    fleet.wipe(E, F);
+    fleet.crash(A, B);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, E, F), "north", true), C);
+    fleet.runFor(NOTICED);
+
+    assertThat(finish(D, ifVersion(2, annotate("aurora", 3))).isRejectedAs("held")).isTrue();
+    fleet.restart(A, B);
+    awaitRoster(board, 3);
+    fleet.runFor(NOTICED);
+
+    assertThat(finish(D, ifVersion(2, annotate("aurora", 3))).isRejectedAs("changed")).isTrue();
   }
 
   @Test

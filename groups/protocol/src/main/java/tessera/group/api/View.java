@@ -16,15 +16,19 @@ import tessera.base.Member;
  *     Roster#era era}, and otherwise 0. It is always 0 in a log of disk format 7 or earlier
  * @param certainProgress in such a view, the {@link Application#progress} of what the coordinator
  *     had delivered. The lost servers may have had other entries in place of the later ones
+ * @param isOfFormat8 whether such a view was logged in disk format 8
  */
 public record View(
     long number,
     List<Member> members,
     Configuration configuration,
     long eraBeganMillis,
-    long certainProgress) {
+    long certainProgress,
+    boolean isOfFormat8) {
   /** Written before the number, which is never negative, to signal that a time follows. */
-  private static final long BEGINS_ERA = -1;
+  private static final long BEGINS_ERA = -2;
+
+  private static final long BEGINS_ERA_IN_FORMAT_8 = -1;
 
   /** The placeholder for the time before a group's first view. */
   public static final View NONE = new View(0, List.of(), Configuration.of(new Roster(List.of())));
@@ -34,21 +38,29 @@ public record View(
   }
 
   public View(long number, List<Member> members, Configuration configuration) {
-    this(number, members, configuration, 0, 0);
+    this(number, members, configuration, 0, 0, false);
   }
 
   public static View read(Decoder in) {
     long first = in.number();
-    long eraBeganMillis = first == BEGINS_ERA ? in.number() : 0;
-    long certainProgress = first == BEGINS_ERA ? in.number() : 0;
-    long number = first == BEGINS_ERA ? in.number() : first;
+    boolean beginsEra = first == BEGINS_ERA || first == BEGINS_ERA_IN_FORMAT_8;
+    long eraBeganMillis = beginsEra ? in.number() : 0;
+    long certainProgress = beginsEra ? in.number() : 0;
+    long number = beginsEra ? in.number() : first;
     return new View(
-        number, in.list(Member::read), Configuration.read(in), eraBeganMillis, certainProgress);
+        number,
+        in.list(Member::read),
+        Configuration.read(in),
+        eraBeganMillis,
+        certainProgress,
+        first == BEGINS_ERA_IN_FORMAT_8);
   }
 
   public void write(Encoder out) {
     if (beginsEra()) {
-      out.number(BEGINS_ERA).number(eraBeganMillis).number(certainProgress);
+      out.number(isOfFormat8 ? BEGINS_ERA_IN_FORMAT_8 : BEGINS_ERA)
+          .number(eraBeganMillis)
+          .number(certainProgress);
     }
     configuration.write(out.number(number).list(members, Member::write));
   }

@@ -237,7 +237,9 @@ final class CoordinatingPhase implements MembershipPhase {
     long certainProgress = beginsEra ? progress.getAsLong() : 0;
     return configuration
         .installersAmong(present, member -> requireNonNull(peers.find(member.server())).hasRoom())
-        .map(members -> new View(number, members, configuration, eraBeganMillis, certainProgress));
+        .map(
+            members ->
+                new View(number, members, configuration, eraBeganMillis, certainProgress, false));
   }
 
   private LogEntry.ViewStart logView(View view, ViewChangeReports.Cut decided) {

@@ -56,6 +56,7 @@ public record MemberStatus(
       out.list(start.view().members(), (member, to) -> members.write(member, to, Member::write));
       write(start.view().configuration(), out);
       out.number(start.view().eraBeganMillis()).number(start.view().certainProgress());
+      out.flag(start.view().isOfFormat8());
     }
 
     private Configuration readConfiguration(Decoder in) {
@@ -71,7 +72,8 @@ public record MemberStatus(
               in.list(from -> members.read(from, Member::read)),
               readConfiguration(in),
               in.number(),
-              in.number()));
+              in.number(),
+              in.flag()));
     }
   }
 

@@ -5,7 +5,6 @@ import static tessera.sim.check.Violation.require;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -67,8 +66,7 @@ final class ConfirmedEditsAreDurable implements Observer {
   }
 
   @Override
-  public void onEraBegun(
-      ReplicaId copy, View view, long keptSeq, long seq, List<Event.Held> holds) {
+  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
     if (furthestSeq.getOrDefault(copy.group(), 0L) == keptSeq) {
       furthestSeq.put(copy.group(), seq);
     }

@@ -49,18 +49,12 @@ record NaivePlan(List<Object> berths, List<Object> cranes, Map<String, Map<Strin
     return new Outcome(objections.isEmpty() ? next : this, objections);
   }
 
-  /** Returns the plan in which each later version is the new one, unless its call is held. */
-  NaivePlan renewed(long certainSeq, long version, List<byte[]> heldOps) {
-    List<String> held =
-        heldOps.stream()
-            .flatMap(opsJson -> JSON.readValue(opsJson, OBJECTS).stream())
-            .filter(op -> !text(op, "op").equals("equip"))
-            .map(op -> text(op.containsKey("call") ? object(op, "call") : op, "id"))
-            .toList();
+  /** Returns the plan in which each later version is the new one. */
+  NaivePlan renewed(long certainSeq, long version) {
     var next = new HashMap<>(calls);
     calls.forEach(
         (id, call) -> {
-          if (number(call, "version") > certainSeq && !held.contains(id)) {
+          if (number(call, "version") > certainSeq) {
             var renewed = new HashMap<>(call);
             renewed.put("version", version);
             next.put(id, renewed);

@@ -40,8 +40,7 @@ public interface Observer {
   /**
    * The view just delivered is the first of its era, and took the board from one seq to another.
    */
-  default void onEraBegun(
-      ReplicaId copy, View view, long keptSeq, long seq, List<Event.Held> holds) {}
+  default void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {}
 
   /** The message just delivered made the board, at {@code seq} 0. */
   default void onCreated(ReplicaId copy, String board) {}

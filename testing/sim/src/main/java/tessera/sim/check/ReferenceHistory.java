@@ -116,8 +116,7 @@ public final class ReferenceHistory implements Observer {
   }
 
   @Override
-  public void onEraBegun(
-      ReplicaId copy, View view, long keptSeq, long seq, List<Event.Held> holds) {
+  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
     Past past = past(copy.group());
     if (expectsRivalOrders
         || boardOf(copy.group()).isEmpty()
@@ -141,8 +140,7 @@ public final class ReferenceHistory implements Observer {
         past.certainSeq);
     past.certainSeq = Long.MAX_VALUE;
     NaivePlan kept = plan(boardOf(copy.group()).orElseThrow(), keptSeq);
-    List<byte[]> heldOps = holds.stream().map(Event.Held::opsJson).toList();
-    past.planAfterJump.put(seq, kept.renewed(view.certainProgress(), seq, heldOps));
+    past.planAfterJump.put(seq, kept.renewed(view.certainProgress(), seq));
     past.highestEver = seq;
     past.jumps.add(seq);
     past.views.computeIfPresent(view.number(), (unused, was) -> new Installed(was.members(), seq));

@@ -94,7 +94,15 @@ public final class ObservedApp implements App {
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
-      HoldAttempt attempt = state.hold(opsJson);
+      return observed(state.hold(opsJson), opsJson);
+    }
+
+    @Override
+    public HoldAttempt holdAgain(byte[] opsJson) {
+      return observed(VersionedState.holdAgain(state, opsJson), opsJson);
+    }
+
+    private HoldAttempt observed(HoldAttempt attempt, byte[] opsJson) {
       if (!(attempt instanceof Hold hold)) {
         return attempt;
       }
