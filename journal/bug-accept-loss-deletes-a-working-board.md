@@ -11,24 +11,28 @@ Cut off and dead look alike, and a board must work without the directory, so the
 ## Fix
 
 The command now records a `WriteOff`, which keeps the board's entry and its name. No server erases a replica of such a board. One that has a copy sends `Reinstate`, and the board is listed again.
+The stale copy of a former member does not count.
+
+A voter used to drop its hold when its decider was written off, so a move that the decider had committed was half applied once it was back. The voter cannot tell that from a true loss, so it now stays in doubt.
+Deleting the board that was written off ends the doubt, and that board then never returns. Deleting the voter ends it too.
+Keeping only the part, or only the hold, would let reads show half of the move and let later moves overtake it.
 
 ## Test
 
 `QuorumLossSurveyTest.aWorkingBoardThatIsGivenUpBehindAPartitionComesBackWithAllItsEdits`, and `SetAsideTest.aBoardThatWasGivenUpIsListedAgainWhenAServerReturnsWithIt`.
+`SetAsideTest.theStaleCopyOfAFormerMemberDoesNotListABoardThatWasGivenUp`, `PartlyLostMoveTest.aMoveIsWholeAfterItsDeciderWasGivenUpByMistake`, `aVoterWaitsForADeciderThatWasGivenUpUntilThatIsDeleted` and `aVoterCanBeDeletedAfterItsDeciderWasGivenUp`.
 The torture's CUT_OFF experiment now demands that the board comes back, and only then deletes it to salvage its copies.
 
 ## Cost
 
 Two new changes of the directory, and a larger record for such a board. A board that was rightly given up reappears, without a majority, if one of its disks turns up.
+After a true loss of a decider with a move under way, the voter refuses default reads, moves and backups until the operator gives the second command. The first command and `status` say so.
 
 ## What is left
 
-Between the command and the heal, the board is 404 on the directory's side. If a survivor was in reach, the command makes it go on, and [the other side's edits are set aside](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
-
-A board that holds a part of a multi-board edit drops it once the decider is written off, so the edit is half applied if that decider had committed it and comes back
-(`PartlyLostMoveTest.aMoveIsWholeAfterItsDeciderWasGivenUpByMistake`, expected to fail). The voter cannot tell that case from a true loss, in which the command is what ends its doubt.
-Keeping the hold would need a second command that makes a write-off final.
+Between the command and the heal, the board is 404 on the directory's side. That is the command's meaning: the directory sees the same as after a true loss, where the board must count as deleted.
+If a survivor was in reach, the command makes it go on, and [the other side's edits are set aside](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
 
 ## The attempt to break it
 
-A decider was written off between its commit and its voter's, which showed the half-applied edit above. By reading, the stale copy of a former member also lists the board again, though with no copy, until the command is repeated.
+A decider was written off between its commit and its voter's, which showed the half-applied edit above. Reading found that the stale copy of a former member also listed the board again. Both are fixed.

@@ -11,15 +11,15 @@ A decider took the lack of a decision as proof that nothing was applied.
 
 ## Fix
 
-For ten minutes after a loss, a decider asks every voter before it gives a client any rejection of a multi-board edit (`RejectionCheck`). If one has the edit committed, a resend is `expired`, which sends the client to the histories. If one is silent, it is `unknown`.
+For ten minutes after a loss, a decider asks every voter before it gives a client any rejection of a multi-board edit (`RejectionCheck`). If one has the edit committed, a resend is `expired`, which sends the client to the histories.
+It also asks them before it makes any hold. If one is silent then, the edit is `refused`, as it has had no effect. Only an edit whose voter falls silent later is `unknown`. At first every such edit was, which seed 20092074 showed.
 Voters forget their parts in time, so a board that has had a loss never rejects a multi-board edit that is over five minutes old. That is `expired` too.
 
 ## Test
 
-`PartlyLostMoveTest.aMoveOfThreeBoardsIsNotAbortedAfterOneVoterHasAppliedIt`, `aResendIsNotAbortedWhileTheVoterThatHasAppliedItIsOutOfReach` and `aResendIsNotAbortedAfterItsVoterMayHaveForgottenIt`.
+`PartlyLostMoveTest.aMoveOfThreeBoardsIsNotAbortedAfterOneVoterHasAppliedIt`, `aResendIsNotAbortedWhileTheVoterThatHasAppliedItIsOutOfReach`, `aNewMoveWithAVoterThatLacksAMajorityIsRefusedSoonAfterALoss` and `aResendIsNotAbortedAfterItsVoterMayHaveForgottenIt`.
 The simulator's checker of outcomes no longer excuses such a rejection.
 
 ## Cost
 
-A new kind of step. During those ten minutes a rejected move takes one more round, and is `unknown` instead of `aborted` while a voter is out of reach. A replica starts them anew when it loads a snapshot of a board that once had a loss.
-Seed 20092074 shows such an `unknown` where a minority should refuse, and `FailingSeedsTest` replays it as an expected failure.
+A new kind of step. During those ten minutes a move takes one more round and a rejected one two, and it is `refused` instead of `aborted` while a voter is out of reach. A replica starts them anew when it loads a snapshot of a board that once had a loss.

@@ -7,11 +7,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
+import tessera.directory.ChangeRejection;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
@@ -52,7 +54,10 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
   /** The numbers of the groups here that the mirror has yet to show as founded or as gone. */
   private final TreeSet<Integer> unvetted = new TreeSet<>();
 
-  /** The groups for which a {@link DirectoryChange.Reinstate} is under way. */
+  /**
+   * The groups for which a {@link DirectoryChange.Reinstate} is under way, or was refused because
+   * the copy here is a former member's.
+   */
   private final Set<GroupId> reinstating = new HashSet<>();
 
   private boolean hasSeenTombstones;
@@ -166,6 +171,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       }
       if (board == null || board.founding() == null) {
         unvetted.remove(number);
+        reinstating.remove(id);
       }
     }
     if (!unlisted.isEmpty()) {
@@ -178,8 +184,13 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
     GroupId id = replica.group().id();
     if (replica.isCreated() && reinstating.add(id)) {
       directoryClient.submit(
-          new DirectoryChange.Reinstate(id),
-          outcome -> directoryClient.afterMirroring(outcome, () -> reinstating.remove(id)));
+          new DirectoryChange.Reinstate(id, self, replica.group().roster().epoch()),
+          outcome -> {
+            if (!(outcome instanceof Answer.Rejected rejected
+                && rejected.reason().equals(ChangeRejection.CONFLICT.name()))) {
+              directoryClient.afterMirroring(outcome, () -> reinstating.remove(id));
+            }
+          });
     }
     vetter.setWithin(ASKING_NANOS);
   }

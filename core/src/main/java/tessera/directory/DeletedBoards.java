@@ -31,6 +31,11 @@ final class DeletedBoards {
     return board == null ? null : board.writtenOff();
   }
 
+  @Nullable BoardEntry writtenOff(String name) {
+    DeletedBoard board = byName.get(name);
+    return board == null ? null : board.writtenOff();
+  }
+
   void remove(BoardEntry board) {
     byName.remove(board.name());
     byGroup.remove(board.group());

@@ -281,6 +281,11 @@ public final class Directory implements State, StreamedState, EraAware {
         : orphans.containsKey(group) && orphans.get(group).mayReturn();
   }
 
+  /** The same by name, which only a whole copy can tell. */
+  public boolean isWrittenOff(String board) {
+    return deletedBoards.writtenOff(board) != null;
+  }
+
   /** Whether a {@link DirectoryChange.Review} with this scope would change the board's target. */
   public boolean wantsReview(BoardEntry board, RebalanceScope scope) {
     return boardRules().targetFor(board, scope) != null;

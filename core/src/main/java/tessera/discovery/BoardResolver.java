@@ -18,6 +18,7 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.machine.BoardRefusals;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
@@ -357,6 +358,8 @@ public final class BoardResolver {
       failed.accept(RoutingRefusals.catchingUp("the cluster is being founded"));
     } else if (mirror.directory().isRestoring()) {
       failed.accept(restoring());
+    } else if (mirror.directory().isWrittenOff(name)) {
+      failed.accept(BoardRefusals.writtenOff(name));
     } else {
       failed.accept(noSuchBoard(name));
     }

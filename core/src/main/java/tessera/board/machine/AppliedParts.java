@@ -43,7 +43,7 @@ public final class AppliedParts {
   Answer.@Nullable Rejected objectionTo(MultiBoardStep.Ask ask) {
     long seq = seqOf(ask.id());
     if (seq != MultiBoardStep.NO_SEQ) {
-      return new Answer.Rejected(ask.board(), seq, APPLIED, "it is applied already");
+      return BoardRefusals.applied(ask.board(), seq);
     }
     return dedupTable.isSettled(nameOf(ask.id()))
         ? BoardRefusals.aborted(ask.board(), "its client has settled it")

@@ -35,6 +35,18 @@ public final class BoardRefusals {
         + (outgrown.isEmpty() ? "" : "; the board has outgrown the memory of " + outgrown);
   }
 
+  /** The vote of a board on a part that it has applied before. */
+  public static Answer.Rejected applied(String board, long seq) {
+    return new Answer.Rejected(board, seq, AppliedParts.APPLIED, "it is applied already");
+  }
+
+  public static Answer silentVoter() {
+    return new Refused(
+        Refused.Reason.NO_MAJORITY,
+        "its first board has lost edits, and another has not said whether it applied its part",
+        LATER_MILLIS);
+  }
+
   public static Answer overloaded(String why) {
     return new Refused(Refused.Reason.OVERLOADED, why, LATER_MILLIS);
   }
@@ -103,5 +115,19 @@ public final class BoardRefusals {
 
   private static Answer catchingUp(String predicate, int retryAfterMillis) {
     return new Refused(Refused.Reason.CATCHING_UP, "this replica " + predicate, retryAfterMillis);
+  }
+
+  /** Clients see a board that is gone. Other boards must expect it to come back. */
+  public static Answer writtenOff(String board) {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.NO_SUCH_BOARD,
+        "there is no board " + board + ", unless one of its lost servers returns");
+  }
+
+  /** Whether the answer to a request for that board says that it is gone for good. */
+  public static boolean saysDeleted(Answer given, String board) {
+    return given instanceof Answer.Invalid invalid
+        && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD
+        && !given.equals(writtenOff(board));
   }
 }

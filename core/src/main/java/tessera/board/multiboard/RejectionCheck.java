@@ -8,26 +8,28 @@ import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.board.machine.BoardRefusals;
 
 /**
- * Asks the voters whether a rejection is true, before a decider that has lost entries gives it to a
- * client. The lost entries may have committed the edit, and "rejected" says that it is applied
- * nowhere.
+ * Asks the voters whether a multi-board edit is committed there, for a decider that has lost
+ * entries. Those may have committed the edit, and "rejected" says that it is applied nowhere.
  */
 public final class RejectionCheck {
   private static final long INQUIRY_NANOS = SECONDS.toNanos(1);
 
-  private final Answer ifCommitted;
-  private final Consumer<Answer> answer;
-  private Answer result;
-  private boolean isCommitted;
+  /** What the voters have said. */
+  public enum Finding {
+    NOT_COMMITTED,
+    SILENT_VOTER,
+    COMMITTED
+  }
+
+  private final Consumer<Finding> done;
+  private Finding finding = Finding.NOT_COMMITTED;
   private int unanswered;
 
-  /** Prepares a check whose answer is "unknown" if a silent voter leaves it open. */
-  public RejectionCheck(Answer.Rejected rejection, Answer ifCommitted, Consumer<Answer> answer) {
-    this.result = rejection;
-    this.ifCommitted = ifCommitted;
-    this.answer = answer;
+  public RejectionCheck(Consumer<Finding> done) {
+    this.done = done;
   }
 
   public void begin(EditId id, List<Request.Part> others, StepSender stepSender) {
@@ -41,16 +43,15 @@ public final class RejectionCheck {
   }
 
   private void onAnswer(String voter, Answer given) {
-    boolean isGone =
-        given instanceof Answer.Invalid invalid
-            && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD;
     if (given instanceof Answer.Reached) {
-      isCommitted = true;
-    } else if (!isGone && !given.equals(Answer.Verdict.RELEASE)) {
-      result = new Answer.Unknown("board " + voter + " has not said whether it applied its part");
+      finding = Finding.COMMITTED;
+    } else if (finding == Finding.NOT_COMMITTED
+        && !BoardRefusals.saysDeleted(given, voter)
+        && !given.equals(Answer.Verdict.RELEASE)) {
+      finding = Finding.SILENT_VOTER;
     }
     if (--unanswered == 0) {
-      answer.accept(isCommitted ? ifCommitted : result);
+      done.accept(finding);
     }
   }
 }

@@ -8,6 +8,7 @@ import tessera.api.Answer;
 import tessera.api.MultiBoardStep;
 import tessera.board.history.BoardCounters;
 import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.PreparedEdit;
 
 /** Sends a voter's reminders to their deciders, and has the board act on the verdicts. */
@@ -46,7 +47,10 @@ final class Reminders {
   /** Passes on the decider's answer once this board has acted on it. */
   void send(MultiBoardStep.Remind reminder, Consumer<Answer> done) {
     counters.reminders().increment();
-    stepSender.send(reminder, REMINDER_NANOS, given -> follow(reminder, asVerdict(given), done));
+    stepSender.send(
+        reminder,
+        REMINDER_NANOS,
+        given -> follow(reminder, asVerdict(given, reminder.board()), done));
   }
 
   private void follow(MultiBoardStep.Remind reminder, Answer given, Consumer<Answer> done) {
@@ -84,11 +88,12 @@ final class Reminders {
 
   /**
    * Treats a deleted decider as a release. A decider is deleted only once all that it committed has
-   * been applied everywhere.
+   * been applied everywhere. One that is written off may be at work behind a partition, and may
+   * have committed the edit, which matters unless this board is being deleted.
    */
-  private static Answer asVerdict(Answer given) {
-    return given instanceof Answer.Invalid invalid
-            && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD
+  private Answer asVerdict(Answer given, String decider) {
+    return BoardRefusals.saysDeleted(given, decider)
+            || (given.equals(BoardRefusals.writtenOff(decider)) && board.isSealed())
         ? Answer.Verdict.RELEASE
         : given;
   }
