@@ -14,29 +14,38 @@ Of two chains of rosters, the one with the higher era prevailed. An era follows 
 The two sides never hear of each other, and each may have declared the other lost, so only a clock can order the operator's choices. A roster now carries a `Mandate`: the time of the
 last `accept-loss`, `vouch` or `server remove` on its chain. A replica refuses a roster of another chain with an earlier mandate, and ignores the peers that go by it.
 Its group then overtakes the rival's era by an ordinary roster change (`RivalChains`), so that mirrors, tombstones and the rival's replicas yield by their usual rule.
-That needs a quorum, so one stray disk with a late mandate erases nothing. A working group also overrules a sole survivor that it has replaced by itself.
+That needs a quorum, so one stray disk with a late mandate erases nothing. A working group also overrules a sole survivor that it has replaced by itself, unless it has had no edit since the survivor was forced.
+
+While the later chain has no quorum, it can neither prevail nor yield without erasing edits. It tells the earlier chain's servers once a second, and they refuse all clients. `status` names both sides, and the operator can go on with either.
+A command is dated after every choice that its server has heard of, so a wrong clock does not defeat it. The copies that a losing side sets aside never expire, and `status`, a metric and an alert report them.
 
 ## Test
 
 `SoleSurvivorTest.aFormerSoleSurvivorThatReturnsRollsNothingBack`, `survivorsThatWereRemovedRollNothingBack` and `aSoleSurvivorThatWasReplacedByServersThatHadOnlyPausedRollsNothingBack`.
+`aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood`, `everyMemberOfTheEarlierChoiceWaitsOnceALoneReplicaOfTheLaterIsBack`, `aSoleSurvivorKeepsItsEditsIfThoseThatReplacedItHaveConfirmedNone`, and `SetAsideTest.aCopyThatWasDeclaredLostIsReportedAndNeverExpires`.
 
 ## Cost
 
 Some 20 bytes in the roster of a board on which an operator has intervened (disk format 8, wire 5), and one more view change after a `vouch`.
+One disk of a later choice stops a working board until an operator acts. A copy that was declared lost takes its room until its server is wiped.
 
 ## What is left
 
-If the two servers' clocks differ by more than the time between the two commands, the earlier choice prevails.
-A replica of the later chain that returns without a quorum neither prevails nor yields. Its server must be wiped, and until then the earlier chain serves the board if it has a quorum (`SoleSurvivorTest.aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood`, expected to fail).
-Yielding would erase the later edits although a quorum may yet return, and prevailing would let one stray disk erase a working board.
+Servers that were declared lost, and are a quorum behind a partition or while the survivors are down, still confirm edits. When the sides meet, those edits are only in the copies that are set aside.
+`SoleSurvivorTest.serversThatWereDeclaredLostAndRestartTogetherLoseNoEdit` shows that, and is expected to fail. No fix is possible, as three runs of a board on D to H show:
 
-Servers that were declared lost, and are a quorum behind a partition, still confirm edits. They see exactly what they would see had no command been given, and then they must work.
-When both sides have confirmed edits, no single order has them all. The other side's edits are only in the copies that are set aside.
-`SoleSurvivorTest.serversThatWereDeclaredLostAndRestartTogetherLoseNoEdit` shows that, and is expected to fail.
+1. D, E, F and G restart, and H is cut off. No command is given. P9 and P11 demand that the four confirm an edit.
+2. The four are gone for good. The operator accepts their loss, and P112 demands that H confirms an edit.
+3. Both happen, on the two sides of a partition. The four see exactly run 1, and H and the operator see exactly run 2, so both edits are confirmed.
+
+If the two edits book the same crane, no order contains both, and P2 or P3 fails. That is why those promises assume that nobody declares a working server lost.
+
+For the same reason only clocks can order two commands whose sides never spoke: a run in which they come in the other order, with other clock errors, looks the same to every server.
+If the clocks differ by more than the time between the commands, the earlier choice prevails, and it is the other side's edits that are set aside.
 
 ## The attempt to break it
 
 Random stories were run in the simulator: five to seven servers, rosters of three and five, and two or three sides in turn, each rescued by `vouch` or `accept-loss`, until all servers came back in a random order.
 They showed that [two sides might never meet](bug-rival-sides-never-meet.md), and that [a later rescue chose the overruled copy](bug-rescue-chose-the-overruled-copy.md). Reading found that [a removal was dated too late](bug-late-removal-outranks-a-loss.md).
 They also showed that the open case needs no partition: four of five servers that restart while the survivor is down confirm edits, and lose them when it returns.
-By reading, the rule for a replaced sole survivor also discards that survivor's edits if the other side has confirmed none.
+By reading, the rule for a replaced sole survivor also discarded that survivor's edits if the other side had confirmed none, which is fixed.

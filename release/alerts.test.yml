@@ -49,6 +49,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessera_set_aside_lost_copies{job="tessera", instance="s1"}', values: '0 2x30'}
+      - {series: 'tessera_set_aside_lost_copies{job="tessera", instance="s2"}', values: '0x30'}
+    alert_rule_test:
+      - alertname: TesseraEditsSetAside
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "2 copies on s1 may have confirmed edits that their boards lack"}
+
+  - interval: 1m
+    input_series:
       - {series: 'tessera_parts_stuck_total{job="tessera", instance="s1"}', values: '0 0 1x30'}
       - {series: 'tessera_parts_stuck_total{job="tessera", instance="s2"}', values: '1x30'}
     alert_rule_test:

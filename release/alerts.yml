@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} turns requests away for lack of room"
 
+      - alert: TesseraEditsSetAside
+        expr: tessera_set_aside_lost_copies > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} copies on {{ $labels.instance }} may have confirmed edits that their boards lack"
+
       - alert: TesseraServerDown
         expr: up{job="tessera"} == 0
         for: 2m

@@ -206,15 +206,20 @@ final class SurveyAnalysis {
     return troubles;
   }
 
-  /** The boards of which half the roster or more is silent, or has reported trouble. */
+  /**
+   * The boards of which half the roster or more is silent or has reported trouble, and those with
+   * two sides.
+   */
   private Stream<StalledBoard> suspected() {
     return directory.boards().stream()
         .filter(board -> board.founding() == null)
         .map(board -> StalledBoard.of(board, first.replicasOf(board)))
         .filter(
             suspect ->
-                suspect.roster().stream().filter(first::hasAnswered).count() - suspect.idle().size()
-                    <= suspect.roster().size() / 2);
+                !suspect.overruled().isEmpty()
+                    || suspect.roster().stream().filter(first::hasAnswered).count()
+                            - suspect.idle().size()
+                        <= suspect.roster().size() / 2);
   }
 
   private static Report.Trouble troubleOf(StalledBoard stall, Index survey) {
@@ -227,6 +232,11 @@ final class SurveyAnalysis {
                         || idle.stream().anyMatch(each -> each.waitingFor().contains(server)))
             .map(ServerId::name)
             .toList();
-    return new Report.Trouble(stall.board().name(), "no_majority", stall.roster(), awaited);
+    return new Report.Trouble(
+        stall.board().name(),
+        "no_majority",
+        stall.roster(),
+        awaited,
+        stall.overruled().stream().sorted().toList());
   }
 }

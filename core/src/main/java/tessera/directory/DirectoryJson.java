@@ -10,6 +10,7 @@ import tessera.app.BadInputException;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
+import tessera.group.api.Mandate;
 import tessera.group.api.Roster;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,6 +37,7 @@ final class DirectoryJson {
           .addMixIn(ServerId.class, AsName.class)
           .addMixIn(GroupId.class, AsNumber.class)
           .addMixIn(Roster.class, WithoutNulls.class)
+          .addMixIn(Mandate.class, WithoutNulls.class)
           .changeDefaultVisibility(
               checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
           .build();

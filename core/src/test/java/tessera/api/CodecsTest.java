@@ -32,7 +32,7 @@ class CodecsTest {
   private static final BoardSpec SPEC = new BoardSpec("north", "json", 3, "oslo", SOME, "0f");
   private static final Report.Entry ENTRY =
       new Report.Entry("north", "json", "", true, "moving", 3, SOME, List.of(S1));
-  private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4);
+  private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4, 5);
   private static final Report.Replica REPLICA =
       new Report.Replica(
           S1, "north", 1, "member", 2, SOME, null, 3, "ab", 4, SOME, SOME, List.of("south"), 5);

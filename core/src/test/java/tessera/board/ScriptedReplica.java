@@ -138,7 +138,7 @@ final class ScriptedReplica implements Group {
 
   /** The replica learns that an operator has accepted a loss. The new era's view is yet to come. */
   void decree() {
-    roster = roster.forcedTo(List.of(A, B), 0, 0);
+    roster = roster.forcedTo(List.of(A, B), 0, 0, board.progress());
     board.onStatusChanged();
   }
 
@@ -153,7 +153,8 @@ final class ScriptedReplica implements Group {
             List.of(new Member(A, 1), new Member(B, 1)),
             Configuration.of(roster()),
             eraBeganMillis,
-            eraBeganMillis == 0 ? 0 : board.progress());
+            eraBeganMillis == 0 ? 0 : board.progress(),
+            false);
     board.onView(++position, view);
   }
 

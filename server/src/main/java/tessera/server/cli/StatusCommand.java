@@ -62,6 +62,7 @@ public final class StatusCommand implements Callable<Integer> {
     printServers(status);
     System.out.println();
     printTroubles(status.path("troubles"));
+    printLostCopies(status.path("servers"));
     if (!status.path("changes").isEmpty()) {
       var changes = new TextTable("CHANGE", "OF", "REPLICAS LEFT");
       status
@@ -94,6 +95,25 @@ public final class StatusCommand implements Callable<Integer> {
     if (troubles.findValuesAsString("problem").contains(Report.Replica.SHORT_OF_MEMORY)) {
       System.out.println(
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
+    }
+    for (JsonNode trouble : troubles) {
+      if (!trouble.path("overruled").isEmpty()) {
+        System.out.printf(
+            "Board %s has two sides. The one on %s was chosen earlier, and waits for the other.%n",
+            trouble.path("board").asString(), TextTable.text(trouble.path("overruled")));
+      }
+    }
+  }
+
+  private static void printLostCopies(JsonNode servers) {
+    for (JsonNode server : servers) {
+      int copies = server.path("vitals").path("lostCopies").asInt(0);
+      if (copies > 0) {
+        System.out.printf(
+            "%s keeps %d copies that were declared lost, and may have confirmed edits that their"
+                + " boards lack. See `tessera salvage --help`.%n",
+            server.path("name").asString(), copies);
+      }
     }
   }
 }

@@ -42,7 +42,7 @@ public final class RoutingTarget implements Target {
     var edit = new Event.Edit("b", 1, StateHash.ZERO, 2, "s", "c", 1, json, List.of("o"));
     var snapshot =
         new Event.Snapshot("b", 1, StateHash.ZERO, 2, json, List.of(new Event.Held(id, json)));
-    var vitals = new Report.Vitals(PEER, 1, 2, 3, 4);
+    var vitals = new Report.Vitals(PEER, 1, 2, 3, 4, 5);
     var entry = new Report.Entry("b", "json", "", false, "ready", 3, List.of(PEER), List.of());
     Stream<Request> requests =
         Stream.of(

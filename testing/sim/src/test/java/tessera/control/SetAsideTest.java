@@ -6,6 +6,7 @@ import static tessera.group.api.SetAsideCopy.Cause.DECLARED_LOST;
 import static tessera.group.api.SetAsideCopy.Cause.DELETED;
 import static tessera.group.api.SetAsideCopy.Cause.REPLACED;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -140,6 +141,24 @@ class SetAsideTest extends FleetScenario {
   }
 
   @Test
+  void aCopyThatWasDeclaredLostIsReportedAndNeverExpires() {
+    loseTwoWithEditsThatTheThirdLacks();
+    fleet.restart(D, E);
+    fleet.settle();
+
+    letPass(Duration.ofDays(8));
+    fleet.restart(D);
+    letPass(Duration.ofDays(8));
+
+    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+    assertThat(status(A).servers())
+        .filteredOn(server -> server.vitals() != null && server.vitals().lostCopies() == 1)
+        .extracting(Report.Server::name)
+        .containsExactly(D, E);
+    assertSalvaged(D, DECLARED_LOST);
+  }
+
+  @Test
   void aLostDiskThatIsPutBackIntoAServerThatHasRejoinedDoesNotBringBackTheLostOrder() {
     loseTwoWithEditsThatTheThirdLacks();
     SimulatedDisk.Image found = fleet.server(D).disk().image();
@@ -212,6 +231,28 @@ class SetAsideTest extends FleetScenario {
     fleet.restart(E, F);
     await(board::isCaughtUp);
     assertThat(board.on(D).stateHash()).isEqualTo(hash);
+  }
+
+  @Test
+  void theStaleCopyOfAFormerMemberDoesNotListABoardThatWasGivenUp() {
+    makeBoard(10);
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+    order(new Command.Drain(D), A);
+    awaitRoster(board, 3, D);
+    fleet.runFor(NOTICED);
+    List<ServerId> roster = board.roster();
+    fleet.crash(roster.toArray(ServerId[]::new));
+    fleet.runFor(NOTICED);
+    ServerId via = roster.contains(A) ? B : A;
+    order(new Command.AcceptLoss(roster, "north", true), via);
+
+    fleet.restart(D);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(status(via).boards()).isZero();
+    order(new Command.Delete("north"), via);
+    await(() -> !board.isOn(D));
   }
 
   @Test

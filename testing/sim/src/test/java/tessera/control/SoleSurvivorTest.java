@@ -154,6 +154,30 @@ class SoleSurvivorTest extends FleetScenario {
   }
 
   @Test
+  void aSoleSurvivorKeepsItsEditsIfThoseThatReplacedItHaveConfirmedNone() {
+    beginUnchecked(6);
+    SimulatedBoard board = fleet.requestBoard("north", 3, List.of());
+    await(board::isCreated);
+    add("before", A);
+    fleet.runFor(NOTICED);
+    ServerId survivor = board.roster().get(2);
+    List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(survivor)).toList();
+    fleet.network().partition(List.of(survivor));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(others, "north", true), survivor);
+    fleet.runFor(NOTICED);
+    add("alone", survivor);
+    fleet.runFor(Duration.ofSeconds(60));
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(stateVia(via)).contains("before", "alone");
+    }
+  }
+
+  @Test
   void survivorsThatWereRemovedRollNothingBack() {
     beginUnchecked(10);
     fleet.createBoard("north", D, E, F, G, H);
@@ -291,11 +315,10 @@ class SoleSurvivorTest extends FleetScenario {
     assertThat(stateVia(A)).contains("before", "survivor");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a replica of the later choice neither yields nor, without a quorum, prevails",
-      withExceptions = AssertionError.class)
-  void aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood() {
+  /** C was vouched for last, but by a clock that is a minute behind. */
+  @ParameterizedTest
+  @ValueSource(strings = {"B returns", "A is chosen", "C is chosen"})
+  void aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood(String ending) {
     goOnFromCAndThenFromAAndB();
     fleet.crash(A, B);
     fleet.server(C).setClock(-Duration.ofMinutes(1).toMillis());
@@ -306,8 +329,72 @@ class SoleSurvivorTest extends FleetScenario {
     fleet.restart(A);
     fleet.runFor(AGES);
 
+    assertWaitsForTheOperator(C, List.of(C));
+    if (ending.equals("B returns")) {
+      fleet.restart(B);
+      fleet.runFor(NOTICED);
+      order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
+      order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
+    } else if (ending.equals("A is chosen")) {
+      order(new Command.AcceptLoss(List.of(B), Command.ALL_BOARDS, true), A);
+    } else {
+      fleet.crash(A);
+      order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
+      fleet.restart(A);
+    }
+    fleet.runFor(AGES);
+
+    for (ServerId via : List.of(A, C)) {
+      assertThat(stateVia(via)).contains(ending.equals("C is chosen") ? "alone" : "after");
+    }
+    fleet.restart(B);
+    fleet.runFor(AGES);
     assertThat(fleet.server(A).replicas())
+        .hasSize(2)
         .allMatch(replica -> replica.group().status() == Group.Status.MEMBER);
+  }
+
+  /** The first side has grown onto servers that the second has never had on its roster. */
+  @Test
+  void everyMemberOfTheEarlierChoiceWaitsOnceALoneReplicaOfTheLaterIsBack() {
+    beginUnchecked(6);
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runFor(AGES.multipliedBy(2));
+    List<ServerId> first = board.on(F).replica().group().roster().servers();
+    assertThat(first).hasSize(3);
+    fleet.network().partition(List.of(D, E));
+    fleet.restart(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.Vouch(D, "north", true), D);
+    order(new Command.Vouch(E, "north", true), D);
+    fleet.runFor(NOTICED);
+    add("second", D);
+    fleet.crash(E);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    fleet.restart(first.toArray(ServerId[]::new));
+    fleet.runFor(AGES);
+
+    for (ServerId via : first) {
+      assertWaitsForTheOperator(via, first);
+    }
+  }
+
+  private void assertWaitsForTheOperator(ServerId via, List<ServerId> overruled) {
+    assertThat(ask(new Request.Read("north", OptionalLong.empty()), via))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(ask(addition("doomed", fleet.server(via).wallMillis()), via))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(status(via).troubles())
+        .filteredOn(trouble -> trouble.board().equals("north"))
+        .singleElement()
+        .satisfies(it -> assertThat(it.overruled()).containsExactlyInAnyOrderElementsOf(overruled));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package tessera.group.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
@@ -15,21 +16,36 @@ import tessera.base.ServerId;
  *     there was none or its time was not recorded
  * @param affirmedMillis when an operator last chose to go on with this chain
  * @param lost the servers that the forced reconfiguration took off the roster
+ * @param keptProgress the {@link Application#progress} of the replica that was forced, or null if
+ *     there was none, and before disk format 9
  */
-public record Mandate(int era, long forcedMillis, long affirmedMillis, List<ServerId> lost) {
+public record Mandate(
+    int era,
+    long forcedMillis,
+    long affirmedMillis,
+    List<ServerId> lost,
+    @Nullable Long keptProgress) {
   public Mandate {
     lost = List.copyOf(lost);
   }
 
-  static Mandate read(Decoder in) {
-    return new Mandate(in.int31(), in.number(), in.number(), in.list(ServerId::read));
+  static Mandate read(Decoder in, boolean hasProgress) {
+    return new Mandate(
+        in.int31(),
+        in.number(),
+        in.number(),
+        in.list(ServerId::read),
+        hasProgress ? in.number() : null);
   }
 
   void write(Encoder out) {
     out.number(era).number(forcedMillis).number(affirmedMillis).list(lost, ServerId::write);
+    if (keptProgress != null) {
+      out.number(keptProgress);
+    }
   }
 
   Mandate affirmedAt(long millis) {
-    return new Mandate(era, forcedMillis, Math.max(affirmedMillis, millis), lost);
+    return new Mandate(era, forcedMillis, Math.max(affirmedMillis, millis), lost, keptProgress);
   }
 }

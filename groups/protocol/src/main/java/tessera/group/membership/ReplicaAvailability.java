@@ -32,6 +32,7 @@ public final class ReplicaAvailability {
   private static final long LOW_PRIORITY_NANOS = MILLISECONDS.toNanos(900);
 
   private final GroupPeers peers;
+  private final Reconfiguration reconfiguration;
   private final DivergenceDetector divergenceDetector;
   private final StepTrigger trigger;
   private boolean hasCaughtUp;
@@ -40,8 +41,12 @@ public final class ReplicaAvailability {
   private boolean seesGroupAtWork;
 
   public ReplicaAvailability(
-      GroupPeers peers, DivergenceDetector divergenceDetector, StepTrigger trigger) {
+      GroupPeers peers,
+      Reconfiguration reconfiguration,
+      DivergenceDetector divergenceDetector,
+      StepTrigger trigger) {
     this.peers = peers;
+    this.reconfiguration = reconfiguration;
     this.divergenceDetector = divergenceDetector;
     this.trigger = trigger;
   }
@@ -59,6 +64,9 @@ public final class ReplicaAvailability {
     }
     if (!hasCaughtUp) {
       return Group.Status.CATCHING_UP;
+    }
+    if (reconfiguration.outrankedBy() != null) {
+      return Group.Status.STALLED;
     }
     if (isHealthy) {
       return Group.Status.MEMBER;

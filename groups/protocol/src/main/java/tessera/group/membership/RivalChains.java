@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.group.api.Mandate;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
 import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.StepTrigger;
 
 /**
  * Decides between this replica's chain of rosters and another that a forced reconfiguration has
@@ -20,6 +22,10 @@ import tessera.group.peer.GroupPeers;
  * refuses its roster, and asks for a <em>renewal</em>: an ordinary roster change that keeps the
  * servers and enters an era above the rival's. The rival's replicas yield to that roster as to any
  * later one. A chain without a quorum cannot renew itself, and so erases nothing.
+ *
+ * <p>A replica that hears from a copy of a later choice is <em>outranked</em>, and serves no client
+ * until that chain has overtaken it or an operator has chosen its own again. It lacks that copy's
+ * edits, and whatever it confirmed meanwhile would be set aside when the other chain has a quorum.
  */
 final class RivalChains {
   /** They answer with their roster, which would otherwise have them told again at once. */
@@ -36,6 +42,9 @@ final class RivalChains {
   /** A roster of this era with a later mandate, whose servers have yet to be told of this chain. */
   private @Nullable Roster superior;
 
+  /** Of the other chains whose copies have been heard from, the one that was chosen last. */
+  private @Nullable Roster latestOther;
+
   private long nextTellingNanos;
 
   /** An operator's statement to this replica, which counts once a renewal has recorded it. */
@@ -46,7 +55,31 @@ final class RivalChains {
   }
 
   void affirm(long wallMillis) {
-    affirmedMillis = Math.max(wallMillis, peers.roster().affirmedMillis() + 1);
+    affirmedMillis = timeOfChoice(wallMillis);
+  }
+
+  /** Dates a choice after all that this replica has heard of, whatever the clocks say. */
+  long timeOfChoice(long wallMillis) {
+    long rivalMillis = latestOther == null ? 0 : latestOther.affirmedMillis();
+    return Math.max(wallMillis, Math.max(peers.roster().affirmedMillis(), rivalMillis) + 1);
+  }
+
+  /** Notes the roster of another server's copy, after this replica could have adopted it. */
+  void onCopyWith(Roster theirs) {
+    if (!theirs.isOfSameChain(peers.roster())
+        && (latestOther == null || theirs.affirmedMillis() >= latestOther.affirmedMillis())) {
+      latestOther = theirs;
+    }
+  }
+
+  /** Returns the roster of the later choice if this replica is outranked, and otherwise null. */
+  @Nullable Roster outrankedBy() {
+    Roster own = peers.roster();
+    return latestOther != null
+            && !latestOther.isOfSameChain(own)
+            && latestOther.affirmedMillis() > Math.max(own.affirmedMillis(), affirmedMillis)
+        ? latestOther
+        : null;
   }
 
   /**
@@ -76,9 +109,10 @@ final class RivalChains {
   /**
    * Overrules a sole survivor that this chain has since replaced by an ordinary roster change. The
    * servers that it took for lost are at work, and it has never found another to work with. Only
-   * the server itself can say that it is still alone.
+   * the server itself can say that it is still alone. A chain that has no edit which the survivor
+   * lacks has nothing to lose, and gives way.
    */
-  void overruleIfReplaced(ServerId sender, Roster theirs) {
+  void overruleIfReplaced(ServerId sender, Roster theirs, LongSupplier progress) {
     Roster own = peers.roster();
     if (theirs.servers().equals(List.of(sender))
         && theirs.era() > own.era()
@@ -87,7 +121,8 @@ final class RivalChains {
         && !own.contains(sender)
         && !own.lost().contains(sender)
         && peers.isMajority(
-            peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)) {
+            peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)
+        && !theirs.hasKept(progress.getAsLong())) {
       affirmedMillis = Math.max(affirmedMillis, theirs.affirmedMillis() + 1);
       rival = rival == null ? theirs : rival.orLater(theirs);
     }
@@ -105,20 +140,26 @@ final class RivalChains {
         : null;
   }
 
-  /** Returns the servers of a rival that has just been overtaken, or must overtake this chain. */
-  List<ServerId> takeServersToTell(long nowNanos) {
+  /**
+   * Returns the servers of a rival that has just been overtaken, or must overtake this chain. Until
+   * a rival is overtaken its servers are told again and again, since they forget that they are
+   * outranked when they restart.
+   */
+  List<ServerId> takeServersToTell(StepTrigger trigger) {
     Roster later = superior;
     superior = null;
-    if (later != null && nowNanos >= nextTellingNanos) {
-      nextTellingNanos = nowNanos + TELLING_PAUSE_NANOS;
-      return later.servers();
+    if (rival != null && rival.era() < peers.roster().era()) {
+      List<ServerId> servers = rival.servers();
+      rival = null;
+      return servers;
     }
-    if (rival == null || rival.era() >= peers.roster().era()) {
-      return List.of();
+    Roster unaware = later != null ? later : rival;
+    List<ServerId> due = List.of();
+    while (unaware != null && trigger.isPast(nextTellingNanos)) {
+      nextTellingNanos = trigger.nowNanos() + TELLING_PAUSE_NANOS;
+      due = unaware.servers().stream().filter(id -> !id.equals(peers.identity().server())).toList();
     }
-    List<ServerId> servers = rival.servers();
-    rival = null;
-    return servers;
+    return due;
   }
 
   /** Notes the roster that a peer goes by, after this replica has had the chance to adopt it. */

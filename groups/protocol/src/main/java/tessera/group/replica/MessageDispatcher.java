@@ -23,7 +23,7 @@ record MessageDispatcher(
     boolean isUnaware =
         message instanceof MemberStatus.Query || message instanceof MemberStatus.Update;
     if (message instanceof MemberStatus memberStatus) {
-      components.reconfiguration().learnFrom(sender, memberStatus.roster());
+      components.reconfiguration().learnFrom(sender, memberStatus);
       isUnaware = needsToKnow(memberStatus.roster(), components.peers().roster());
     }
     GroupPeer from = components.peers().find(sender);

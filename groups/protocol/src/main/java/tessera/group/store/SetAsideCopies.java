@@ -29,6 +29,9 @@ import tessera.runtime.Clock;
  * That is logged before the erasure, so a crash cannot keep the erasure and lose the copy.
  *
  * <p>Age is counted in hours of this server's uptime, so a wrong wall clock cannot expire a copy.
+ *
+ * <p>A copy that was declared lost never expires. It may have confirmed edits that the group lacks,
+ * and the server may have come back without anyone's knowledge.
  */
 public final class SetAsideCopies {
   private static final Logger LOG = LoggerFactory.getLogger(SetAsideCopies.class);
@@ -53,6 +56,8 @@ public final class SetAsideCopies {
   private final ArrayDeque<SetAsideCopy> oldestFirst = new ArrayDeque<>();
   private final BitSet numbers = new BitSet();
   private long bytes;
+  private int lostCopies;
+  private long lostBytes;
   private long hour;
   private long hourBeganNanos;
 
@@ -65,14 +70,25 @@ public final class SetAsideCopies {
     this.added = metrics.counter("replicas_set_aside_total", "Erased replicas whose log was kept.");
     this.droppedEarly =
         metrics.counter("set_aside_dropped_early_total", "Copies dropped before their week's end.");
-    metrics.gauge("set_aside_copies", "Erased replicas that are still kept.", oldestFirst::size);
-    metrics.gauge("set_aside_bytes", "The size of those copies.", () -> bytes);
+    metrics.gauge(
+        "set_aside_copies",
+        "Erased replicas that are still kept.",
+        () -> oldestFirst.size() + lostCopies);
+    metrics.gauge("set_aside_bytes", "The size of those copies.", () -> bytes + lostBytes);
+    metrics.gauge(
+        "set_aside_lost_copies",
+        "Those that may have edits that their board lacks.",
+        this::lostCopies);
     byte[] state = hours.state();
     hour = state == null ? 0 : new Decoder(state).number();
-    SetAsideCopy.allIn(log).stream()
-        .sorted(Comparator.comparingLong(SetAsideCopy::hour))
-        .forEach(this::track);
-    parts.keepOnlyThoseOf(oldestFirst);
+    List<SetAsideCopy> copies = SetAsideCopy.allIn(log);
+    copies.stream().sorted(Comparator.comparingLong(SetAsideCopy::hour)).forEach(this::track);
+    parts.keepOnlyThoseOf(copies);
+  }
+
+  /** Counts the copies that were declared lost. */
+  public int lostCopies() {
+    return lostCopies;
   }
 
   /** Keeps the content of the group's ledger, which the caller then erases. */
@@ -99,13 +115,18 @@ public final class SetAsideCopies {
   }
 
   private void track(SetAsideCopy copy) {
-    if (oldestFirst.isEmpty()) {
-      hourBeganNanos = clock.nanos();
-      timer.setAfter(HOUR_NANOS);
+    if (copy.cause() == SetAsideCopy.Cause.DECLARED_LOST) {
+      lostCopies++;
+      lostBytes += copy.bytes();
+    } else {
+      if (oldestFirst.isEmpty()) {
+        hourBeganNanos = clock.nanos();
+        timer.setAfter(HOUR_NANOS);
+      }
+      oldestFirst.add(copy);
+      bytes += copy.bytes();
     }
-    oldestFirst.add(copy);
     numbers.set(copy.number());
-    bytes += copy.bytes();
     hour = Math.max(hour, copy.hour());
     SetAsideCopy.ledgerOf(copy.number(), log).onDivisionWanted(() -> divide(copy));
   }
