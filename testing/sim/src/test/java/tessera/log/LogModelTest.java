@@ -303,6 +303,15 @@ final class LogModelTest {
           return past.get(i).get(id).withDamaged(found.damaged());
         }
       }
+      // A copy with a lost piece ends before that piece, and has the state at the time of the copy.
+      for (int i = past.size() - 1; i >= 0 && withCarrying && found.damaged(); i--) {
+        String state = found.state();
+        if (state != null
+            && past.stream().skip(i).anyMatch(all -> state.equals(all.get(id).state()))
+            && found.isWhatRemainsOf(past.get(i).get(id).putState(state), false)) {
+          return past.get(i).get(id).putState(state).withDamaged(true);
+        }
+      }
       throw new AssertionError("ledger " + id + " never held " + found);
     }
 
