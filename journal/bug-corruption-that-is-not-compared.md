@@ -11,7 +11,7 @@ Hashes travelled only with acknowledgements, so an idle board compared none, and
 
 ## Fix
 
-- A replica remembers the hash that each delivery leaves, and answers nothing once the state has changed in any other way (`BoardContent.isCorrupt`). It is then rebuilt.
+- A replica remembers the hash that each delivery leaves, and does not show a state that has changed in any other way (`BoardContent.isCorrupt`). It is then rebuilt.
 - A state that is serialized for a reader or a watcher is restored from that JSON, and must have the same hash. That finds a flipped bit, which a hash that is kept by sums misses.
 - The replies in a default read's round carry the hash, so a wrong last edit is found before the read is answered. An idle board still sends nothing.
 - The hash that replicas compare, and that guards checkpoints and snapshots, now includes running sums over holds, open decisions, settled marks and outcomes. Clients see the same hash as before.

@@ -89,7 +89,7 @@ final class DeferredDeliveryTest extends GroupScenario {
   @Test
   void aListingThatRevealsADivergenceDoesNotCallTheReplicaAMember() {
     deferSomeEdits();
-    board.on(E).replica().tamperInNextEdit();
+    board.on(E).replica().tamper();
 
     assertThat(fleet.server(E).service().replicas().next())
         .extracting(Service.ReplicaInfo::status)

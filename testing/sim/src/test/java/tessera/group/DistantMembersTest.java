@@ -21,7 +21,7 @@ class DistantMembersTest extends GroupScenario {
 
     for (int i = 0; i < 400; i++) {
       if (i == 100) {
-        board.on(F).replica().tamperInNextEdit();
+        board.on(F).replica().tamper();
       }
       fleet.planner("ines").via(F).withAttempts(1).submit(board);
       fleet.runFor(ofMillis(50));
