@@ -1,11 +1,21 @@
 /** The hash of a JSON document, as docs/hashes.md defines it. */
 
+import { createSHA256 } from "hash-wasm";
 import { hashOf, Sum } from "../hash.ts";
 import { isArray, type Json, type JsonArray, type JsonObject } from "./patch.ts";
 
 const WIDE = 128;
-const P = 2n ** 61n - 1n;
-const B = 0x13c6ef372fe94f82n;
+const P = 2n ** 127n - 1n;
+
+/** How many of an array's elements share one cached product. */
+const BLOCK = 256;
+
+/** Two by two, row by row, modulo `P`. */
+type Matrix = readonly [bigint, bigint, bigint, bigint];
+const IDENTITY: Matrix = [1n, 0n, 0n, 1n];
+
+const sha256 = await createSHA256();
+const halves = new DataView(new ArrayBuffer(16));
 
 /** Each container's cached digest, so that a change need not rehash its other children. */
 const digests = new WeakMap<JsonArray | JsonObject, ArrayDigest | ObjectDigest>();
@@ -27,7 +37,7 @@ export function digestOf(container: JsonArray | JsonObject): ArrayDigest | Objec
   let digest = digests.get(container);
   if (digest === undefined) {
     if (isArray(container)) {
-      digest = new ArrayDigest(container.map(hashOfValue));
+      digest = new ArrayDigest(container.map((element) => factorOf(hashOfValue(element))));
     } else {
       digest = new ObjectDigest();
       for (const [name, value] of Object.entries(container)) digest.add(name, hashOfValue(value));
@@ -83,57 +93,73 @@ class ObjectDigest {
   }
 }
 
-/** Appending and replacing are cheap. Inserting or removing sums all the elements' hashes again. */
+/** Appending and replacing are cheap. Inserting or removing multiplies all later elements again. */
 class ArrayDigest {
-  readonly #elements: Sum[];
-  #polynomial: Sum | undefined;
+  readonly #factors: bigint[];
+  readonly #blocks: (Matrix | undefined)[];
   #hash: Sum | undefined;
 
-  constructor(elements: Sum[], polynomial?: Sum) {
-    this.#elements = elements;
-    this.#polynomial = polynomial;
+  constructor(factors: bigint[], blocks: (Matrix | undefined)[] = []) {
+    this.#factors = factors;
+    this.#blocks = blocks;
   }
 
   insert(index: number, element: Sum): void {
-    const appends = index === this.#elements.length;
-    this.#elements.splice(index, 0, element);
-    this.#polynomial = appends && this.#polynomial ? append(this.#polynomial, element) : undefined;
+    this.#factors.splice(index, 0, factorOf(element));
+    this.#blocks.splice(Math.floor(index / BLOCK));
     this.#hash = undefined;
   }
 
   remove(index: number): void {
-    this.#elements.splice(index, 1);
-    this.#polynomial = undefined;
+    this.#factors.splice(index, 1);
+    this.#blocks.splice(Math.floor(index / BLOCK));
     this.#hash = undefined;
   }
 
   replace(index: number, element: Sum): void {
-    const [old = Sum.ZERO] = this.#elements.splice(index, 1, element);
-    const weight = powerOfB(this.#elements.length - 1 - index);
-    const lane = (half: "high" | "low", sum: Sum) =>
-      (sum[half] + (element[half] + P - (old[half] % P)) * weight) % P;
-    this.#polynomial &&= new Sum(lane("high", this.#polynomial), lane("low", this.#polynomial));
+    this.#factors[index] = factorOf(element);
+    this.#blocks[Math.floor(index / BLOCK)] = undefined;
     this.#hash = undefined;
   }
 
   hash(): Sum {
-    this.#polynomial ??= this.#elements.reduce(append, Sum.ZERO);
-    const { high, low } = this.#polynomial;
-    this.#hash ??= hashOf("array", this.#elements.length, high, low);
+    this.#hash ??= hashOf(
+      "array",
+      this.#factors.length,
+      ...this.#product().flatMap((number) => [number >> 64n, BigInt.asUintN(64, number)]),
+    );
     return this.#hash;
   }
 
   clone(): ArrayDigest {
-    return new ArrayDigest([...this.#elements], this.#polynomial);
+    return new ArrayDigest([...this.#factors], [...this.#blocks]);
+  }
+
+  #product(): Matrix {
+    let product = IDENTITY;
+    for (let i = 0; i * BLOCK < this.#factors.length; i++) {
+      const block =
+        this.#blocks[i] ?? this.#factors.slice(i * BLOCK, (i + 1) * BLOCK).reduce(append, IDENTITY);
+      this.#blocks[i] = block;
+      product = multiply(product, block);
+    }
+    return product;
   }
 }
 
-function append(sum: Sum, element: Sum): Sum {
-  return new Sum((sum.high * B + element.high) % P, (sum.low * B + element.low) % P);
+function factorOf(element: Sum): bigint {
+  halves.setBigUint64(0, element.high, true);
+  halves.setBigUint64(8, element.low, true);
+  const digest = sha256.init().update(new Uint8Array(halves.buffer)).digest("binary");
+  const words = new DataView(digest.buffer, digest.byteOffset);
+  return ((words.getBigUint64(0) >> 2n) << 64n) | words.getBigUint64(8);
 }
 
-function powerOfB(exponent: number): bigint {
-  if (exponent === 0) return 1n;
-  const root = powerOfB(exponent >> 1);
-  return (root * root * (exponent & 1 ? B : 1n)) % P;
+/** Multiplies by an element's matrix, which is `[factor, 1, 1, 0]`. */
+function append([a, b, c, d]: Matrix, factor: bigint): Matrix {
+  return [(a * factor + b) % P, a, (c * factor + d) % P, c];
+}
+
+function multiply([a, b, c, d]: Matrix, [e, f, g, h]: Matrix): Matrix {
+  return [(a * e + b * g) % P, (a * f + b * h) % P, (c * e + d * g) % P, (c * f + d * h) % P];
 }

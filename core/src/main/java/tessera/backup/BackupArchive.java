@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import tessera.api.RestoreImage;
 import tessera.app.App;
+import tessera.app.Format8Hash;
 import tessera.app.Hold;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -91,7 +92,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   }
 
   private static void requireHash(State state, StateHash hash, long seq) {
-    if (!state.hash().equals(hash)) {
+    if (!Format8Hash.matches(state, hash)) {
       throw new BackupException("its hash at seq " + seq + " is " + state.hash() + ", not " + hash);
     }
   }

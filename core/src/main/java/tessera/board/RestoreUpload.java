@@ -9,6 +9,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.RestoreImage;
 import tessera.app.App;
+import tessera.app.Format8Hash;
 import tessera.app.State;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -91,7 +92,7 @@ public final class RestoreUpload {
     try {
       RestoreImage whole = RestoreImage.fromBytes(bytes);
       State state = named.restore(whole.state());
-      if (whole.seq() < 0 || !state.hash().equals(whole.hash())) {
+      if (whole.seq() < 0 || !Format8Hash.matches(state, whole.hash())) {
         return null;
       }
       var content = new BoardContent(board, named, state, whole.seq(), observer);

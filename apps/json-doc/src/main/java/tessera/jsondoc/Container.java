@@ -12,9 +12,10 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
   private static final int MAX_INDEX_DIGITS = 9;
 
   static Container of(boolean isArray, EntryTree entries) {
-    String kind = isArray ? "array" : "object";
     return new Container(
-        isArray, entries, Hashes.ofContainer(kind, entries.count, entries.high, entries.low));
+        isArray,
+        entries,
+        Hashes.ofContainer(isArray ? "array" : "object", entries.count, entries.summary(isArray)));
   }
 
   @Nullable Value get(String token) {

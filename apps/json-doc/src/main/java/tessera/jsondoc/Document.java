@@ -2,6 +2,7 @@ package tessera.jsondoc;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.app.Format8Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -13,7 +14,7 @@ import tessera.app.StateHash;
  * the values that it locks and on the space that is left. A hold therefore keeps the patch's locks
  * and reserves its peak growth.
  */
-final class Document implements SizedState {
+final class Document implements SizedState, Format8Hash {
   /** The largest document, in the units of {@link Value#size}. */
   static final int MAX_SIZE = 16 << 20;
 
@@ -54,6 +55,11 @@ final class Document implements SizedState {
   @Override
   public StateHash hash() {
     return root.hash();
+  }
+
+  @Override
+  public StateHash hashInFormat8() {
+    return FormerHash.of(root);
   }
 
   @Override

@@ -6,7 +6,7 @@ import tessera.app.StateHash;
 /**
  * An object's member, or an array's element if it has no name.
  *
- * @param term its contribution to its container's hash
+ * @param term a member's hash, or an element's value's
  */
 record Entry(@Nullable String name, Value value, long size, StateHash term) {
   static Entry member(String name, Value value) {
@@ -15,6 +15,6 @@ record Entry(@Nullable String name, Value value, long size, StateHash term) {
   }
 
   static Entry element(Value value) {
-    return new Entry(null, value, value.size(), Hashes.toCoefficients(value.hash()));
+    return new Entry(null, value, value.size(), value.hash());
   }
 }

@@ -1,7 +1,6 @@
 package tessera.jsondoc;
 
 import static java.util.Objects.requireNonNull;
-import static tessera.jsondoc.Hashes.multiplyAdd;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,22 +27,17 @@ final class EntryTree {
   final int values;
   final int depth;
   final long size;
-  final long high;
-  final long low;
 
-  /**
-   * The hash base to the power of {@link #count}, which shifts a polynomial past this subtree's
-   * entries.
-   */
-  private final long power;
+  /** The sum of the members' hashes, or the product of the elements' {@link Matrices}. */
+  private final long[] summary;
 
   /** Creates the empty sentinel, whose entry is never used. */
   private EntryTree() {
     left = right = this;
     entry = Entry.element(Scalar.NULL);
     count = values = depth = 0;
-    size = high = low = 0;
-    power = 1;
+    size = 0;
+    summary = new long[2];
   }
 
   private EntryTree(EntryTree left, Entry entry, EntryTree right) {
@@ -56,14 +50,20 @@ final class EntryTree {
     size = left.size + entry.size() + right.size;
     StateHash term = entry.term();
     if (entry.name() != null) {
-      high = left.high + term.high() + right.high;
-      low = left.low + term.low() + right.low;
-      power = 1;
+      summary =
+          new long[] {
+            left.summary[0] + term.high() + right.summary[0],
+            left.summary[1] + term.low() + right.summary[1]
+          };
     } else {
-      high = multiplyAdd(multiplyAdd(left.high, Hashes.BASE, term.high()), right.power, right.high);
-      low = multiplyAdd(multiplyAdd(left.low, Hashes.BASE, term.low()), right.power, right.low);
-      power = multiplyAdd(multiplyAdd(left.power, Hashes.BASE, 0), right.power, 0);
+      long[] own = Matrices.ofElement(term);
+      long[] withLeft = left.count == 0 ? own : Matrices.multiply(left.summary, own);
+      summary = right.count == 0 ? withLeft : Matrices.multiply(withLeft, right.summary);
     }
+  }
+
+  long[] summary(boolean isArray) {
+    return isArray && count == 0 ? Matrices.identity() : summary;
   }
 
   static EntryTree of(List<Entry> entries) {

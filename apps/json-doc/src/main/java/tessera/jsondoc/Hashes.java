@@ -11,14 +11,9 @@ import tessera.app.StateHash;
 
 /**
  * The hash arithmetic that {@code docs/hashes.md} defines. The hashes of an object's members are
- * summed, so their order does not matter. The hashes of an array's elements are the coefficients of
- * a polynomial, so their order matters, yet the hashes of two subsequences can be combined in
- * constant time.
+ * summed, so their order does not matter. An array's elements are multiplied as {@link Matrices}.
  */
 final class Hashes {
-  static final long PRIME = (1L << 61) - 1;
-  static final long BASE = 0x13c6ef372fe94f82L;
-
   private static final Hasher128 XXH3 = Hashing.xxh3_128();
 
   private Hashes() {}
@@ -42,23 +37,12 @@ final class Hashes {
     return finish(fields.putLong(utf8.length).put(utf8).putLong(value.high()).putLong(value.low()));
   }
 
-  static StateHash ofContainer(String kind, int count, long high, long low) {
-    return finish(start(kind, 3 * Long.BYTES).putLong(count).putLong(high).putLong(low));
-  }
-
-  static StateHash toCoefficients(StateHash element) {
-    return new StateHash(reduce(element.high()), reduce(element.low()));
-  }
-
-  /** Returns {@code a * b + c} modulo the prime. All three arguments must be below the prime. */
-  static long multiplyAdd(long a, long b, long c) {
-    long low = a * b;
-    return reduce((Math.multiplyHigh(a, b) << 3 | low >>> 61) + (low & PRIME) + c);
-  }
-
-  private static long reduce(long unsigned) {
-    long folded = (unsigned & PRIME) + (unsigned >>> 61);
-    return folded >= PRIME ? folded - PRIME : folded;
+  static StateHash ofContainer(String kind, int count, long... summary) {
+    ByteBuffer fields = start(kind, (1 + summary.length) * Long.BYTES).putLong(count);
+    for (long number : summary) {
+      fields.putLong(number);
+    }
+    return finish(fields);
   }
 
   private static ByteBuffer start(String tag, int moreBytes) {

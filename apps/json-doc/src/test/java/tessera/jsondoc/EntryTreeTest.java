@@ -52,15 +52,44 @@ class EntryTreeTest {
 
   @Test
   void theArithmeticHoldsAtItsEdges() {
-    long[] edges = {0, 1, Hashes.BASE, 1L << 60, Hashes.PRIME - 2, Hashes.PRIME - 1};
+    long[] edges = {0, 1, FormerHash.BASE, 1L << 60, FormerHash.PRIME - 2, FormerHash.PRIME - 1};
     for (long a : edges) {
       for (long b : edges) {
         for (long c : edges) {
-          BigInteger exact = big(a).multiply(big(b)).add(big(c)).mod(big(Hashes.PRIME));
-          assertThat(Hashes.multiplyAdd(a, b, c)).isEqualTo(exact.longValueExact());
+          BigInteger exact = big(a).multiply(big(b)).add(big(c)).mod(big(FormerHash.PRIME));
+          assertThat(FormerHash.multiplyAdd(a, b, c)).isEqualTo(exact.longValueExact());
         }
       }
     }
+  }
+
+  @Test
+  void matricesAreMultipliedExactly() {
+    BigInteger prime = BigInteger.TWO.pow(127).subtract(BigInteger.ONE);
+    long[] edges = {0, 1, 2, -1, -2, -3, Long.MAX_VALUE, Long.MIN_VALUE, 1L << 62};
+    var random = new Random(1);
+    for (int run = 0; run < 100_000; run++) {
+      var factors = new long[2][8];
+      for (long[] matrix : factors) {
+        for (int at = 0; at < 8; at++) {
+          long half =
+              random.nextInt(8) == 0 ? random.nextLong() : edges[random.nextInt(edges.length)];
+          matrix[at] = at % 2 == 0 ? half & Long.MAX_VALUE : half;
+        }
+      }
+      long[] product = Matrices.multiply(factors[0], factors[1]);
+      int row = 2 * random.nextInt(2);
+      int column = random.nextInt(2);
+      BigInteger first = cell(factors[0], row).multiply(cell(factors[1], column));
+      BigInteger second = cell(factors[0], row + 1).multiply(cell(factors[1], column + 2));
+      assertThat(cell(product, row + column)).isEqualTo(first.add(second).mod(prime));
+    }
+  }
+
+  private static BigInteger cell(long[] matrix, int index) {
+    return big(matrix[2 * index])
+        .shiftLeft(64)
+        .add(new BigInteger(Long.toUnsignedString(matrix[2 * index + 1])));
   }
 
   private static BigInteger big(long number) {

@@ -22,7 +22,12 @@ import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.backup.Restore;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.ServerId;
+import tessera.board.machine.AppRegistry;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardStateMachine;
 import tessera.guard.GuardedApp;
 import tessera.jsondoc.JsonApp;
 
@@ -66,6 +71,25 @@ class BackupFileTest {
   }
 
   @Test
+  void aBackupAndACheckpointOfDiskFormat8HaveTheFormerHashOfAnArray(@TempDir Path dir)
+      throws IOException {
+    var app = new JsonApp();
+    byte[] array = "[1,2]".getBytes(UTF_8);
+    var former = new StateHash(0x8dea7660bd079cd6L, 0x26a158acdd180e40L);
+    byte[] checkpoint = new Encoder().string("doc").string("json").bytes(array).number(7).toBytes();
+
+    try (BackupFile file = BackupFile.open(write(dir, app, array, former))) {
+      BackupArchive archive = file.archive(List.of(app));
+      assertThat(archive.imageOf(archive.manifest().boards().get(0)).hash())
+          .isEqualTo(app.create(array).hash())
+          .isNotEqualTo(former);
+    }
+    assertThat(
+            BoardStateMachine.digestOf(new Decoder(checkpoint), 8, new AppRegistry(List.of(app))))
+        .isEqualTo(BoardContent.digest(7, former));
+  }
+
+  @Test
   void aBackupThatFailsLeavesTheLastOne(@TempDir Path dir) throws IOException {
     Path path = write(dir, HASH);
     byte[] before = Files.readAllBytes(path);
@@ -106,8 +130,12 @@ class BackupFileTest {
   }
 
   private static Path write(Path dir, StateHash hash) throws IOException {
-    byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of()));
-    var spec = new BoardSpec("doc", APP.name(), 3, "", List.of(), "");
+    return write(dir, APP, STATE, hash);
+  }
+
+  private static Path write(Path dir, App app, byte[] state, StateHash hash) throws IOException {
+    byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot("doc", 7, hash, 1, state, List.of()));
+    var spec = new BoardSpec("doc", app.name(), 3, "", List.of(), "");
     Path path = dir.resolve("backup");
     try (var writer = new BackupWriter(path)) {
       var entry =

@@ -1,0 +1,19 @@
+package tessera.app;
+
+/**
+ * A built-in state whose hash was another up to disk format 8. Checkpoints, logs and backups of
+ * that time carry the former hash, and must not be taken for corrupt.
+ */
+public interface Format8Hash {
+  /** Returns the former hash. It may take as long as {@link State#toJson}. */
+  StateHash hashInFormat8();
+
+  static StateHash of(State state) {
+    return state instanceof Format8Hash former ? former.hashInFormat8() : state.hash();
+  }
+
+  /** Returns whether the state has a hash that was stored in an unknown format. */
+  static boolean matches(State state, StateHash stored) {
+    return state.hash().equals(stored) || of(state).equals(stored);
+  }
+}
