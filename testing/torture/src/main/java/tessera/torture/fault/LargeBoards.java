@@ -59,7 +59,9 @@ final class LargeBoards {
   void requireKept() throws InterruptedException {
     for (var board : seqs.entrySet()) {
       String path = "/v1/boards/%s?atLeast=%d".formatted(board.getKey(), board.getValue());
-      side.require("a read of " + path, () -> side.client.get("s1", path));
+      if (!side.require("a read of " + path, () -> side.client.get("s1", path))) {
+        return;
+      }
     }
   }
 
@@ -76,10 +78,12 @@ final class LargeBoards {
   void deleteAll() throws InterruptedException {
     delete(names);
     for (String board : names) {
-      side.require(
+      if (!side.require(
           "the deletion of " + board,
           () -> delete(board).join(),
-          answer -> answer.is("ok") || answer.http() == 404);
+          answer -> answer.is("ok") || answer.http() == 404)) {
+        return;
+      }
     }
   }
 }
