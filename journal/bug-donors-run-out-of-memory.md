@@ -34,5 +34,7 @@ make a third wait for its own, or use another donor. A receiver also holds each 
 ## The attempt to break it
 
 The queue, the reminders and the cancellations were read for a ticket that is never closed and for a wait in a circle. None was found.
-`SlowTransferTest` failed on seed 10, where a donor held 8,369 bytes against the test's 8,192. The test adds the entries of new views to the responses, and the two have separate budgets.
-A replacement that held each to the old figure was turned down in review, because it allowed twice as much in sum. The test therefore keeps its limit, and that seed is unresolved.
+
+`SlowTransferTest` failed on some seeds, where a donor held about 8,400 bytes against the test's 8,192. Some 4,600 were two responses to one receiver, and the rest the entries of new views and of hash comparisons.
+The receiver had a snapshot in a slot for large ones, and beside it the one ordinary response that it may always have. Now a snapshot that is within the limit counts as that one response while memory is short (`DonationQueue`).
+It can then hold up its receiver's other groups, for as long as 10 MiB take. The test keeps its limit.

@@ -4,10 +4,12 @@
 
 A lagging member returned just as its boards' sequencer died. At a round trip of 100 ms with 5% loss, none of 150 boards worked three minutes later.
 A wiped server behind a link of 4 Mbit/s received four times the size of its boards, and joined 9 of 64.
+With one member down, a board stayed unavailable while the link between the others broke more often than a snapshot took.
 
 ## Cause
 
 A response had 5 s. All responses share the donor's disk and the link, so once they took longer together, every one was late, was dropped, and was asked for again.
+A transfer also ended with its membership phase, and the next began at the first byte.
 
 ## Fix
 
@@ -16,20 +18,20 @@ this one is suspected, or has sent nothing for any group during a wait that doub
 
 A suspicion threw a snapshot away as well, at both ends. After two attempts have ended so, the next ones go on until a server is gone.
 
+An attempt keeps the progress of the last, whatever ended that:
+
+- The receiver keeps the chunks that it has (`PartialSnapshot`), and names them by their number and checksum. A donor whose snapshot begins with the same bytes skips them.
+  It offers such a receiver its last checkpoint, which changes less often than its state, and the receiver goes back to the donor that was sending.
+- A response that arrives after its transfer has ended is used if it extends the snapshot or the log. One entry may take longer than the link ever works.
+- A fetch names the end of the receiver's log, so entries that are not safe yet are not sent again.
+
 ## Test
 
-`ManyFlushesAtOnceTest`, and the last two tests of `SlowTransferTest`.
+`ManyFlushesAtOnceTest`, and the last six tests of `SlowTransferTest`.
 
 ## Cost
 
 A receiver stays with a slow donor for as long as that sends anything, even if another would be faster. After two suspicions, a donor that has really crashed
-is left only when the wait for it ends, or after 15 s.
+is left only when the wait for it ends, or after 15 s. A receiver that is cut off keeps the parts of its snapshots in memory. A fetch and a chunk have more fields.
 
-## What is left
-
-A change of a replica's membership phase still ends its transfer, and a snapshot then starts again from its first byte. So a flush whose only donor is suspected
-more often than its snapshot takes does not end until the link improves.
-
-## The attempt to break it
-
-What is left above is real. `SlowTransferTest.aFlushGetsItsSnapshotThoughItsOnlyDonorIsCutOffMoreOftenThanItTakes` shows it, and is expected to fail. A fix needs snapshots that can be resumed in a later view change, and was not tried.
+A snapshot still begins again if the receiver restarts, or if the donor has taken a new checkpoint. A board that logs enough for that is working without the receiver.

@@ -18,7 +18,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.group.api.GroupSettings;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
@@ -136,9 +135,6 @@ class SlowTransferTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each new attempt at a view change begins its snapshot again",
-      withExceptions = AssertionError.class)
   void aFlushGetsItsSnapshotThoughItsOnlyDonorIsCutOffMoreOftenThanItTakes() {
     begin(THREE.withSmallSettings());
     network.partition(List.of(F));
@@ -158,6 +154,72 @@ class SlowTransferTest extends GroupScenario {
     }
 
     assertThat(board.on(F).seq()).isEqualTo(board.seq());
+  }
+
+  @Test
+  void aFlushGetsAnEntryThatTakesLongerThanItsLinkEverWorks() {
+    begin(THREE);
+    confirmVia(D, book("c", "B1", 0, 5));
+    network.partition(List.of(F));
+    fleet.runFor(ofSeconds(2));
+    confirmVia(D, notes(60));
+    fleet.runFor(AGES);
+    fleet.crash(D);
+
+    breakLinkToFUntil(() -> board.on(F).seq() == board.seq());
+  }
+
+  @Test
+  void aFlushDoesNotFetchAgainTheEntriesThatAreNotSafeYet() {
+    begin(THREE);
+    confirmVia(D, book("c", "B1", 0, 5));
+    network.partition(List.of(F));
+    fleet.runFor(ofSeconds(2));
+    fleet.server(D).stallDisk(true);
+    for (int edit = 0; edit < 12; edit++) {
+      fleet.planner("omar").via(D).withAttempts(1).submit(board, notes(5));
+    }
+    fleet.runFor(ofMillis(100));
+    fleet.crash(D);
+
+    breakLinkToFUntil(() -> board.on(F).seq() == 13);
+  }
+
+  @Test
+  void aSnapshotOfABoardThatKeepsChangingArrivesThoughItsReceiverKeepsVanishing() {
+    begin(THREE.withSmallSettings());
+    network.partition(List.of(F));
+    for (int i = 0; i < 50; i++) {
+      confirmVia(D, book("c" + i, "B1", 10L * i, 10L * i + 5), annotate("c" + i, 4_000));
+    }
+
+    for (int i = 0; i < 12 && count(F, SNAPSHOTS_INSTALLED) == 0; i++) {
+      network.partition(List.of(F));
+      confirmVia(D);
+      fleet.runFor(ofSeconds(20));
+      network.heal();
+      network.narrow(F, 20_000);
+      fleet.runFor(ofSeconds(5));
+    }
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
+    recover();
+  }
+
+  private static String[] notes(int count) {
+    return IntStream.range(0, count).mapToObj(i -> annotate("c", 4_000)).toArray(String[]::new);
+  }
+
+  /** The link carries at most 100 KB between two breaks. */
+  private void breakLinkToFUntil(BooleanSupplier isDone) {
+    for (int i = 0; i < 20 && !isDone.getAsBoolean(); i++) {
+      network.heal();
+      network.narrow(F, 20_000);
+      fleet.runFor(ofSeconds(5));
+      network.partition(List.of(F));
+      fleet.runFor(ofSeconds(2));
+    }
+    assertThat(isDone.getAsBoolean()).isTrue();
   }
 
   private void leaveFBehindIn(int count) {

@@ -74,12 +74,15 @@ public sealed interface GroupMessage
               in.number(),
               in.choice(StateTransferMessage.Fetch.Need.values()),
               in.int31(),
-              in.flag());
+              in.flag(),
+              Viewstamp.read(in),
+              StateTransferMessage.Mark.read(in));
       case StateTransferMessage.Tail.TAG ->
           new StateTransferMessage.Tail(
               in.number(), in.list(LogEntry::read), in.number(), in.flag());
       case StateTransferMessage.Chunk.TAG ->
-          new StateTransferMessage.Chunk(in.number(), in.bytes(), in.flag());
+          new StateTransferMessage.Chunk(
+              in.number(), StateTransferMessage.Mark.read(in), in.bytes(), in.flag());
       case StateTransferMessage.Unavailable.TAG ->
           new StateTransferMessage.Unavailable(in.number(), Viewstamp.read(in));
       case StateTransferMessage.Reminder.TAG -> new StateTransferMessage.Reminder(in.number());

@@ -1,6 +1,9 @@
 package tessera.group.message;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
+import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
@@ -13,6 +16,26 @@ public sealed interface StateTransferMessage extends GroupMessage {
     return 0;
   }
 
+  /** Identifies the beginning of a snapshot, by the number of its chunks and their checksum. */
+  record Mark(int chunks, long checksum) {
+    public static final Mark START = new Mark(0, 0);
+
+    static Mark read(Decoder in) {
+      return new Mark(in.int31(), in.number());
+    }
+
+    void write(Encoder out) {
+      out.number(chunks).number(checksum);
+    }
+
+    public Mark after(byte[] chunk) {
+      var crc = new CRC32C();
+      crc.update(ByteBuffer.allocate(Long.BYTES).putLong(checksum).array());
+      crc.update(chunk);
+      return new Mark(chunks + 1, crc.getValue());
+    }
+  }
+
   /**
    * Requests the entries after a position, or a snapshot that covers them.
    *
@@ -20,8 +43,18 @@ public sealed interface StateTransferMessage extends GroupMessage {
    *     #DELIVERED}
    * @param batches the maximum size of the response's entries, in batches
    * @param isPersistent whether both ends go on while they suspect each other, until one is gone
+   * @param logged the end of the requester's log. A view's entries follow it, if the donor has it
+   * @param kept what the requester has of a snapshot, from an attempt that was interrupted
    */
-  record Fetch(long id, long after, long view, Need need, int batches, boolean isPersistent)
+  record Fetch(
+      long id,
+      long after,
+      long view,
+      Need need,
+      int batches,
+      boolean isPersistent,
+      Viewstamp logged,
+      Mark kept)
       implements StateTransferMessage {
     /** The kind of response that the requester can use. */
     public enum Need {
@@ -48,7 +81,8 @@ public sealed interface StateTransferMessage extends GroupMessage {
     @Override
     public void write(Encoder out) {
       out.number(TAG).number(id).number(after).number(view).choice(need).number(batches);
-      out.flag(isPersistent);
+      logged.write(out.flag(isPersistent));
+      kept.write(out);
     }
   }
 
@@ -92,7 +126,7 @@ public sealed interface StateTransferMessage extends GroupMessage {
   }
 
   /** The next piece of a snapshot. */
-  record Chunk(long id, byte[] bytes, boolean more) implements StateTransferMessage {
+  record Chunk(long id, Mark start, byte[] bytes, boolean more) implements StateTransferMessage {
     static final int TAG = 12;
 
     @Override
@@ -102,7 +136,8 @@ public sealed interface StateTransferMessage extends GroupMessage {
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(id).bytes(bytes).flag(more);
+      start.write(out.number(TAG).number(id));
+      out.bytes(bytes).flag(more);
     }
   }
 

@@ -27,6 +27,7 @@ public final class DonationQueue {
   /** Each receiver may have one large snapshot, so one slow receiver leaves a slot for the rest. */
   private static final int LARGE_SLOTS = 2;
 
+  private final MemoryBudget memory;
   private final long limit;
   private final long share;
   private final int turnsPerRun;
@@ -36,7 +37,8 @@ public final class DonationQueue {
   private int largeSlotsTaken;
   private boolean mayHaveTurns;
 
-  public DonationQueue(long limit, int turnsPerRun) {
+  public DonationQueue(long limit, int turnsPerRun, MemoryBudget memory) {
+    this.memory = memory;
     this.limit = limit;
     this.share = limit / SHARES;
     this.turnsPerRun = turnsPerRun;
@@ -191,7 +193,14 @@ public final class DonationQueue {
         return next;
       }
       boolean hasRoom = bytes == 0 || (bytes < share && ordinaryBytes < limit);
-      return hasRoom && !ordinary.isEmpty() ? ordinary.take() : null;
+      return hasRoom && !ordinary.isEmpty() && !awaitsLarge() ? ordinary.take() : null;
+    }
+
+    /** While memory is short, a large snapshot within the limit is the receiver's one response. */
+    boolean awaitsLarge() {
+      return sendingLarge != null
+          && sendingLarge.bytes <= limit
+          && DonationQueue.this.bytes() + memory.used() >= limit;
     }
 
     boolean isLargeDue() {

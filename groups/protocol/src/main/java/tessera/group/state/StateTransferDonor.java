@@ -10,6 +10,7 @@ import tessera.group.message.LogEntry;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.StateTransferMessage.Fetch;
 import tessera.group.message.StateTransferMessage.Fetch.Need;
+import tessera.group.message.StateTransferMessage.Mark;
 import tessera.group.peer.GroupPeer;
 import tessera.group.schedule.DonationQueue;
 import tessera.group.schedule.GroupResources;
@@ -20,6 +21,9 @@ import tessera.group.store.GroupLog;
  * The sending side of state transfer. It answers a fetch with log entries where it can, and
  * otherwise with a snapshot in chunks. Each fetch first waits for memory in the server's {@link
  * DonationQueue}, and is judged only then, as if the network had delayed it.
+ *
+ * <p>A receiver that was interrupted is not sent again what it has kept. It gets the last
+ * checkpoint if that will do, because the current state may change before every attempt.
  */
 public final class StateTransferDonor {
   /** Scattered entries are read together with what lies between them, so fewer are sent at once. */
@@ -48,11 +52,6 @@ public final class StateTransferDonor {
     }
   }
 
-  private boolean prefersSnapshot(long after) {
-    return groupLog.deliveredPosition() - after > settings.longestTail()
-        && checkpointer.reaches(after + 1);
-  }
-
   /** The response to one fetch, from its wait in the queue until the link has taken all of it. */
   private final class Response implements GroupPeer.Donation {
     private final GroupPeer peer;
@@ -60,6 +59,9 @@ public final class StateTransferDonor {
     private final DonationQueue.Ticket ticket;
     private @Nullable StateTransferMessage message;
     private @Nullable ByteSource snapshot;
+    private Mark sent = Mark.START;
+    private boolean hasOtherSnapshot;
+    private boolean isLastUnreadable;
     private boolean isReading;
     private boolean isSent;
     private boolean isClosed;
@@ -92,7 +94,8 @@ public final class StateTransferDonor {
       if (snapshot != null) {
         byte[] piece = snapshot.read(settings.batchBytes());
         snapshot = snapshot.remaining() == 0 ? null : snapshot;
-        next = new StateTransferMessage.Chunk(id(), piece, snapshot != null);
+        next = new StateTransferMessage.Chunk(id(), sent, piece, snapshot != null);
+        sent = sent.after(piece);
       }
       isSent = next != null && snapshot == null;
       return next;
@@ -121,15 +124,27 @@ public final class StateTransferDonor {
         refuse();
       } else if (fetch.need() == Need.SNAPSHOT
           || !groupLog.keeps(fetch.after() + 1)
-          || (fetch.need() == Need.ANYTHING && prefersSnapshot(fetch.after()))) {
+          || (fetch.need() == Need.ANYTHING && prefersSnapshot())) {
         prepareSnapshot();
       } else {
         prepareTail();
       }
     }
 
+    private boolean prefersSnapshot() {
+      return wasInterrupted()
+          ? checkpointer.lastPosition() - fetch.after() > settings.longestTail()
+          : groupLog.deliveredPosition() - fetch.after() > settings.longestTail()
+              && checkpointer.reaches(fetch.after() + 1);
+    }
+
+    private boolean wasInterrupted() {
+      return !fetch.kept().equals(Mark.START);
+    }
+
     private void prepareTail() {
-      long from = fetch.after() + 1;
+      boolean continuesLog = fetch.view() != Fetch.DELIVERED && groupLog.holds(fetch.logged());
+      long from = Math.max(fetch.after(), continuesLog ? fetch.logged().position() : 0) + 1;
       long delivered = groupLog.deliveredPosition();
       long through = fetch.view() == Fetch.DELIVERED ? delivered : groupLog.last();
       int maxBytes = settings.batchBytes() * Math.min(fetch.batches(), Fetch.MAX_BATCHES);
@@ -140,11 +155,14 @@ public final class StateTransferDonor {
       }
       ticket.hold(readBytes);
       groupLog.read(
-          from, through, maxBytes, afterRead(entries -> onEntries(entries, through, delivered)));
+          from,
+          through,
+          maxBytes,
+          afterRead(entries -> onEntries(entries, from, through, delivered)));
     }
 
-    private void onEntries(List<LogEntry> entries, long through, long delivered) {
-      boolean more = fetch.after() + entries.size() < through;
+    private void onEntries(List<LogEntry> entries, long from, long through, long delivered) {
+      boolean more = from + entries.size() <= through;
       if (entries.isEmpty() && more) {
         prepareSnapshot();
       } else {
@@ -155,8 +173,24 @@ public final class StateTransferDonor {
     private void prepareSnapshot() {
       long position = fetch.need() == Need.SNAPSHOT ? fetch.after() : fetch.after() + 1;
       // The size of the last checkpoint usually saves building a snapshot that must then wait.
-      if (!checkpointer.reaches(position) || tryHold(checkpointer.lastBytes())) {
+      if (checkpointer.reaches(position) && !tryHold(checkpointer.lastBytes())) {
+        return;
+      }
+      if (wasInterrupted()
+          && checkpointer.lastPosition() >= Math.max(position, 1)
+          && !isLastUnreadable) {
+        checkpointer.giveLast(afterRead(this::onLastCheckpoint));
+      } else {
         checkpointer.give(position, afterRead(this::onSnapshot));
+      }
+    }
+
+    private void onLastCheckpoint(Optional<ByteSource> given) {
+      if (given.isPresent()) {
+        onSnapshot(given);
+      } else {
+        isLastUnreadable = true;
+        prepareSnapshot();
       }
     }
 
@@ -164,9 +198,24 @@ public final class StateTransferDonor {
       if (given.isEmpty()) {
         refuse();
       } else if (tryHold(given.get().remaining())) {
-        snapshot = given.get();
-        peer.wake();
+        if (hasOtherSnapshot || skipKept(given.get())) {
+          snapshot = given.get();
+          peer.wake();
+        } else {
+          hasOtherSnapshot = true;
+          prepareSnapshot();
+        }
       }
+    }
+
+    /** Reads past what the receiver has kept, and returns whether that is of this snapshot. */
+    private boolean skipKept(ByteSource source) {
+      Mark skipped = Mark.START;
+      while (skipped.chunks() < fetch.kept().chunks() && source.remaining() > 0) {
+        skipped = skipped.after(source.read(settings.batchBytes()));
+      }
+      sent = skipped.equals(fetch.kept()) ? skipped : Mark.START;
+      return sent.equals(fetch.kept());
     }
 
     private boolean tryHold(long snapshotBytes) {

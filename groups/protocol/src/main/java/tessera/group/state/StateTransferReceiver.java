@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.base.Invariants.invariant;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +28,8 @@ import tessera.group.store.HardState;
  * other groups, and asking again would only add to their load. The receiver reminds the donor
  * instead, which exposes a fetch that was dropped. It tries another donor only if this one has sent
  * nothing for any group, and waits twice as long each time.
+ *
+ * <p>A transfer ends with its membership phase, but the next one goes on from what has arrived.
  */
 public final class StateTransferReceiver {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
@@ -55,8 +55,10 @@ public final class StateTransferReceiver {
   private final GroupResources resources;
   private final StepTrigger trigger;
   private final Runnable resume;
+  private final PartialSnapshot partial = new PartialSnapshot();
   private @Nullable Transfer transfer;
   private long lastId;
+  private long completedId;
   private int failures;
   private int timeouts;
   private int lostDonors;
@@ -72,6 +74,7 @@ public final class StateTransferReceiver {
       GroupResources resources,
       StepTrigger trigger) {
     this.lastId = lastId;
+    this.completedId = lastId;
     this.groupLog = groupLog;
     this.hardState = hardState;
     this.delivery = delivery;
@@ -126,7 +129,9 @@ public final class StateTransferReceiver {
   public void catchUp(List<GroupPeer> donors) {
     if (!resources.log().hasRoom()) {
       resources.log().afterRoom(resume);
-    } else if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
+    } else if (!donors.isEmpty()
+        && !partial.awaitsDonor(donors, trigger)
+        && resources.catchUps().tryAcquire(trigger)) {
       begin(donors, StateTransferMessage.Fetch.DELIVERED, delivery.needsSnapshot()).hasPermit =
           true;
     }
@@ -161,17 +166,22 @@ public final class StateTransferReceiver {
         || answer.id() != lastId
         || !donor.equals(current.donor)) {
       resources.counters().staleMessages.increment();
+      if (answer.weight() > 0 && answer.id() > completedId && resources.log().hasRoom()) {
+        salvage(donor, answer);
+      }
       return;
     }
-    if (answer.weight() > 0 && !hasDiskRoomFor(current, answer)) {
+    // A last chunk is empty if all of its snapshot was kept.
+    boolean isLogged = answer.weight() > 0 || answer instanceof StateTransferMessage.Chunk;
+    if (isLogged && !hasDiskRoomFor(current, answer)) {
       current.awaitsAnswer = false;
       current.awaitsRoom = true;
-      current.chunks.clear();
+      partial.clear();
       donor.cancel(lastId);
       resources.log().afterRoom(resume);
       return;
     }
-    if (answer.weight() > 0 && current.chunks.isEmpty() && !resources.memory().mayLogFetched()) {
+    if (answer.weight() > 0 && !current.hasChunks && !resources.memory().mayLogFetched()) {
       // Thousands of groups may have asked at once, and the link is faster than the disk.
       current.awaitsAnswer = false;
       donor.cancel(lastId);
@@ -181,12 +191,15 @@ public final class StateTransferReceiver {
     current.awaitsAnswer = answer instanceof StateTransferMessage.Chunk chunk && chunk.more();
     current.bytes += answer.weight();
     if (answer instanceof StateTransferMessage.Tail tail) {
+      partial.clear();
       onTail(current, tail);
       countUntilSynced(tail.weight());
     } else if (answer instanceof StateTransferMessage.Chunk chunk) {
-      current.chunks.add(chunk.bytes());
-      if (!chunk.more()) {
-        GroupSnapshot snapshot = GroupSnapshot.fromBytes(current.takeChunks());
+      current.hasChunks = chunk.more();
+      if (!partial.put(chunk, donor)) {
+        fail();
+      } else if (!chunk.more()) {
+        GroupSnapshot snapshot = GroupSnapshot.fromBytes(partial.take());
         onSnapshot(current, snapshot);
         countUntilSynced(snapshot.state().length);
       }
@@ -200,14 +213,34 @@ public final class StateTransferReceiver {
   }
 
   /**
+   * Keeps what it can of a response that outlasted its transfer, as each one may on a slow link.
+   * That only ever adds to the snapshot or to the log, and adds no view beyond the promise.
+   */
+  private void salvage(GroupPeer donor, StateTransferMessage answer) {
+    if (answer instanceof StateTransferMessage.Chunk chunk && chunk.start().equals(partial.end())) {
+      partial.put(chunk, donor);
+    } else if (answer instanceof StateTransferMessage.Tail tail
+        && transfer != null
+        && resources.memory().mayLogFetched()) {
+      for (LogEntry entry : tail.entries()) {
+        if (entry.position() == groupLog.last() + 1
+            && entry.viewNumber() <= hardState.promise()
+            && accept(entry, tail.delivered())) {
+          countUntilSynced(entry.weight());
+        }
+      }
+    }
+  }
+
+  /**
    * The disk may have filled since the transfer began. Only a transfer that the group is waiting
    * for may use the reserve, and none may write more than the log has segments for.
    */
   private boolean hasDiskRoomFor(Transfer current, StateTransferMessage answer) {
-    if (current.hasPermit && current.chunks.isEmpty() && !resources.log().hasRoom()) {
+    if (current.hasPermit && !current.hasChunks && !resources.log().hasRoom()) {
       return false;
     }
-    current.answerBytes = current.bytes - current.bytesBeforeAnswer + answer.weight();
+    current.answerBytes = partial.bytes() + answer.weight();
     if (answer instanceof StateTransferMessage.Chunk chunk && chunk.more()) {
       // The segments are created meanwhile, so that the snapshot need not be fetched twice.
       resources.log().reserve(current.answerBytes + current.answerBytes / 2);
@@ -225,6 +258,7 @@ public final class StateTransferReceiver {
       lostDonors++;
       fail();
     } else if (memoryWait.isWaiting()) {
+      partial.clear();
       end(); // Entries that cannot be delivered would only take the other groups' memory.
     } else if (current.awaitsRoom) {
       if (resources.log().hasRoom() && resources.log().reserve(current.answerBytes)) {
@@ -252,7 +286,8 @@ public final class StateTransferReceiver {
     invariant(transfer == null, "a replica makes one transfer at a time");
     List<GroupPeer> fast = donors.stream().filter(donor -> !donor.isSlow()).toList();
     List<GroupPeer> choice = fast.isEmpty() ? donors : fast;
-    var begun = new Transfer(choice.get(Math.floorMod(failures, choice.size())), view);
+    GroupPeer next = choice.get(Math.floorMod(failures, choice.size()));
+    var begun = new Transfer(partial.donorAmong(donors).orElse(next), view);
     int doublings = timeouts + (choice.size() == 1 ? ONLY_DONOR_DOUBLINGS : 0);
     begun.patienceNanos = PATIENCE_NANOS << Math.min(doublings, MAX_DOUBLINGS);
     begun.isPersistent = lostDonors >= MAX_LOST_DONORS;
@@ -268,7 +303,7 @@ public final class StateTransferReceiver {
   private void request(Transfer current, long after, boolean needsSnapshot) {
     current.awaitsAnswer = true;
     current.after = after;
-    current.bytesBeforeAnswer = current.bytes;
+    current.hasChunks = false;
     current.needsSnapshot = needsSnapshot;
     current.reminderNanos = trigger.nowNanos() + PATIENCE_NANOS;
     current.askedNanos = trigger.nowNanos();
@@ -276,7 +311,14 @@ public final class StateTransferReceiver {
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
     current.donor.request(
         new StateTransferMessage.Fetch(
-            ++lastId, after, current.view, need, current.batches, current.isPersistent));
+            ++lastId,
+            after,
+            current.view,
+            need,
+            current.batches,
+            current.isPersistent,
+            groupLog.logged().end(),
+            partial.end()));
     trigger.wake();
   }
 
@@ -343,6 +385,8 @@ public final class StateTransferReceiver {
 
   private void complete(Transfer current) {
     end();
+    partial.clear();
+    completedId = lastId;
     timeouts = 0;
     lostDonors = 0;
     caughtUpView = current.donorView;
@@ -395,6 +439,9 @@ public final class StateTransferReceiver {
   }
 
   private void fail() {
+    if (transfer != null && !transfer.hasChunks && !transfer.hasLostDonor()) {
+      partial.forgetDonor();
+    }
     end();
     failures++;
     retryAtNanos = trigger.nowNanos() + RETRY_DELAY_NANOS;
@@ -416,10 +463,8 @@ public final class StateTransferReceiver {
     final long view;
     final long donorView;
     final @Nullable Member incarnation;
-    final List<byte[]> chunks = new ArrayList<>();
     long askedNanos;
     long bytes;
-    long bytesBeforeAnswer;
     long answerBytes;
     long after;
     long patienceNanos;
@@ -428,6 +473,7 @@ public final class StateTransferReceiver {
     boolean needsSnapshot;
     boolean awaitsAnswer;
     boolean awaitsRoom;
+    boolean hasChunks;
     boolean hasHadSnapshot;
     boolean hasPermit;
     boolean isPersistent;
@@ -442,13 +488,6 @@ public final class StateTransferReceiver {
     boolean hasLostDonor() {
       return (isPersistent ? donor.isGone() : donor.isSuspected())
           || !Objects.equals(donor.incarnation(), incarnation);
-    }
-
-    byte[] takeChunks() {
-      var whole = ByteBuffer.allocate(chunks.stream().mapToInt(chunk -> chunk.length).sum());
-      chunks.forEach(whole::put);
-      chunks.clear();
-      return whole.array();
     }
   }
 }

@@ -75,12 +75,20 @@ final class GroupMessageTest {
           new OrderingMessage.ReadIndexDelegation(9, 6),
           new OrderingMessage.ReadIndexGrant(9, 6, 305),
           new StateTransferMessage.Fetch(
-              3, 200, 9, StateTransferMessage.Fetch.Need.ENTRIES, 4, true),
+              3,
+              200,
+              9,
+              StateTransferMessage.Fetch.Need.ENTRIES,
+              4,
+              true,
+              new Viewstamp(8, 210),
+              new StateTransferMessage.Mark(2, 77)),
           new StateTransferMessage.Tail(
               3, List.of(START, new LogEntry.Message(301, 9, 1, MULTICAST)), 299, true),
           new StateTransferMessage.Reminder(3),
           new StateTransferMessage.Cancel(3),
-          new StateTransferMessage.Chunk(3, new byte[] {4}, false),
+          new StateTransferMessage.Chunk(
+              3, new StateTransferMessage.Mark(2, 77), new byte[] {4}, false),
           new StateTransferMessage.Unavailable(3, new Viewstamp(9, 299)));
 
   @Test

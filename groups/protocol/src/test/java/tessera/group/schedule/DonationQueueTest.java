@@ -13,7 +13,8 @@ class DonationQueueTest {
   private static final int SMALL = 100;
   private static final int LARGE = 50_000;
 
-  private final DonationQueue queue = new DonationQueue(LIMIT, Integer.MAX_VALUE);
+  private final MemoryBudget memory = new MemoryBudget(2 * LIMIT);
+  private final DonationQueue queue = new DonationQueue(LIMIT, Integer.MAX_VALUE, memory);
   private final List<Fetch> begun = new ArrayList<>();
 
   @Test
@@ -43,6 +44,20 @@ class DonationQueueTest {
     queue.run();
 
     assertThat(begun).endsWith(second);
+  }
+
+  @Test
+  void whileMemoryIsShortAReceiverGetsNoResponseBesideASnapshotWithinTheLimit() {
+    memory.add(LIMIT / 2);
+    var snapshot = new Fetch("slow", LIMIT / 2);
+    var small = new Fetch("slow", SMALL);
+    queue.run();
+    assertThat(begun).containsExactly(snapshot);
+
+    snapshot.ticket.close();
+    queue.run();
+
+    assertThat(begun).endsWith(small);
   }
 
   @Test
