@@ -1,21 +1,23 @@
-# A server whose keepers are out of reach waits 8 to 16 s (open)
+# A server whose keepers are out of reach waited 8 to 16 s
 
 ## How it showed
 
-In a fleet of over 64 servers, a server that reaches none of its keepers cannot join, make a board or find a new one for that long.
+In a fleet of over 64 servers, a server that reached none of its keepers could not join, make a board or find a new one for that long.
 
 ## Cause
 
-`LastResortDelay` makes it wait before it turns to the seeds, because a whole fleet that did so at once would swamp them.
+`LastResortDelay` made it wait before it turned to the seeds, because a whole fleet that did so at once would swamp them.
 
 ## Fix
 
-None yet, and none was tried.
+A server cannot tell whether it is alone with its trouble, but a seed can. Once all its keepers have failed, the server asks one seed, once, whether it may skip the delay. A seed allows that once in 4 s (`JoinAdmission`).
+The server then uses the seeds for 10 s before it tries its keepers again.
 
 ## Test
 
-`ExcerptTest.aServerWhoseKeepersAreOutOfReachIsReadyWithinFiveSeconds` is expected to fail.
+`ExcerptTest.aServerWhoseKeepersAreOutOfReachIsReadyWithinFiveSeconds` and `aServerThatRestartsWithAnExcerptAndReachesNoKeeperIsReadyWithinFiveSeconds`.
+An older test demanded the delay even of a single server. `manyNewServersThatReachNoKeeperTurnToTheSeedsOnlyAfterAWhile` has replaced it.
 
 ## Cost
 
-None.
+One more question to a seed from each server whose keepers all fail. If many servers lose their keepers together, all but a few still wait 8 to 16 s, which is what protects the seeds.

@@ -108,6 +108,12 @@ public sealed interface Command extends Request {
   record Join(ServerId server, Address address, String zone, List<Address> seeds)
       implements Inquiry {}
 
+  /**
+   * Asks a seed whether a server that reaches none of its keepers may go past them at once. It may
+   * if the answer is {@link Answer.Reached}.
+   */
+  record Bypass() implements Inquiry {}
+
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 

@@ -14,6 +14,7 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
+import tessera.routing.RoutingRefusals;
 import tessera.runtime.Clock;
 
 /**
@@ -40,6 +41,9 @@ public final class JoinAdmission {
 
   private static final int KEEPERS_NAMED = 3;
 
+  /** One server in this time may go past its keepers early, however many have lost theirs. */
+  private static final long BYPASS_NANOS = SECONDS.toNanos(4);
+
   private final DirectoryMirror mirror;
   private final SeedList seeds;
   private final AddressDistributor addresses;
@@ -49,6 +53,7 @@ public final class JoinAdmission {
   private final Map<ServerId, Long> newcomers = new HashMap<>();
 
   private long lastSlotNanos;
+  private long nextBypassNanos;
 
   public JoinAdmission(
       DirectoryMirror mirror, SeedList seeds, AddressDistributor addresses, Clock clock) {
@@ -72,6 +77,14 @@ public final class JoinAdmission {
     return isRegistered(join.server()) || admit(join.server())
         ? new Answer.Reached(mirror.seq())
         : comeBack("many servers are joining");
+  }
+
+  public Answer answerBypass() {
+    if (clock.nanos() < nextBypassNanos) {
+      return RoutingRefusals.overloaded("other servers have lost their keepers too");
+    }
+    nextBypassNanos = clock.nanos() + BYPASS_NANOS;
+    return new Answer.Reached(mirror.seq());
   }
 
   private boolean isListed(Command.Join join) {

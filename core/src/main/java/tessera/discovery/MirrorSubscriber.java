@@ -106,7 +106,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     this.addresses = addresses;
     this.joinClient = new JoinClient(self, seeds, router, clock, random, this::onAdmitted);
     this.backoff = new Backoff(RETRY_NANOS, MAX_RETRY_NANOS, random);
-    this.lastResortDelay = new LastResortDelay(random);
+    this.lastResortDelay = new LastResortDelay(seeds, router, clock, random, this::onBypass);
     this.chooser = clock.timer(this::choose);
     this.resyncs =
         metrics.counter("mirror_resyncs_total", "Times the mirror disagreed with the directory");
@@ -250,7 +250,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private List<ServerId> parents() {
-    return tree.parentsOf(self, seeds.ownZone());
+    return lastResortDelay.isBypassing() ? List.of() : tree.parentsOf(self, seeds.ownZone());
+  }
+
+  private void onBypass() {
+    introduced.clear();
+    chooser.setWithin(0);
   }
 
   private void onAdmitted(ServerId seed, Answer answer) {
@@ -258,6 +263,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
       for (Report.Site keeper : keepers.sites()) {
         addresses.learn(keeper);
         introduced.add(excerptFrom(List.of(keeper.server())));
+      }
+      if (lastResortDelay.isBypassing()) {
+        introduced.clear();
       }
       if (introduced.isEmpty() || lastResortDelay.isOver(clock.nanos())) {
         introduced.add(excerptFrom(List.of(seed)));
@@ -392,6 +400,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     }
     if (avoidedUntil.size() == new HashSet<>(sources).size() && !sources.contains(route())) {
       avoidedUntil.clear(); // An excerpt has no last resort, so start over.
+      lastResortDelay.onAllKeepersFailed();
     }
     switchTo(sources.stream().filter(this::isAvailable).findFirst().orElse(route()));
   }
@@ -454,8 +463,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private void avoid(Route source) {
-    introduced.remove(source);
     lastResortDelay.onFailure(clock.nanos());
+    if (introduced.remove(source) && introduced.isEmpty()) {
+      lastResortDelay.onAllKeepersFailed();
+    }
     if (source.group().equals(DirectoryApp.GROUP)) {
       replicaFailures++;
       failuresWithoutProgress++;

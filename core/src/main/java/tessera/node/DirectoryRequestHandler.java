@@ -70,6 +70,8 @@ record DirectoryRequestHandler(
     } else if (!mirror.isWhole() || mirror.seq() == 0) {
       answer.accept(
           RoutingRefusals.catchingUp("the server that was asked lacks the whole directory"));
+    } else if (request instanceof Command.Bypass) {
+      answer.accept(joinAdmission.answerBypass());
     } else if (request instanceof Request.Batch batch) {
       uplink.relay(batch, deadlineNanos, answer);
     } else if (request instanceof Command.Locate locate) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -87,6 +86,18 @@ class ExcerptTest extends FleetScenario {
     assertThat(Stream.of(A, B, C)).allMatch(seed -> fleet.server(seed).metric("excerpts_fed") == 0);
 
     await(() -> fleet.server(G).service().isReady());
+  }
+
+  @Test
+  void aServerThatRestartsWithAnExcerptAndReachesNoKeeperIsReadyWithinFiveSeconds() {
+    beginWithSixKeepers(9);
+    fleet.runFor(Duration.ofSeconds(1));
+    Stream.of(D, E, F).forEach(keeper -> fleet.network().cut(G, keeper));
+
+    fleet.restart(G);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(fleet.server(G).service().isReady()).isTrue();
   }
 
   @Test
@@ -250,9 +261,6 @@ class ExcerptTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server turns to the seeds only after its keepers have failed for 8 to 16 s",
-      withExceptions = AssertionError.class)
   void aServerWhoseKeepersAreOutOfReachIsReadyWithinFiveSeconds() {
     begin(9, 7, 6, G);
     await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
