@@ -76,16 +76,20 @@ class ExcerptTest extends FleetScenario {
   }
 
   @Test
-  void aNewServerThatReachesNoKeeperTurnsToTheSeedsOnlyAfterAWhile() {
-    begin(9, 7, 6, G);
+  void manyNewServersThatReachNoKeeperTurnToTheSeedsOnlyAfterAWhile() {
+    begin(9, 6, 6);
     await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
-    Stream.of(D, E, F).forEach(keeper -> fleet.network().cut(G, keeper));
 
-    fleet.restart(G);
+    var newcomers = Stream.generate(fleet::addServer).limit(20).toList();
+    for (ServerId keeper : List.of(D, E, F)) {
+      newcomers.forEach(server -> fleet.network().cut(server.id(), keeper));
+    }
     fleet.runFor(Duration.ofSeconds(7));
-    assertThat(Stream.of(A, B, C)).allMatch(seed -> fleet.server(seed).metric("excerpts_fed") == 0);
+    // Each of the three seeds makes one exception in 4 s.
+    assertThat(Stream.of(A, B, C).mapToLong(id -> fleet.server(id).metric("excerpts_fed")).sum())
+        .isLessThanOrEqualTo(3 * 2);
 
-    await(() -> fleet.server(G).service().isReady());
+    await(() -> newcomers.stream().allMatch(server -> server.service().isReady()));
   }
 
   @Test
