@@ -89,6 +89,7 @@ class CodecsTest {
             new Request.Batch(List.of(new Request.Barrier("north"))),
             new Request.Referral(new Request.Batch(List.of(new Request.Barrier("north"))), 750),
             new Command.ListSites(),
+            new Command.Bypass(),
             new Command.ListServers(),
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),

@@ -94,14 +94,18 @@ class ExcerptTest extends FleetScenario {
 
   @Test
   void aServerThatRestartsWithAnExcerptAndReachesNoKeeperIsReadyWithinFiveSeconds() {
-    beginWithSixKeepers(9);
+    begin(9, 15, 15); // With fewer, a member of the directory would be among its parents.
+    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    List<ServerId> keepers = List.copyOf(fleet.serverIds().subList(3, 15));
+    var leaf = fleet.addServer();
+    await(() -> leaf.service().isReady());
     fleet.runFor(Duration.ofSeconds(1));
-    Stream.of(D, E, F).forEach(keeper -> fleet.network().cut(G, keeper));
+    keepers.forEach(keeper -> fleet.network().cut(leaf.id(), keeper));
 
-    fleet.restart(G);
+    fleet.restart(leaf.id());
     fleet.runFor(Duration.ofSeconds(5));
 
-    assertThat(fleet.server(G).service().isReady()).isTrue();
+    assertThat(leaf.service().isReady()).isTrue();
   }
 
   @Test
