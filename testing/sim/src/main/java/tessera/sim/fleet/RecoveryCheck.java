@@ -103,7 +103,8 @@ final class RecoveryCheck {
       }
     }
     return fleet.servers().stream()
-        .filter(server -> !server.service().isReady() && !isRemoved(server.id()))
+        .filter(
+            server -> !server.isUp() || (!server.service().isReady() && !isRemoved(server.id())))
         .findFirst()
         .map(server -> server.id() + " is not ready")
         .or(this::unfinishedMoves)
