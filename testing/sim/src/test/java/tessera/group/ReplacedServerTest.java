@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -205,6 +206,32 @@ class ReplacedServerTest extends GroupScenario {
     fleet.runFor(ofSeconds(2));
     first.crash();
     fleet.resume(F);
+
+    recover();
+  }
+
+  @Test
+  void aMemberThatWakesDoesNotAdmitALogThatWasWipedWhileItSlept() {
+    begin(FIVE);
+    fleet.wipe(H);
+    fleet.restart(H);
+    fleet.runUntil(() -> board.isOn(H) && board.on(H).view().number() > 0);
+    network.partition(List.of(E));
+    attemptVia(E); // A client that waits makes E propose sooner.
+    fleet.runFor(ofMillis(20));
+    fleet.pause(E);
+    fleet.wipe(H);
+    fleet.restart(H);
+    fleet.runUntil(() -> board.hasView(D, F, G, H));
+
+    // E finds that its sequencer has restarted, and proposes before it misses the others.
+    fleet.pause(F, G, H);
+    network.repair(D, E);
+    fleet.restart(D);
+    fleet.runFor(ofSeconds(2));
+    fleet.resume(E);
+    fleet.runFor(ofSeconds(2));
+    fleet.wipe(F, G);
 
     recover();
   }

@@ -16,7 +16,9 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.group.message.Admissions;
 import tessera.group.message.LogEntry;
+import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
@@ -91,9 +93,7 @@ final class CoordinatingPhase implements MembershipPhase {
       Member incarnation = peer.incarnation();
       if (incarnation != null) {
         invited.put(peer, incarnation);
-        long promise = peer.memberStatus().promise();
-        hardState.adopt(
-            hardState.admissions().admit(incarnation, peers.voterOf(peer), promise, number));
+        admit(peer, incarnation, servers);
       }
     }
     hardState.promise(number);
@@ -108,6 +108,20 @@ final class CoordinatingPhase implements MembershipPhase {
     this.proposed = hardState.admissions();
     var proposal = new ViewChangeMessage.Propose(number, proposed);
     invited.keySet().forEach(peer -> peer.send(proposal));
+  }
+
+  /**
+   * A new log is not admitted while its promise is below another member's. Its status may then be
+   * from before a later log took its place, of which this replica need not have heard, and which
+   * the admission would discount. If it lives, this proposal raises its promise for the next one.
+   */
+  private void admit(GroupPeer peer, Member incarnation, List<GroupPeer> servers) {
+    QuorumRule.Voter voter = peers.voterOf(peer);
+    long promise = peer.memberStatus().promise();
+    if (voter.trust() != LogTrust.NONE
+        || servers.stream().allMatch(other -> other.memberStatus().promise() <= promise)) {
+      hardState.adopt(hardState.admissions().admit(incarnation, voter, promise, number));
+    }
   }
 
   /**
