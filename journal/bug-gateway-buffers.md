@@ -10,7 +10,7 @@ Encoding an HTTP answer took over three times its size of the heap, none of it c
 
 ## Fix
 
-An answer is encoded once, into an array of the right size. The rest now have these bounds:
+An answer is encoded once, into a direct buffer of the right size. The rest now have these bounds:
 
 | what | bound |
 | --- | --- |
@@ -35,7 +35,7 @@ None.
 
 ## What is left
 
-The reports of an admin's commands are charged only once they are encoded. One answer of any size may pass while the budget has room, so a read of eight full boards needs about 256 MiB of free heap.
+The reports of an admin's commands are charged only once they are encoded.
 
 ## The attempt to break it
 

@@ -10,12 +10,12 @@ Each response is copied to direct memory, and was charged without asking whether
 
 ## Fix
 
-The response to any request that changes nothing is replaced by a refusal if the budget has no room for it. Requests without a token get half of the budget. Sharing one buffer would not have been enough, since TLS makes a copy for each connection. An origin, which a response repeats, is at most 300 characters.
+The response to any request that changes nothing is replaced by a refusal if the budget has no room for it. Requests without a token get half of the budget. Reads with a token were refused at that same half, so that a stranger could shut them out, and now go on up to three quarters. Sharing one buffer would not have been enough, since TLS makes a copy for each connection. An origin, which a response repeats, is at most 300 characters.
 
 ## Test
 
-`GatewayMemoryTest.downloadsAreRefusedWhileTooManyAreUnread`.
+`GatewayMemoryTest.downloadsAreRefusedWhileTooManyAreUnread` and `downloadsWithoutATokenLeaveRoomForReads`.
 
 ## Cost
 
-During such a flood, the page and large reads may get 503 until the stalled readers are closed.
+During such a flood, the page may get 503 until the stalled readers are closed.

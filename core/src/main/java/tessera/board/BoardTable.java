@@ -63,6 +63,14 @@ public final class BoardTable {
     resources.memory().setRecovering(false);
   }
 
+  /**
+   * Returns how much the copies for reads of several boards may take, which is half of the heap
+   * that the boards leave.
+   */
+  public long roomForCopies() {
+    return resources.memory().freeHeapBytes() / 2;
+  }
+
   /** Creates the board for a group replica that has just been opened. */
   public Board open(Group group) {
     var board = new Board(group, resources, this::tellListeners);

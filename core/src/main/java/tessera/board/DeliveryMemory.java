@@ -7,8 +7,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BackupRequest;
 import tessera.api.MultiBoardStep;
+import tessera.app.BadInputException;
 import tessera.app.SizedState;
 import tessera.base.Decoder;
+import tessera.base.MalformedException;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.group.api.EraAware;
@@ -61,7 +63,12 @@ final class DeliveryMemory {
     if (memory.roomBelowCeiling() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining()) {
       return 0;
     }
-    BoardContent content = reader.apply(snapshot);
+    BoardContent content;
+    try {
+      content = reader.apply(snapshot);
+    } catch (BadInputException | MalformedException corrupt) {
+      return 0; // It does not match its digest, and is refused for that.
+    }
     if (content == null || content.state() instanceof EraAware) {
       return 0;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -36,9 +37,20 @@ final class MultiBoardRead {
 
   private static final long SMALL_READ_BYTES = 64 << 10;
 
+  /** How long an answer counts against the heap after it has gone to the gateway. */
+  private static final long ENCODING_NANOS = SECONDS.toNanos(1);
+
   /** Counts the copies that all of a server's reads hold while they wait for their last board. */
   static final class HeldCopies {
+    private final LongSupplier roomBytes;
     private long bytes;
+
+    /** The large answers that the gateway may still be encoding. */
+    private long answeredBytes;
+
+    HeldCopies(LongSupplier roomBytes) {
+      this.roomBytes = roomBytes;
+    }
   }
 
   private final EditId id;
@@ -113,12 +125,25 @@ final class MultiBoardRead {
     held.bytes += copy.stateJson().length;
     if (ownBytes > SMALL_READ_BYTES && held.bytes - ownBytes >= MAX_OTHERS_BYTES) {
       fail(RoutingRefusals.overloaded("this server is reading too many large boards at once"));
+    } else if (ownBytes > SMALL_READ_BYTES
+        && held.bytes + held.answeredBytes > held.roomBytes.getAsLong()) {
+      fail(
+          RoutingRefusals.overloaded(
+              "this server's heap has no room for these boards at once; ask another server, or read fewer"));
     } else if (copies.size() == boards.size()) {
       deadline.cancel();
       var cut =
           new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList());
+      countUntilEncoded(ownBytes);
       dropCopies();
       answer.accept(cut);
+    }
+  }
+
+  private void countUntilEncoded(long bytes) {
+    if (bytes > SMALL_READ_BYTES) {
+      held.answeredBytes += bytes;
+      deadlines.after(ENCODING_NANOS, () -> held.answeredBytes -= bytes);
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.node;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Reply;
@@ -21,7 +22,7 @@ final class MultiBoardRequestHandler {
   private final StepSender stepSender;
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
-  private final MultiBoardRead.HeldCopies heldCopies = new MultiBoardRead.HeldCopies();
+  private final MultiBoardRead.HeldCopies heldCopies;
   private long reads;
 
   MultiBoardRequestHandler(
@@ -29,8 +30,10 @@ final class MultiBoardRequestHandler {
       BoardResolver resolver,
       StepSender stepSender,
       AppRegistry apps,
+      LongSupplier roomForCopies,
       TimeoutQueue deadlines) {
 
+    this.heldCopies = new MultiBoardRead.HeldCopies(roomForCopies);
     this.self = self;
     this.resolver = resolver;
 

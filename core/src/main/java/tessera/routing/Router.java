@@ -50,7 +50,7 @@ public final class Router {
     this.self = self;
     this.liveness = liveness;
     this.monitoredServers = monitoredServers;
-    this.rpcStreams = new RpcStreams(links, metrics);
+    this.rpcStreams = new RpcStreams(links, boards::roomForCopies, metrics);
     this.calls = new OutstandingCalls(rpcStreams, liveness, metrics);
     this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness);
     this.rpcServer =

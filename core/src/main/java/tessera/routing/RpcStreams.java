@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -51,11 +52,13 @@ final class RpcStreams {
   private static final int MAX_QUEUED_BYTES_FOR_CUTS = 128 << 20;
 
   private final Links links;
+  private final LongSupplier roomForCuts;
   private final Counter queuedBytes;
   private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable RpcStream[]> byPeer = new HashMap<>();
 
-  RpcStreams(Links links, Metrics metrics) {
+  RpcStreams(Links links, LongSupplier roomForCuts, Metrics metrics) {
+    this.roomForCuts = roomForCuts;
     this.links = links;
     this.queuedBytes =
         metrics.counter(
@@ -110,7 +113,8 @@ final class RpcStreams {
    * second, that read would be refused every time.
    */
   RpcStream.@Nullable QueuedMessage offerForCut(ServerId peer, RpcMessage message) {
-    return outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS
+    return outsizeBytes.value() + leastBytesOf(message) <= roomForCuts.getAsLong()
+            && outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS
         ? streamTo(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes)
         : null;
   }

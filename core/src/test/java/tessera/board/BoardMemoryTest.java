@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -246,6 +247,16 @@ class BoardMemoryTest {
 
     assertThat(accepted).isGreaterThan(HEAP);
     assertThat(delivered).isEqualTo(HEAP / 2);
+  }
+
+  @Test
+  void aSnapshotNeedsRoomUnlessItCannotBeRead() {
+    var roomy = ScriptedReplica.ofBallast(100 * HEAP);
+    roomy.ask(edit("s", "c", 1, 0, String.valueOf(HEAP)));
+    byte[] snapshot = roomy.board.snapshot();
+
+    assertThat(replica.board.hasMemoryFor(replica.board.memoryForSnapshot(snapshot))).isFalse();
+    assertThat(replica.board.memoryForSnapshot(Arrays.copyOf(snapshot, 8))).isZero();
   }
 
   @Test

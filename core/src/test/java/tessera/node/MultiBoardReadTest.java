@@ -23,8 +23,10 @@ final class MultiBoardReadTest {
   private static final byte[] LARGE = new byte[16 << 20];
   private static final byte[] SMALL = new byte[100];
 
-  private final TimeoutQueue deadlines = new TimeoutQueue(new Clock());
-  private final MultiBoardRead.HeldCopies held = new MultiBoardRead.HeldCopies();
+  private final Clock clock = new Clock();
+  private final TimeoutQueue deadlines = new TimeoutQueue(clock);
+  private long roomBytes = 1 << 30;
+  private final MultiBoardRead.HeldCopies held = new MultiBoardRead.HeldCopies(() -> roomBytes);
 
   @Test
   void whileOneReadHoldsALargeCopyOnlySmallReadsGoOn() {
@@ -43,6 +45,20 @@ final class MultiBoardReadTest {
     new Read().copy("north", LARGE).answer("south", RoutingRefusals.noMajority("cut off"));
     new Read().answer("north", RoutingRefusals.noMajority("cut off")).copy("south", LARGE);
 
+    new Read().copy("north", LARGE).copy("south", LARGE).assertDone();
+  }
+
+  @Test
+  void aReadAndTheAnswersBeforeItMustFitTheHeap() {
+    roomBytes = 40 << 20;
+    new Read().copy("north", LARGE).copy("south", LARGE).assertDone();
+
+    assertThat(new Read().copy("north", LARGE).answers)
+        .singleElement()
+        .isInstanceOf(Answer.Refused.class);
+    new Read().copy("north", SMALL).copy("south", SMALL).assertDone();
+    clock.advance(2_000_000_000L, 0);
+    clock.runDueTimers();
     new Read().copy("north", LARGE).copy("south", LARGE).assertDone();
   }
 

@@ -6,7 +6,9 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Reply;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.link.TestNetwork;
@@ -15,7 +17,9 @@ import tessera.link.TestServer;
 /** Tests that the bytes queued for the links stay within one bound, however many peers are slow. */
 class RpcStreamsTest {
   private final TestServer server = new TestNetwork(1).start("a");
-  private final RpcStreams rpcStreams = new RpcStreams(server.links, server.metrics);
+  private long roomForCuts = 1 << 30;
+  private final RpcStreams rpcStreams =
+      new RpcStreams(server.links, () -> roomForCuts, server.metrics);
 
   private boolean offer(String peer, int stream, int bytes) {
     var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[bytes], List.of());
@@ -27,6 +31,19 @@ class RpcStreamsTest {
     while (offer(peer, stream, bytes)) {
       // Nothing is ever flushed.
     }
+  }
+
+  @Test
+  void copiesForCutsStayWithinTheRoomThatTheHeapHas() {
+    roomForCuts = 10 << 20;
+    var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[3 << 20], List.of());
+    var copy = new RpcMessage.Response(1, new Reply(new Answer.Found(snapshot), null));
+
+    for (int i = 0; i < 8; i++) {
+      rpcStreams.offerForCut(new ServerId("b"), copy);
+    }
+
+    assertThat(server.metric("routing_outsize_bytes")).isBetween(9L << 20, roomForCuts);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -17,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Reply;
+import tessera.app.StateHash;
 import tessera.server.auth.Rights;
 import tessera.server.gateway.EmbeddedGateway.Client;
 import tessera.server.gateway.connection.ConnectionLimiter;
@@ -93,6 +96,24 @@ final class GatewayMemoryTest {
       makeRoom.run();
       assertThat(server.connect().request("GET " + path, "", "").heard).startsWith("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void downloadsWithoutATokenLeaveRoomForReads() {
+    resources.connections.addAndGet(1 << 20);
+    var stranger = resources.unsent.newAccount();
+    for (; stranger.isHalfEmpty(1 << 20); stranger = resources.unsent.newAccount()) {
+      stranger.charge(1 << 20);
+    }
+    byte[] state = ('"' + TEXT + '"').getBytes(UTF_8);
+    var found =
+        new Answer.Found(new Event.Snapshot("north", 1, StateHash.ZERO, 1, state, List.of()));
+    gateway.service.behaviour = (request, reply) -> reply.accept(new Reply(found, null));
+
+    Client reader = gateway.connect().request("GET /v1/boards/north", ines, "");
+    gateway.turn();
+
+    assertThat(reader.heard).startsWith("HTTP/1.1 200");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.group.api.Application;
+import tessera.group.api.GroupId;
 import tessera.group.message.MemberStatus;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.StepTrigger;
@@ -26,6 +27,7 @@ public final class MemoryWait {
   /** After this long a snapshot is fetched again, because the state may have shrunk. */
   private static final long REFETCH_NANOS = MINUTES.toNanos(5);
 
+  private final GroupId id;
   private final Application application;
   private final GroupPeers peers;
   private final StepTrigger trigger;
@@ -34,7 +36,8 @@ public final class MemoryWait {
   private long sinceNanos;
   private long pollNanos;
 
-  public MemoryWait(Application application, GroupPeers peers, StepTrigger trigger) {
+  public MemoryWait(GroupId id, Application application, GroupPeers peers, StepTrigger trigger) {
+    this.id = id;
     this.application = application;
     this.peers = peers;
     this.trigger = trigger;
@@ -74,8 +77,7 @@ public final class MemoryWait {
     if (own.lacksMemory() != isWaiting()) {
       peers.publish(own.withLackOfMemory(isWaiting()));
       if (isWaiting()) {
-        LOG.warn(
-            "the replica of '{}' waits for {} bytes of memory", application.name(), neededBytes);
+        LOG.warn("Group {} waits for {} bytes of memory", id.number(), neededBytes);
       }
     }
     while (isWaiting() && trigger.isPast(pollNanos)) {

@@ -36,9 +36,12 @@ public final class ConnectionMemoryBudget {
     return total.sum();
   }
 
-  /** Returns whether a connection that holds nothing yet may take this many bytes. */
+  /**
+   * Returns whether a connection that holds nothing yet may take this many bytes. The limit is
+   * above the half that requests without a token can fill.
+   */
   boolean hasRoomFor(long bytes) {
-    return isGuaranteed(bytes) || !isTight();
+    return isGuaranteed(bytes) || total.sum() < maxBytesInAll / 4 * 3;
   }
 
   boolean isTight() {

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
@@ -27,8 +26,8 @@ public final class HttpResponses {
 
   public static FullHttpResponse of(Reply reply) {
     long estimate = ResponseJson.bytes(reply.answer());
-    var writer = new JsonWriter(Math.toIntExact(estimate + estimate / 64 + SLACK_BYTES));
-    return json(ResponseJson.status(reply.answer()), writer, it -> ResponseJson.reply(it, reply));
+    int capacity = Math.toIntExact(estimate + estimate / 64 + SLACK_BYTES);
+    return json(ResponseJson.status(reply.answer()), capacity, it -> ResponseJson.reply(it, reply));
   }
 
   static FullHttpResponse of(RequestDeniedException denial) {
@@ -62,13 +61,13 @@ public final class HttpResponses {
   }
 
   private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {
-    return json(status, new JsonWriter(), fields);
+    return json(status, SLACK_BYTES, fields);
   }
 
   private static FullHttpResponse json(
-      HttpResponseStatus status, JsonWriter writer, Consumer<JsonWriter> fields) {
-    ByteBuffer json = writer.viewOfObject(fields);
-    ByteBuf body = ByteBufAllocator.DEFAULT.buffer(json.remaining() + 1).writeBytes(json);
+      HttpResponseStatus status, int capacity, Consumer<JsonWriter> fields) {
+    ByteBuf body = ByteBufAllocator.DEFAULT.buffer(capacity);
+    JsonWriter.stream(fields, body::writeBytes);
     return response(status, "application/json", body.writeByte('\n'));
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -24,24 +25,21 @@ public final class JsonWriter {
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
   private final BiConsumer<String, Long> numberField = this::field;
-  private byte[] out;
+  private byte[] out = new byte[INITIAL_BYTES];
+  private @Nullable Consumer<ByteBuffer> pieces;
   private int size;
   private boolean needsComma;
 
-  public JsonWriter() {
-    this(INITIAL_BYTES);
-  }
-
-  /** A writer that has to grow holds a large text more than twice while it does. */
-  public JsonWriter(int expectedBytes) {
-    out = new byte[expectedBytes];
-  }
-
-  /** Works like {@link #object}, but returns a view that lasts until the writer is used again. */
-  public ByteBuffer viewOfObject(Consumer<JsonWriter> fields) {
-    fields.accept(begin());
-    endObject();
-    return ByteBuffer.wrap(out, 0, size);
+  /**
+   * Works like {@link #object}, but passes the text on in pieces, each of which lasts only for that
+   * call. A large state is passed as it is, so that the heap need not hold it twice.
+   */
+  public static void stream(Consumer<JsonWriter> fields, Consumer<ByteBuffer> pieces) {
+    var writer = new JsonWriter();
+    writer.pieces = pieces;
+    fields.accept(writer.begin());
+    writer.endObject();
+    pieces.accept(ByteBuffer.wrap(writer.out, 0, writer.size));
   }
 
   /** One object, with the fields that {@code fields} writes. The writer can then be used again. */
@@ -196,6 +194,12 @@ public final class JsonWriter {
   }
 
   private void put(byte[] bytes) {
+    if (pieces != null && size + bytes.length > MAX_KEPT_BYTES) {
+      pieces.accept(ByteBuffer.wrap(out, 0, size));
+      pieces.accept(ByteBuffer.wrap(bytes));
+      size = 0;
+      return;
+    }
     makeRoom(bytes.length);
     System.arraycopy(bytes, 0, out, size, bytes.length);
     size += bytes.length;

@@ -16,7 +16,7 @@ final class HttpResponsesTest {
   private static final int MIB = 1 << 20;
 
   @Test
-  void encodingALargeAnswerTakesOneCopyOfItOnTheHeap() {
+  void encodingALargeAnswerTakesNoCopyOfItOnTheHeap() {
     var board = new Event.Snapshot("north", 7, StateHash.ZERO, 3, new byte[MIB], List.of());
     var reply = new Reply(new Answer.Cut(Collections.nCopies(8, board)), null);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -25,6 +25,6 @@ final class HttpResponsesTest {
 
     HttpResponses.of(reply).release();
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(12 * MIB);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(MIB);
   }
 }
