@@ -19,14 +19,19 @@ That needs a quorum, so one stray disk with a late mandate erases nothing. A wor
 While the later chain has no quorum, it can neither prevail nor yield without erasing edits. It tells the earlier chain's servers once a second, and they refuse all clients. `status` names both sides, and the operator can go on with either.
 A command is dated after every choice that its server has heard of, so a wrong clock does not defeat it. The copies that a losing side sets aside never expire, and `status`, a metric and an alert report them.
 
+A side that was forced, and that nobody has edited since, gives way to a side that has worked on (`Contest`). Both stop serving, and the working side asks every server of the other. Only if all concede does it overtake them.
+So a mistaken `accept-loss` loses no edit if only one side was used.
+
 ## Test
 
 `SoleSurvivorTest.aFormerSoleSurvivorThatReturnsRollsNothingBack`, `survivorsThatWereRemovedRollNothingBack` and `aSoleSurvivorThatWasReplacedByServersThatHadOnlyPausedRollsNothingBack`.
-`aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood`, `everyMemberOfTheEarlierChoiceWaitsOnceALoneReplicaOfTheLaterIsBack`, `aSoleSurvivorKeepsItsEditsIfThoseThatReplacedItHaveConfirmedNone`, and `SetAsideTest.aCopyThatWasDeclaredLostIsReportedAndNeverExpires`.
+`aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood`, `everyMemberOfTheEarlierChoiceWaitsOnceALoneReplicaOfTheLaterIsBack`, `aSoleSurvivorKeepsItsEditsIfThoseThatReplacedItHaveConfirmedNone`, `UneditedSurvivorTest`, and `SetAsideTest.aCopyThatWasDeclaredLostIsReportedAndNeverExpires`.
 
 ## Cost
 
 Some 20 bytes in the roster of a board on which an operator has intervened (disk format 8, wire 5), and one more view change after a `vouch`.
+A new message between replicas (wire 6). When two working sides meet, the board refuses clients for a round trip, or for up to 20 s if a server of the forced side is down.
+Each board is judged by itself, so boards may end up on different sides, and a multi-board edit between them half applied.
 One disk of a later choice stops a working board until an operator acts. A copy that was declared lost takes its room until its server is wiped.
 
 ## What is left
@@ -39,6 +44,8 @@ Servers that were declared lost, and are a quorum behind a partition or while th
 3. Both happen, on the two sides of a partition. The four see exactly run 1, and H and the operator see exactly run 2, so both edits are confirmed.
 
 If the two edits book the same crane, no order contains both, and P2 or P3 fails. That is why those promises assume that nobody declares a working server lost.
+
+The forced side also prevails, although only the other has edits, if one of its servers does not answer within 10 s, if the other side is not at work when they meet, or if that side was forced too.
 
 For the same reason only clocks can order two commands whose sides never spoke: a run in which they come in the other order, with other clock errors, looks the same to every server.
 If the clocks differ by more than the time between the commands, the earlier choice prevails, and it is the other side's edits that are set aside.

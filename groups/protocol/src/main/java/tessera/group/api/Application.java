@@ -78,6 +78,15 @@ public interface Application {
     return 0;
   }
 
+  /**
+   * Whether nothing worth keeping has been delivered since the latest view that {@linkplain
+   * View#beginsEra began an era}. The group then gives way if the servers that it took for lost
+   * have worked on.
+   */
+  default boolean isUnchangedInEra() {
+    return false;
+  }
+
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 

@@ -65,7 +65,7 @@ public final class ReplicaAvailability {
     if (!hasCaughtUp) {
       return Group.Status.CATCHING_UP;
     }
-    if (reconfiguration.outrankedBy() != null) {
+    if (reconfiguration.awaitsRival()) {
       return Group.Status.STALLED;
     }
     if (isHealthy) {

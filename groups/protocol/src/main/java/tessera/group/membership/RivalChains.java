@@ -72,14 +72,11 @@ final class RivalChains {
     }
   }
 
-  /** Returns the roster of the later choice if this replica is outranked, and otherwise null. */
-  @Nullable Roster outrankedBy() {
+  boolean isOutranked() {
     Roster own = peers.roster();
     return latestOther != null
-            && !latestOther.isOfSameChain(own)
-            && latestOther.affirmedMillis() > Math.max(own.affirmedMillis(), affirmedMillis)
-        ? latestOther
-        : null;
+        && !latestOther.isOfSameChain(own)
+        && latestOther.affirmedMillis() > Math.max(own.affirmedMillis(), affirmedMillis);
   }
 
   /**
@@ -123,9 +120,14 @@ final class RivalChains {
         && peers.isMajority(
             peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)
         && !theirs.hasKept(progress.getAsLong())) {
-      affirmedMillis = Math.max(affirmedMillis, theirs.affirmedMillis() + 1);
-      rival = rival == null ? theirs : rival.orLater(theirs);
+      prevailOver(theirs);
     }
+  }
+
+  /** Has this chain overtake one that an operator chose later. */
+  void prevailOver(Roster theirs) {
+    affirmedMillis = Math.max(affirmedMillis, theirs.affirmedMillis() + 1);
+    rival = rival == null ? theirs : rival.orLater(theirs);
   }
 
   /** Returns the roster that this replica wants in place of the installed one, if any. */

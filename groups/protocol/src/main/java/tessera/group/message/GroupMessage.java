@@ -15,6 +15,7 @@ public sealed interface GroupMessage
     permits MemberStatus,
         MemberStatus.Query,
         MemberStatus.Update,
+        Stance,
         ViewChangeMessage,
         OrderingMessage,
         StateTransferMessage {
@@ -40,6 +41,7 @@ public sealed interface GroupMessage
       case MemberStatus.TAG ->
           MemberStatus.read(in, tables != null ? tables : new MemberStatus.InternTables());
       case MemberStatus.Update.TAG -> MemberStatus.Update.read(in);
+      case Stance.TAG -> Stance.read(in);
       case MemberStatus.Query.TAG -> new MemberStatus.Query();
       case ViewChangeMessage.Propose.TAG ->
           new ViewChangeMessage.Propose(in.number(), Admissions.read(in));

@@ -6,6 +6,7 @@ import tessera.group.membership.MembershipProtocol;
 import tessera.group.membership.ReplicaComponents;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.Stance;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
@@ -20,6 +21,13 @@ record MessageDispatcher(
     ReplicaHost owner,
     GroupCounters counters) {
   void onMessage(ServerId sender, GroupMessage message) {
+    if (message instanceof Stance stance) {
+      components.reconfiguration().onStance(sender, stance);
+      if (stance.kind() == Stance.Kind.CONTESTS) {
+        owner.sendNotice(sender, components.id());
+      }
+      return;
+    }
     boolean isUnaware =
         message instanceof MemberStatus.Query || message instanceof MemberStatus.Update;
     if (message instanceof MemberStatus memberStatus) {

@@ -1,0 +1,121 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedFleet;
+
+/**
+ * Tests the meeting of a survivor, F, with the working majority that it was told is lost. The
+ * checkers know one order for each board, so these scenarios check for themselves.
+ */
+class UneditedSurvivorTest extends FleetScenario {
+  private static final Duration NOTICED = Duration.ofSeconds(3);
+  private static final Duration AGES = Duration.ofSeconds(30);
+
+  private int edited;
+
+  /** F's side has the directory and grows, or is F alone, or has lost the directory too. */
+  @ParameterizedTest
+  @CsvSource({"ABCF,north", "F,north", "AF,*"})
+  void theOnlySideThatHasConfirmedEditsGoesOn(String side, String boards) {
+    goOnFromF(side, boards.equals("*") ? Command.ALL_BOARDS : boards);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "working");
+    assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void theOperatorsChoiceStandsIfBothSidesHaveConfirmedEdits() {
+    goOnFromF("ABCF", "north");
+    assertThat(add("chosen", F)).isInstanceOf(Answer.Confirmed.class);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "chosen");
+    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+  }
+
+  @Test
+  void theOperatorsChoiceStandsIfAServerOfThatSideDoesNotAnswer() {
+    goOnFromF("ABCF", "north");
+    fleet.crash(F);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(D)).contains("before").doesNotContain("working");
+    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150, 200, 300, 400, 600, 800, 1_200})
+  void anEditOfTheChosenSideDuringTheMeetingIsNotLost(int afterMillis) {
+    goOnFromF("ABCF", "north");
+
+    fleet.network().heal();
+    fleet.runFor(Duration.ofMillis(afterMillis));
+    Answer answer = add("racing", F);
+    fleet.runFor(AGES);
+
+    assertEveryServerShows(answer instanceof Answer.Confirmed ? "racing" : "before");
+  }
+
+  private void goOnFromF(String side, String boards) {
+    fleet = SimulatedFleet.unchecked(2, FleetLayout.of(6));
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
+    fleet.createBoard("north", D, E, F);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    var lost = new ArrayList<>(List.of(A, B, C, D, E));
+    lost.removeIf(server -> side.contains(server.name()));
+    fleet.network().partition(lost);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(lost, boards, true), F);
+    fleet.runFor(AGES);
+    assertThat(stateVia(F)).contains("before");
+    assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(NOTICED);
+  }
+
+  private Answer add(String berth, ServerId via) {
+    String ops = "[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]";
+    var part = new Request.Part("north", ops.getBytes(UTF_8));
+    long atMillis = fleet.server(via).wallMillis();
+    return ask(new Request.Edit("s", "c", ++edited, atMillis, 0, List.of(part)), via);
+  }
+
+  private void assertEveryServerShows(String... berths) {
+    fleet.serverIds().forEach(via -> assertThat(stateVia(via)).contains(berths));
+  }
+
+  private String stateVia(ServerId via) {
+    Answer answer = ask(new Request.Read("north", OptionalLong.empty()), via);
+    assertThat(answer).as("through %s", via).isInstanceOf(Answer.Found.class);
+    return new String(((Answer.Found) answer).snapshot().stateJson(), UTF_8);
+  }
+}
