@@ -240,7 +240,7 @@ public final class StateTransferReceiver {
     if (current.hasPermit && !current.hasChunks && !resources.log().hasRoom()) {
       return false;
     }
-    current.answerBytes = partial.bytes() + answer.weight();
+    current.answerBytes = (long) partial.bytes() + answer.weight();
     if (answer instanceof StateTransferMessage.Chunk chunk && chunk.more()) {
       // The segments are created meanwhile, so that the snapshot need not be fetched twice.
       resources.log().reserve(current.answerBytes + current.answerBytes / 2);
