@@ -145,8 +145,8 @@ public sealed interface MultiBoardStep extends Request {
    * Answer.Verdict}.
    *
    * @param seq 0 while the voter does not know the outcome, or {@link #NO_SEQ}
-   * @param patientInView the voter can wait if the decider is still in this view; 0 if it cannot
-   *     wait
+   * @param patientInView the voter can wait if no member of the decider has failed since this view;
+   *     0 if it cannot wait
    */
   record Remind(
       String board, EditId id, long atMillis, String voter, long vote, long seq, long patientInView)
