@@ -26,6 +26,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
@@ -270,7 +271,8 @@ final class SlowServerTest extends GroupScenario {
     attemptVia(D);
     keepBusy(ofSeconds(2));
 
-    var edit = attemptVia(D);
+    SimulatedClient planner = fleet.planner("omar").via(D).withAttempts(1);
+    var edit = planner.withTimeout(ofSeconds(5)).submit(board);
     keepBusy(ofSeconds(5));
 
     assertThat(edit.answers()).singleElement().isInstanceOf(Answer.Confirmed.class);
