@@ -95,6 +95,8 @@ public final class ClusterBootstrap {
           this::onEdited);
     } else if (reply.answer() instanceof Answer.Refused refused) {
       retry(refused.message());
+    } else if (reply.answer() instanceof Answer.Invalid objection) {
+      retry(objection.message());
     } else {
       retry("waiting for all of the seeds " + seeds.answered().servers() + " to agree");
     }

@@ -119,11 +119,9 @@ public final class ClusterCheck {
   /** A server that has not joined since it started may be a stray, and so reclaims nobody. */
   private boolean reclaims(Address seed) {
     ServerId name = links.serverAt(seed);
-    FleetPosition position = name == null ? null : mirror.directory().position(name);
     return registration.hasJoined()
-        && position != null
-        && position.duty() != FleetPosition.Duty.REMOVED
-        && position.server().address().equals(links.advertisedAt(seed))
+        && name != null
+        && ServerCaller.isClaimed(mirror.directory(), name, links.advertisedAt(seed))
         && !isRestored(seed);
   }
 

@@ -55,6 +55,13 @@ public final class SeedBootstrap {
    * Report.Location}. The asker must record that roster, because its own seeds may be other ones.
    */
   public Answer tryFounding(Request.FoundCluster request) {
+    // This holds even if the group exists. A seed that died in the first founding forms it again
+    // with two that were wiped.
+    Optional<String> objection = identity.cluster() == 0 ? objectionTo(request) : Optional.empty();
+    if (objection.isPresent()) {
+      // A refusal would send the request on to the next seed, which may have no objection.
+      return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, self + " " + objection.get());
+    }
     Board replica = boards.get(DirectoryApp.GROUP);
     if (replica != null && replica.isCreated()) {
       Roster roster = replica.group().roster();
@@ -68,7 +75,7 @@ public final class SeedBootstrap {
     }
     if (identity.cluster() == 0 && !seeds.knowOfACluster()) {
       seeds.hurry();
-      Optional<String> obstacle = obstacleTo(request);
+      Optional<String> obstacle = obstacle();
       if (obstacle.isPresent()) {
         return RoutingRefusals.noMajority(self + " " + obstacle.get());
       }
@@ -77,7 +84,8 @@ public final class SeedBootstrap {
     return new Answer.Created(false);
   }
 
-  private Optional<String> obstacleTo(Request.FoundCluster request) {
+  /** Says why another cluster may still count on this seed, if it may. */
+  private Optional<String> objectionTo(Request.FoundCluster request) {
     // A restore is meant to replace a cluster that has lost its directory, whose survivors stop.
     boolean isRestore = request.step() == Request.FoundCluster.Step.BEGIN_RESTORE;
     ServerId claimant = seeds.claimant(isRestore ? Claim.INVITED : Claim.LISTED);
@@ -86,12 +94,15 @@ public final class SeedBootstrap {
           "is listed in a cluster that still runs on "
               + claimant
               + ": let it rejoin that cluster, or stop all of that cluster's servers first");
-    } else if (!seeds.silent().isEmpty()) {
+    }
+    return clock.nanos() < listeningNanos ? Optional.of("has only just started") : Optional.empty();
+  }
+
+  private Optional<String> obstacle() {
+    if (!seeds.silent().isEmpty()) {
       return Optional.of("waits for the seeds at " + seeds.silent());
     } else if (!seeds.answered().contains(self)) {
       return Optional.of("is not among its own seeds");
-    } else if (clock.nanos() < listeningNanos) {
-      return Optional.of("has only just started");
     }
     return seeds.ambiguity();
   }

@@ -7,6 +7,7 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -78,15 +79,29 @@ public final class ServerCaller implements DirectoryMirror.Listener {
     }
   }
 
-  /** A removed server is not claimed, because its machine may rightly go to another cluster. */
-  private Claim claimOn(ServerId server, Address address) {
-    FleetPosition position = mirror.directory().position(server);
-    if (position == null
-        || position.duty() == FleetPosition.Duty.REMOVED
-        || !position.server().address().equals(address)) {
-      return Claim.NONE;
+  /** Whether a server is listed, or stands in the place of one of the directory's members. */
+  static boolean isClaimed(Directory copy, ServerId server, Address address) {
+    if (isListed(copy, server, address)) {
+      return true;
     }
-    return hasWorkingDirectory() ? Claim.INVITED : Claim.LISTED;
+    // A seed may have died in the founding, before it registered its address.
+    return (copy.position(server) == null && copy.roster().contains(server))
+        || copy.roster().servers().stream().anyMatch(member -> isListed(copy, member, address));
+  }
+
+  /** A removed server is not claimed, because its machine may rightly go to another cluster. */
+  private static boolean isListed(Directory copy, ServerId server, Address address) {
+    FleetPosition position = copy.position(server);
+    return position != null
+        && position.duty() != FleetPosition.Duty.REMOVED
+        && position.server().address().equals(address);
+  }
+
+  private Claim claimOn(ServerId server, Address address) {
+    if (isListed(mirror.directory(), server, address) && hasWorkingDirectory()) {
+      return Claim.INVITED;
+    }
+    return isClaimed(mirror.directory(), server, address) ? Claim.LISTED : Claim.NONE;
   }
 
   private boolean hasWorkingDirectory() {

@@ -6,7 +6,7 @@ package tessera.link;
  */
 public enum Claim {
   NONE,
-  /** The cluster lists a server of the recipient's name at the recipient's address. */
+  /** The cluster lists the recipient, or has a member of its directory in the recipient's place. */
   LISTED,
   /** The recipient is listed, and the cluster can take it back now, through the sender. */
   INVITED,

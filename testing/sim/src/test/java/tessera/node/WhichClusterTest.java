@@ -96,6 +96,16 @@ final class WhichClusterTest {
     assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void initIsRefusedThoughOneSeedHasANewName(int via) {
+    foundSix();
+    machines.startEmpty(SEEDS, 1, 2);
+    machines.startRenamed(SEEDS, 3);
+
+    assertThat(machines.get(via).init()).isInstanceOf(Answer.Refused.class);
+  }
+
   @Test
   void aWipedServerWhoseSeedsAreAllGoneRejoins() {
     foundSix();
@@ -391,6 +401,20 @@ final class WhichClusterTest {
       assertThat(machines.get(4).ask(loss)).isInstanceOf(Report.class);
     }
     assertRejoined(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void itAlsoStopsIfItHasTakenTheDirectorysPlaceUnderOtherNames() {
+    foundSix();
+    machines.cutOff(1, 2, 3);
+    machines.startRenamed(SEEDS, 1, 2, 3);
+    machines.get(1).init();
+
+    machines.heal();
+    machines.runSeconds(20);
+
+    assertStopped(1, 2, 3);
+    assertThat(machines.get(4).read("north")).isInstanceOf(Answer.Found.class);
   }
 
   @Test
