@@ -167,9 +167,13 @@ class SoleSurvivorTest extends FleetScenario {
     order(new Command.AcceptLoss(others, "north", true), survivor);
     fleet.runFor(NOTICED);
     add("alone", survivor);
+    fleet.crash(survivor);
+    fleet.network().heal();
     fleet.runFor(Duration.ofSeconds(60));
 
-    fleet.network().heal();
+    fleet.restart(survivor);
+    fleet.runFor(AGES);
+    ask(new Command.Vouch(survivor, "north", true), A);
     fleet.runFor(AGES);
 
     for (ServerId via : fleet.serverIds()) {
