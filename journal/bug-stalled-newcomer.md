@@ -1,6 +1,4 @@
-# A newcomer's stalled disk stops a board that has one member down
-
-This bug is open.
+# A newcomer's stalled disk stopped a board that had one member down
 
 ## How it showed
 
@@ -8,17 +6,34 @@ A board of three, with one member down, was admitting a fourth server when that 
 
 ## Cause
 
-A view change must carry on a roster change that it finds in the cut, because some member may have installed it. The roster of four needs three servers.
+A view change had to carry on a roster change that it found in the cut, because some member might have installed it. The roster of four needs three servers.
 
 ## Fix
 
-None. Abandoning the change needs proof that nobody has delivered it, and the two servers that could have are the absent ones. Replacing the dead server in one step would
-need only the healthy two, but rosters would then differ by more than one server, which the quorum rules and their model assume they never do. A stall is the smaller harm.
+The coordinator that proposed a change may now withdraw it (`RosterProposal`). No quorum rule has changed. There are two new rules:
+
+1. Only its coordinator concludes from acknowledgements that a view which changes the roster is installed (`ViewMembers.mayInstall`). Every other member learns that from it, directly or not.
+   Before, the sender of an edit could conclude it too.
+2. That coordinator may later cut the log just before its view, if it never concluded so, has not restarted, and finds that the reports end in that same view. It does so only if the change lacks a majority that is present and has disk space, and the installed roster has one.
+   If it has carried the change on itself, the same holds for the whole run of its views.
+
+**Why nothing safe is cut.** The proposer has left its view without installing it, so by the first rule nobody has delivered that view, or an entry of it, and nobody ever will on its acknowledgements.
+A later view could have made it safe by carrying it on. But that view needed a majority of the installed roster, so a quorum of reports would end in it or later, and not in the proposer's.
+A later view that is not installed yet never will be, because the quorum has promised a higher number. So nobody knows the next roster as installed, and no coordinator judges by it.
+Everything that was safe earlier lies before the proposer's first cut, which is the new cut too.
+
+From there on, the withdrawn view is like any that only a minority had logged. The new view has a higher number and replaces it in each log, senders send their messages again, and the newcomer sees that it was passed over.
+The roster is proposed again once the newcomer has caught up anew.
+
+We did not take two other ways. Waiting for the newcomer's report before proposing only moves the moment at which its failure stops the board.
+Going on to a third roster, equal to the first, skips an epoch. On paper that let a replaced process count as flushed under a roster that it had never seen, and so vote in a second majority.
+
+Once the coordinator has installed the roster of four, two servers are no majority of it, and the board waits (promise 5). It also waits if the proposer fails together with the newcomer, since it may have installed the roster first.
 
 ## Test
 
-`StalledNewcomerTest`, which is expected to fail.
+`StalledNewcomerTest`. Its third test fails without the first rule. `testing/spec/roster-change.pml` searches the second with `WITHDRAWALS`, and loses the order without the first (`FOLLOWER_INSTALLS`).
 
 ## Cost
 
-The board refuses edits until the newcomer's disk or the absent member is back, or an operator accepts their loss. Nothing is lost.
+The first edit in a view that changes the roster may take one more network hop. No format has changed.

@@ -60,6 +60,7 @@ typedef View {
   unsigned roster : 6;
   unsigned former : 6;  /* another roster if the view is joint, or else the same */
   unsigned base : 3;    /* the installed epoch that its coordinator knew */
+  bit isUnheard;        /* its coordinator will leave it without having heard enough to install it */
   unsigned ackedRecord : 6;
   unsigned ackedEdit : 6
 }
@@ -102,6 +103,7 @@ hidden byte oneOrder, oneRoster, confirmedIsKept, readIsFresh, numbersRise, cutI
 #define STALE_COORDINATOR 4
 #define GUEST_SETS_CUT 5
 #define ERASED_SERVER_RETURNS 6
+#define CHANGE_WITHDRAWN 7
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -217,13 +219,18 @@ inline fetchFrom(source) {
 #define recordIsSafe(n) \
   (isMajority(view[n].ackedRecord, view[n].roster) && isMajority(view[n].ackedRecord, view[n].former))
 #endif
-#define editIsSafe(n) (isPrefix(recordOf(n), safe) && isMajority(view[n].ackedEdit, view[n].roster))
+#ifdef FOLLOWER_INSTALLS
+#define mayInstall(n) true
+#else
+#define mayInstall(n) (!view[n].isUnheard)
+#endif
+#define editIsSafe(n) (mayInstall(n) && isPrefix(recordOf(n), safe) && isMajority(view[n].ackedEdit, view[n].roster))
 
 inline acknowledge(n) {
   view[n].ackedRecord = view[n].ackedRecord | only(me);
   view[n].ackedEdit = view[n].ackedEdit | (isPrefix(editOf(n), my.log) << me);
   if
-  :: n > 0 && recordIsSafe(n) -> becomeSafe(n, (view[n].log & ~editOf(n)))
+  :: n > 0 && mayInstall(n) && recordIsSafe(n) -> becomeSafe(n, (view[n].log & ~editOf(n)))
   :: else
   fi;
   if
@@ -320,6 +327,19 @@ inline extendCut() {
   fi
 }
 
+/*
+ * With -DWITHDRAWALS a cut may end before the joint views that their coordinator never installed. In
+ * the code only that coordinator knows this, and here anyone does.
+ */
+inline withdraw() {
+  do
+  :: cutIsAhead && cutView.isUnheard ->
+    witness(CHANGE_WITHDRAWN, recordIsSafe(lastViewOf(cut)));
+    cut = cut & (recordOf(lastViewOf(cut)) - 1)
+  :: break
+  od
+}
+
 /* Adds a server or removes one. They are alike, so the first change is of server 0 or of the first spare. */
 inline toggleAny() {
   select (next : 0 .. SERVERS - 1);
@@ -396,9 +416,16 @@ proctype Coordinator() {
     if
     :: isQuorum(reporters, judge) ->
       extendCut();
+      withdraw();
       chooseRoster();
       if
       :: d_step { size(roster) >= SMALLEST -> startView() }
+#ifdef WITHDRAWALS
+        if
+        :: isJoint(views) -> view[views].isUnheard = true
+        :: skip
+        fi
+#endif
       :: else
       fi
     :: else

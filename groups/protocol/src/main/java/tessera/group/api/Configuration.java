@@ -71,7 +71,7 @@ public record Configuration(Roster installed, @Nullable Roster next) {
         .filter(this::areMajorityOfBoth);
   }
 
-  private boolean areMajorityOfBoth(List<Member> members) {
+  public boolean areMajorityOfBoth(List<Member> members) {
     return areMajority(members, installed) && areMajority(members, latest());
   }
 

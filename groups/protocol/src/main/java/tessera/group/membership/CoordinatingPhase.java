@@ -20,6 +20,7 @@ import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
+import tessera.group.message.Viewstamp;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.GroupCounters;
@@ -59,6 +60,7 @@ final class CoordinatingPhase implements MembershipPhase {
   private final LongSupplier progress;
   private final StepTrigger trigger;
   private final GroupCounters counters;
+  private final RosterProposal rosterProposal;
   private final ViewChangeReports reports;
   private final Map<GroupPeer, Member> invited = new LinkedHashMap<>();
   private final Admissions proposed;
@@ -71,11 +73,13 @@ final class CoordinatingPhase implements MembershipPhase {
       List<GroupPeer> servers,
       @Nullable Roster wanted,
       boolean founding,
+      RosterProposal rosterProposal,
       ReplicaComponents components,
       GroupResources resources) {
     this.roster = components.peers().roster();
     this.wanted = wanted;
     this.founding = founding;
+    this.rosterProposal = rosterProposal;
     this.peers = components.peers();
     this.hardState = components.hardState();
     this.groupLog = components.groupLog();
@@ -205,7 +209,7 @@ final class CoordinatingPhase implements MembershipPhase {
       return next.seek();
     }
     if (groupLog.logged().end().compareTo(decided.point()) >= 0) {
-      return nextView().map(view -> next.work(logView(view, decided))).orElseGet(next::seek);
+      return nextView().map(start -> next.work(logView(start, decided))).orElseGet(next::seek);
     }
     if (!transferReceiver.isIdle()) {
       // The members stay wedged meanwhile, so a full disk must not keep another from leading.
@@ -223,9 +227,9 @@ final class CoordinatingPhase implements MembershipPhase {
 
   /**
    * Builds the new view. The result is empty if the cut leaves a roster change unfinished and too
-   * few members are present to finish it.
+   * few members are present to finish it, unless this replica can withdraw that change.
    */
-  private Optional<View> nextView() {
+  private Optional<LogEntry.ViewStart> nextView() {
     List<Member> present =
         invited.keySet().stream()
             .filter(peer -> isStillInvited(peer) && (reports.has(peer) || !peer.isOverdue()))
@@ -237,31 +241,47 @@ final class CoordinatingPhase implements MembershipPhase {
             .toList();
     // The cut's view, and so its roster, may have been installed without this replica knowing.
     Configuration atCut = groupLog.logged().view().configuration().given(roster);
+    Viewstamp end = groupLog.logged().end();
     if (atCut.next() != null) {
-      return viewOf(atCut, present);
+      Configuration unchanged = Configuration.of(roster);
+      List<Member> reliable = present.stream().filter(this::hasRoom).toList();
+      return rosterProposal
+          .cutWithoutIt()
+          .filter(
+              unused -> !atCut.areMajorityOfBoth(reliable) && unchanged.areMajorityOfBoth(reliable))
+          .flatMap(before -> viewOf(unchanged, present, before))
+          .or(() -> viewOf(atCut, present, end));
     }
     return Optional.ofNullable(roster.isDecreed() ? roster.ratified() : wanted)
-        .flatMap(next -> viewOf(new Configuration(roster, next), present))
-        .or(() -> viewOf(atCut, present));
+        .flatMap(next -> viewOf(new Configuration(roster, next), present, end))
+        .or(() -> viewOf(atCut, present, end));
   }
 
-  private Optional<View> viewOf(Configuration configuration, List<Member> present) {
+  private boolean hasRoom(Member member) {
+    return requireNonNull(peers.find(member.server())).hasRoom();
+  }
+
+  private Optional<LogEntry.ViewStart> viewOf(
+      Configuration configuration, List<Member> present, Viewstamp after) {
     boolean beginsEra = configuration.latest().era() > groupLog.logged().view().roster().era();
     long eraBeganMillis = beginsEra ? Math.max(1, trigger.wallMillis()) : 0;
     long certainProgress = beginsEra ? progress.getAsLong() : 0;
     return configuration
-        .installersAmong(present, member -> requireNonNull(peers.find(member.server())).hasRoom())
+        .installersAmong(present, this::hasRoom)
         .map(
             members ->
-                new View(number, members, configuration, eraBeganMillis, certainProgress, false));
+                new View(number, members, configuration, eraBeganMillis, certainProgress, false))
+        .map(view -> LogEntry.ViewStart.after(after, view));
   }
 
-  private LogEntry.ViewStart logView(View view, ViewChangeReports.Cut decided) {
-    if (view.configuration().next() != null) {
-      boolean isNew = !view.roster().equals(groupLog.logged().view().roster());
-      (isNew ? counters.rostersProposed : counters.rostersCarriedOn).increment();
+  private LogEntry.ViewStart logView(LogEntry.ViewStart start, ViewChangeReports.Cut decided) {
+    if (start.view().configuration().next() != null) {
+      boolean isCarriedOn = start.view().roster().equals(groupLog.logged().view().roster());
+      (isCarriedOn ? counters.rostersCarriedOn : counters.rostersProposed).increment();
+      rosterProposal.onProposed(start, isCarriedOn);
+    } else if (start.position() <= groupLog.last()) {
+      counters.rostersWithdrawn.increment();
     }
-    var start = LogEntry.ViewStart.after(groupLog.logged().end(), view);
     groupLog.append(start);
 
     counters.decidedBy(decided.rule()).increment();

@@ -28,6 +28,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   private final HardState hardState;
   private final Reconfiguration reconfiguration;
   private final ElectionPolicy election;
+  private final RosterProposal rosterProposal;
   private MembershipPhase phase;
 
   public MembershipProtocol(ReplicaComponents components, GroupResources resources) {
@@ -36,6 +37,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     this.peers = components.peers();
     this.hardState = components.hardState();
     this.reconfiguration = components.reconfiguration();
+    this.rosterProposal = new RosterProposal(components.groupLog());
     this.election =
         new ElectionPolicy(peers, reconfiguration, components.trigger(), resources.random());
     this.phase = new SeekingPhase(peers, hardState, components.transferReceiver(), election);
@@ -127,12 +129,13 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   @Override
   public MembershipPhase work(LogEntry.ViewStart start) {
     reconfiguration.setWorkingView(start.view());
-    return new WorkingPhase(start, components, election, resources);
+    return new WorkingPhase(start, components, election, rosterProposal, resources);
   }
 
   private MembershipPhase propose(List<GroupPeer> invited, @Nullable Roster next) {
     election.onProposed();
-    return new CoordinatingPhase(invited, next, election.isFounding(), components, resources);
+    return new CoordinatingPhase(
+        invited, next, election.isFounding(), rosterProposal, components, resources);
   }
 
   private void enter(MembershipPhase next) {

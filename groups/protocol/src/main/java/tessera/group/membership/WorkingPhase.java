@@ -40,6 +40,7 @@ public final class WorkingPhase implements MembershipPhase {
   private final ReplicaComponents components;
   private final GroupPeers peers;
   private final ElectionPolicy election;
+  private final RosterProposal rosterProposal;
   private final GroupResources resources;
   private final OrderedMulticast multicast;
   private final TokenPolicy tokenPolicy;
@@ -53,11 +54,13 @@ public final class WorkingPhase implements MembershipPhase {
       LogEntry.ViewStart start,
       ReplicaComponents components,
       ElectionPolicy election,
+      RosterProposal rosterProposal,
       GroupResources resources) {
     this.start = start;
     this.components = components;
     this.peers = components.peers();
     this.election = election;
+    this.rosterProposal = rosterProposal;
     this.resources = resources;
     this.viewMembers = new ViewMembers(start.view(), peers);
     this.multicast =
@@ -133,6 +136,9 @@ public final class WorkingPhase implements MembershipPhase {
         isStarvedNeedlessly()
             ? Math.min(starvedSinceNanos, components.trigger().nowNanos())
             : Clock.NEVER;
+    if (shouldWithdrawRoster()) {
+      return next.coordinate(invitees(null));
+    }
     MemberStatus.Activity activity = activity();
     if (activity.isSeeking()) {
       return election.due().map(next::coordinate).orElse(this);
@@ -168,9 +174,7 @@ public final class WorkingPhase implements MembershipPhase {
    */
   private MembershipPhase admitBeforeInstalled(Next next) {
     Roster latest = start.view().roster();
-    boolean needsLeaver =
-        !viewMembers.canInstall(
-            viewMembers.where(index -> viewMembers.isPresent(index) && viewMembers.hasRoom(index)));
+    boolean needsLeaver = !viewMembers.canInstall(reliableMembers());
     boolean hasJoiner =
         peers.all().stream()
             .filter(peer -> needsLeaver || latest.contains(peer.server()))
@@ -180,6 +184,22 @@ public final class WorkingPhase implements MembershipPhase {
     }
     List<GroupPeer> invited = invitees(latest);
     return peers.couldFormQuorum(invited, false) ? next.coordinate(invited) : this;
+  }
+
+  /**
+   * Whether this replica has proposed a roster that can no longer be installed, while the installed
+   * one could go on. It does not wait for an election, since no other coordinator could help.
+   */
+  private boolean shouldWithdrawRoster() {
+    return rosterProposal.cutWithoutIt().isPresent()
+        && !viewMembers.canInstall(reliableMembers())
+        && isPresent(peers.self())
+        && peers.isMajority(peer -> peer.isAlive() && isPresent(peer) && peer.hasRoom())
+        && peers.couldFormQuorum(invitees(null), false);
+  }
+
+  private int reliableMembers() {
+    return viewMembers.where(index -> viewMembers.isPresent(index) && viewMembers.hasRoom(index));
   }
 
   private List<GroupPeer> invitees(@Nullable Roster successor) {

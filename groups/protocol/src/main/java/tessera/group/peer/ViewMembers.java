@@ -152,6 +152,14 @@ public final class ViewMembers {
             >= view.configuration().installed().majority();
   }
 
+  /**
+   * Returns whether this member may conclude from acknowledgements that the view is installed. If
+   * the view changes the roster, only its coordinator may, which therefore knows if it never was.
+   */
+  public boolean mayInstall() {
+    return own == 0 || view.configuration().next() == null;
+  }
+
   /** Returns whether the set includes every member that this view adds to the roster. */
   public boolean hasNewcomersAmong(int memberSet) {
     return (voters & ~formerVoters & ~memberSet) == 0;

@@ -20,6 +20,7 @@ public final class GroupCounters {
   public final Counter hedges;
   public final Counter rostersProposed;
   public final Counter rostersCarriedOn;
+  public final Counter rostersWithdrawn;
   public final Counter coordinatorsOutdated;
   public final Counter retired;
   public final Counter revived;
@@ -59,6 +60,9 @@ public final class GroupCounters {
     rostersCarriedOn =
         metrics.counter(
             "rosters_carried_on_total", "Half-installed rosters that a later view took up.");
+    rostersWithdrawn =
+        metrics.counter(
+            "rosters_withdrawn_total", "Half-installed rosters that their proposer took back.");
     coordinatorsOutdated =
         metrics.counter(
             "coordinators_outdated_total", "View changes given up on news of a later roster.");
