@@ -19,6 +19,7 @@ Until the copy has ended:
 
 - the group removes no server that could supply it, unless that server is gone (`Group.holdLeavers`), and a server that is leaving still serves it;
 - a server that has just started is not ready, whether or not its disk is new;
+- a peer that catches up from this replica asks for entries and not for a snapshot, which would drop its own history;
 - the replica refuses a page that it lacks, where it used to say 410.
 
 An edit is skipped if every other member says that it lacks it. If one stays silent for 15 s, it is enough that a member which has finished its own copying lacks it, since that member has dropped it for want of room.

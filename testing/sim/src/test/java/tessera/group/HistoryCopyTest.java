@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,6 +67,25 @@ final class HistoryCopyTest extends GroupScenario {
     fleet.runUntil(() -> fleet.server(F).service().isReady());
 
     assertHasAllHistory(F);
+  }
+
+  @Test
+  void aLaggingReplicaDoesNotGiveUpItsHistoryForTheSnapshotOfOneThatIsStillCopying() {
+    beginWithAHistory();
+    refillSlowly(E);
+    fleet.crash(F);
+    for (int edit = 0; edit < 26; edit++) {
+      submitVia(D);
+    }
+    fleet.runUntil(() -> board.on(E).seq() == 66);
+    network.cut(D, F);
+    network.delay(D, E, ofMillis(150).toNanos());
+
+    fleet.restart(F);
+    fleet.runUntil(() -> board.on(F).seq() == board.seq());
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isZero();
+    recover();
   }
 
   @Test

@@ -63,9 +63,9 @@ public sealed interface StateTransferMessage extends GroupMessage {
       /** A snapshot, because the requester's own state at that position is wrong. */
       SNAPSHOT,
       /**
-       * Entries, for one of two reasons. The requester has just received a snapshot, and would be
-       * as far behind again after another. Or its state hash is disputed, and with a copy of the
-       * donor's state it could not determine whether its own was wrong.
+       * Entries. The requester may have just received a snapshot, and would be as far behind again
+       * after another. Its state hash may be disputed, and with a copy of the donor's state it
+       * could not determine whether its own was wrong. Or the donor may still need its log.
        */
       ENTRIES
     }

@@ -307,7 +307,9 @@ public final class StateTransferReceiver {
     current.needsSnapshot = needsSnapshot;
     current.reminderNanos = trigger.nowNanos() + PATIENCE_NANOS;
     current.askedNanos = trigger.nowNanos();
-    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
+    // A snapshot would drop this log, from which such a donor may have yet to copy.
+    boolean isLogNeeded = after > 0 && current.donor.memberStatus().holdsLeavers();
+    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed() || isLogNeeded;
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
     current.donor.request(
         new StateTransferMessage.Fetch(
