@@ -197,6 +197,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
     fleet.server(newcomer).stallDisk(true);
     fleet.runFor(Duration.ofMillis(50));
     fleet.crash(newcomer);
+    fleet.restart(D); // Otherwise it would withdraw the roster, and need no rescue.
     fleet.runFor(Duration.ofSeconds(3));
 
     assertThat(status(D).troubles())
