@@ -34,6 +34,8 @@ Once the coordinator has installed the roster of four, two servers are no majori
 
 `StalledNewcomerTest`. Its third test fails without the first rule. `testing/spec/roster-change.pml` searches the second with `WITHDRAWALS`, and loses the order without the first (`FOLLOWER_INSTALLS`).
 
+2,500 random seeds passed, but withdrew only 20 rosters. So 1,500 more ran on a build that withdraws most proposals within a millisecond, whether or not anything has failed. They withdrew 4,687, and passed too.
+
 ## Cost
 
 The first edit in a view that changes the roster may take one more network hop. No format has changed.
