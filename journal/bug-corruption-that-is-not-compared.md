@@ -7,7 +7,7 @@ all. It needs a flipped bit, or a bug in an application.
 
 ## Cause
 
-Hashes travelled only with acknowledgements, so an idle board compared none, and often not even that of its last edit. The hash covered a board's state and `seq`, and nothing else.
+Hashes travelled only with acknowledgements, so an idle board compared none, and sometimes not even that of its last edit. The hash covered a board's state and `seq`, and nothing else.
 
 ## Fix
 

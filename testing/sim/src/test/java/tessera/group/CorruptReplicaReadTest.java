@@ -31,21 +31,17 @@ class CorruptReplicaReadTest extends GroupScenario {
     assertIsRebuiltInsteadOfShown(F);
   }
 
+  /** A member that gets two hashes at once keeps only the earlier, and no later one follows. */
   @Test
-  void aWrongLastEditOfTheSequencerIsNotShown() {
+  void aLastEditThatWasAppliedWronglyIsNotShown() {
     beginIdle(1);
-    board.on(D).replica().tamperInNextEdit();
-    confirmVia(D);
-    fleet.runFor(AGES);
-
-    assertIsRebuiltInsteadOfShown(D);
-  }
-
-  @Test
-  void aWrongLastEditOfAFollowerIsNotShown() {
-    beginIdle(1);
-    board.on(F).replica().tamperInNextEdit();
-    confirmVia(F);
+    fleet.pause(F);
+    for (int i = 0; i < 2; i++) {
+      confirmVia(D);
+      fleet.runFor(LAZY_MOMENT);
+    }
+    board.on(F).replica().tamperInEdit(board.seq());
+    fleet.resume(F);
     fleet.runFor(AGES);
 
     assertIsRebuiltInsteadOfShown(F);

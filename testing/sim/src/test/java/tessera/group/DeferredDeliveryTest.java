@@ -78,7 +78,7 @@ final class DeferredDeliveryTest extends GroupScenario {
   @Test
   void aFollowerDoesNotServeTheReadThatRevealsItsDivergence() {
     deferSomeEdits();
-    board.on(E).replica().tamperInNextEdit();
+    board.on(E).replica().tamperInEdit(SEQ);
     network.partition(List.of(E));
 
     Answer answer = answerTo(fleet.planner("wen").via(E).withAttempts(1).readAtLeast(board, SEQ));

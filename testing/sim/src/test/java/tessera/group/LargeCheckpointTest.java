@@ -158,13 +158,14 @@ final class LargeCheckpointTest extends GroupScenario {
       confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", NOTE_BYTES), cancel("aurora"));
     }
     // The burst ends the checkpoint in pieces, so that the next one is written at once.
-    exhaustTheLog();
-    server.disk().setFull(true);
+    stallAndSendABurst();
+    server.disk().setCapacity(server.disk().usedBytes() + BOARD_BYTES / 4);
+    server.disk().stallWrites(false);
 
     fleet.runFor(AGES);
 
-    assertThat(server.metric("log_backlog_bytes")).isLessThan(BOARD_BYTES / 2);
-    server.disk().setFull(false);
+    assertThat(server.metric("log_backlog_bytes")).isLessThan(BOARD_BYTES / 8);
+    server.disk().setCapacity(Long.MAX_VALUE);
     recover();
   }
 
@@ -220,6 +221,12 @@ final class LargeCheckpointTest extends GroupScenario {
 
   /** Takes F's backlog over its limit, and then gives the disk time to work it off. */
   private void exhaustTheLog() {
+    stallAndSendABurst();
+    fleet.server(F).disk().stallWrites(false);
+    fleet.runFor(ofMillis(150));
+  }
+
+  private void stallAndSendABurst() {
     var ops = new ArrayList<>(List.of(book("aurora", "B1", 0, 10)));
     ops.addAll(Collections.nCopies(40, annotate("aurora", NOTE_BYTES)));
     ops.add(cancel("aurora"));
@@ -227,7 +234,5 @@ final class LargeCheckpointTest extends GroupScenario {
     confirmVia(D, ops.toArray(String[]::new));
     confirmVia(D, ops.toArray(String[]::new));
     fleet.runFor(LAZY_MOMENT);
-    fleet.server(F).disk().stallWrites(false);
-    fleet.runFor(ofMillis(150));
   }
 }

@@ -1,7 +1,9 @@
 package tessera.sim.world;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tessera.app.App;
 import tessera.app.Hold;
@@ -58,7 +60,7 @@ public final class ObservedApp implements App {
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
     private StateHash hashError = StateHash.ZERO;
-    private Runnable beforeEdit = () -> {};
+    private final Map<Long, Runnable> beforeEdits = new HashMap<>();
 
     private ObservedState(State state) {
       this.state = state;
@@ -74,8 +76,8 @@ public final class ObservedApp implements App {
       hashError = hash.minus(state.hash());
     }
 
-    void beforeNextEdit(Runnable action) {
-      beforeEdit = action;
+    void beforeEdit(long seq, Runnable action) {
+      beforeEdits.put(seq, action);
     }
 
     List<Change> takeChanges() {
@@ -86,9 +88,7 @@ public final class ObservedApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
-      Runnable action = beforeEdit;
-      beforeEdit = () -> {};
-      action.run();
+      Optional.ofNullable(beforeEdits.remove(seq)).ifPresent(Runnable::run);
       return state.apply(opsJson, seq);
     }
 
