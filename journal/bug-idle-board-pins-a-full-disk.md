@@ -30,3 +30,5 @@ One lazy report for each group when a server's disk fills, and eight bytes for e
 
 A copy or a checkpoint frees nothing until it is complete, so one of over 40 MiB does not fit the reserve. The server then refuses edits until room is made, or until the board's state is confirmed and its checkpoint is smaller than that.
 `DamagedCopyTest.aLedgerThatIsLargerThanTheReserveIsMoved` shows it.
+Two fixes were considered, and neither was built. A reserve that grows with the largest ledger would make every server with large boards refuse edits earlier, and would still fail where several large ledgers overlap.
+Moving only the frames in the oldest segment needs a base that mixes copied frames with frames in place, whereas the index, the reader and recovery all rely on a ledger's frames being in order.
