@@ -26,6 +26,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Report;
+import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
@@ -75,6 +76,31 @@ final class RosterChangeTest extends GroupScenario {
 
     fleet.runUntil(() -> board.hasView(E, F));
     assertThat(board.roster()).containsExactly(D, E, F);
+    recover();
+  }
+
+  @Test
+  void aNewcomerThatFailsBeforeItsFirstFlushLeavesRoomForTheLossOfADisk() {
+    proposeG();
+    fleet.crash(G);
+    fleet.runFor(AGES);
+
+    fleet.wipe(E);
+    fleet.restart(E);
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
+    recover();
+  }
+
+  @Test
+  void aNewcomerThatIsOnlyDistantIsAdmitted() {
+    for (ServerId member : List.of(D, E, F)) {
+      network.delay(G, member, Duration.ofMillis(250).toNanos());
+    }
+    proposeG();
+
+    fleet.runUntil(() -> board.roster().contains(G));
     recover();
   }
 

@@ -71,6 +71,13 @@ public record Configuration(Roster installed, @Nullable Roster next) {
         .filter(this::areMajorityOfBoth);
   }
 
+  /** Returns whether the server that the next roster adds, if any, is one of these. */
+  public boolean hasNewcomerAmong(List<Member> members) {
+    return latest().servers().stream()
+        .filter(server -> !installed.contains(server))
+        .allMatch(server -> members.stream().anyMatch(each -> each.server().equals(server)));
+  }
+
   public boolean areMajorityOfBoth(List<Member> members) {
     return areMajority(members, installed) && areMajority(members, latest());
   }

@@ -248,12 +248,16 @@ final class CoordinatingPhase implements MembershipPhase {
       return rosterProposal
           .cutWithoutIt()
           .filter(
-              unused -> !atCut.areMajorityOfBoth(reliable) && unchanged.areMajorityOfBoth(reliable))
+              unused ->
+                  !(atCut.areMajorityOfBoth(reliable) && atCut.hasNewcomerAmong(present))
+                      && unchanged.areMajorityOfBoth(reliable))
           .flatMap(before -> viewOf(unchanged, present, before))
           .or(() -> viewOf(atCut, present, end));
     }
     return Optional.ofNullable(roster.isDecreed() ? roster.ratified() : wanted)
-        .flatMap(next -> viewOf(new Configuration(roster, next), present, end))
+        .map(next -> new Configuration(roster, next))
+        .filter(changing -> changing.hasNewcomerAmong(present))
+        .flatMap(changing -> viewOf(changing, present, end))
         .or(() -> viewOf(atCut, present, end));
   }
 

@@ -2,6 +2,7 @@ package tessera.group.membership;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.group.api.Roster;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Viewstamp;
 import tessera.group.store.GroupLog;
@@ -26,6 +27,9 @@ final class RosterProposal {
   /** The last of an unbroken run of this incarnation's views that name the change. */
   private long lastView;
 
+  private @Nullable Roster roster;
+  private boolean isRepeated;
+
   RosterProposal(GroupLog groupLog) {
     this.groupLog = groupLog;
   }
@@ -34,6 +38,15 @@ final class RosterProposal {
   void onProposed(LogEntry.ViewStart start, boolean isCarriedOn) {
     before = isCarriedOn ? cutWithoutIt().orElse(null) : start.previous();
     lastView = start.viewNumber();
+    if (!isCarriedOn) {
+      isRepeated = start.view().roster().equals(roster);
+      roster = start.view().roster();
+    }
+  }
+
+  /** Returns whether this replica's last proposal was of the same roster as the one before. */
+  boolean isRepeated() {
+    return isRepeated;
   }
 
   /** Returns where to cut the log so as to withdraw the change that it ends in, if that may be. */

@@ -35,6 +35,13 @@ public final class WorkingPhase implements MembershipPhase {
    */
   private static final long STARVATION_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * How long the first proposal of a roster waits for the server that it adds. Somewhat later the
+   * view would be installed without that server, which would then count as a lost disk. A second
+   * proposal lets that happen, since the server has then shown that it is only slow.
+   */
+  private static final long NEWCOMER_TRIAL_NANOS = MILLISECONDS.toNanos(150);
+
   private final LogEntry.ViewStart start;
   private final ViewMembers viewMembers;
   private final ReplicaComponents components;
@@ -44,7 +51,7 @@ public final class WorkingPhase implements MembershipPhase {
   private final GroupResources resources;
   private final OrderedMulticast multicast;
   private final TokenPolicy tokenPolicy;
-  private final long settledNanos;
+  private final long beganNanos;
   private @Nullable BurstLimiter changeLimiter;
   private long changeNanos = Clock.NEVER;
   private long starvedSinceNanos = Clock.NEVER;
@@ -67,7 +74,7 @@ public final class WorkingPhase implements MembershipPhase {
         new OrderedMulticast(start.position(), viewMembers, components.forOrdering(), resources);
     this.tokenPolicy = new TokenPolicy(viewMembers, multicast, components, resources);
     multicast.chargeTo(tokenPolicy);
-    this.settledNanos = components.trigger().nowNanos() + SETTLE_NANOS;
+    this.beganNanos = components.trigger().nowNanos();
     invariant(components.hardState().promise() <= start.viewNumber(), "a promise is kept");
     components.hardState().onFlushed(start.view());
   }
@@ -187,15 +194,24 @@ public final class WorkingPhase implements MembershipPhase {
   }
 
   /**
-   * Whether this replica has proposed a roster that can no longer be installed, while the installed
-   * one could go on. It does not wait for an election, since no other coordinator could help.
+   * Whether this replica has proposed a roster that cannot or should not be installed, while the
+   * installed one could go on. It does not wait for an election, since no other coordinator could
+   * help.
    */
   private boolean shouldWithdrawRoster() {
     return rosterProposal.cutWithoutIt().isPresent()
-        && !viewMembers.canInstall(reliableMembers())
+        && (!viewMembers.canInstall(reliableMembers()) || isNewcomerLate())
         && isPresent(peers.self())
         && peers.isMajority(peer -> peer.isAlive() && isPresent(peer) && peer.hasRoom())
         && peers.couldFormQuorum(invitees(null), false);
+  }
+
+  private boolean isNewcomerLate() {
+    int holders = viewMembers.where(index -> multicast.syncedBy(index) >= start.position());
+    return !rosterProposal.isRepeated()
+        && !viewMembers.hasNewcomersAmong(holders)
+        && viewMembers.canInstall(holders)
+        && components.trigger().isPast(beganNanos + NEWCOMER_TRIAL_NANOS);
   }
 
   private int reliableMembers() {
@@ -298,7 +314,7 @@ public final class WorkingPhase implements MembershipPhase {
       return false;
     }
     StepTrigger trigger = components.trigger();
-    if (changeNanos == Clock.NEVER && trigger.isPast(settledNanos)) {
+    if (changeNanos == Clock.NEVER && trigger.isPast(beganNanos + SETTLE_NANOS)) {
       changeNanos = limiter.book(components.id(), trigger.nowNanos());
     }
     return changeNanos != Clock.NEVER && trigger.isPast(changeNanos);
