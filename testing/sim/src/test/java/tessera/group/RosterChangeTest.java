@@ -14,6 +14,7 @@ import static tessera.sim.world.RarePath.REPLICAS_RETIRED;
 import static tessera.sim.world.RarePath.REPLICAS_REVIVED;
 import static tessera.sim.world.RarePath.ROSTERS_CARRIED_ON;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
+import static tessera.sim.world.RarePath.ROSTERS_WITHDRAWN;
 import static tessera.sim.world.RarePath.TOMBSTONES_SHOWN;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
@@ -249,6 +250,12 @@ final class RosterChangeTest extends GroupScenario {
   void aLostDiskBesideANewcomerThatNeverLoggedItsViewWaitsForTheOperator() {
     Submission edit = confirmVia(D);
     proposeG();
+    // Only a second proposal is installed without its newcomer.
+    network.partition(List.of(G));
+    runUntilNext(D, ROSTERS_WITHDRAWN);
+    fleet.runFor(MOMENT);
+    network.heal();
+    runUntilNext(D, ROSTERS_PROPOSED);
     fleet.crash(G);
     fleet.runUntil(() -> board.roster().contains(G));
     fleet.runFor(MOMENT);
