@@ -148,14 +148,23 @@ class BackupRestoreTest {
       segment =
           files.filter(it -> it.toString().endsWith(".log")).sorted().findFirst().orElseThrow();
     }
-    byte[] bytes = Files.readAllBytes(segment);
-    bytes[new String(bytes, ISO_8859_1).indexOf("ship-")] ^= 1;
-    Files.write(segment, bytes);
+    // Every flip must be found. One harms no board if a checkpoint has replaced its record.
+    String sound = Files.readString(segment, ISO_8859_1);
+    String verdict;
+    int offset = -1;
+    do {
+      offset = sound.indexOf("ship-", offset + 1);
+      assertThat(offset).as("a flip has harmed a board").isNotNegative();
+      byte[] bytes = sound.getBytes(ISO_8859_1);
+      bytes[offset] ^= 1;
+      Files.write(segment, bytes);
 
-    LaunchedProcess damaged = LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data);
-    assertThat(damaged.exitCode()).isEqualTo(1);
-    assertThat(damaged.out()).containsPattern("is damaged.*b\\d+");
-    assertThat(segment).hasBinaryContent(bytes);
+      LaunchedProcess damaged = LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data);
+      assertThat(damaged.exitCode()).isEqualTo(1);
+      assertThat(segment).hasBinaryContent(bytes);
+      verdict = damaged.out();
+    } while (verdict.contains("is damaged in 1 places, and 0 of"));
+    assertThat(verdict).containsPattern("is damaged.*b\\d+");
   }
 
   private static void aDamagedBackupIsTurnedDown(ProcessCluster cluster, Path file)
