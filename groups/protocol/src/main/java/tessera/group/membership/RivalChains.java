@@ -31,7 +31,14 @@ final class RivalChains {
   /** They answer with their roster, which would otherwise have them told again at once. */
   private static final long TELLING_PAUSE_NANOS = SECONDS.toNanos(1);
 
+  /** How long a replica waits for the renewal that is to record its {@link #claim}. */
+  private static final long CLAIM_NANOS = SECONDS.toNanos(10);
+
+  /** How long a sole survivor has to say that it has found another server by now. */
+  private static final long DOUBT_NANOS = SECONDS.toNanos(1);
+
   private final GroupPeers peers;
+  private final StepTrigger trigger;
 
   /** The peers whose roster this replica refuses, or which refuse this replica's. */
   private final Set<ServerId> estranged = new HashSet<>();
@@ -50,8 +57,17 @@ final class RivalChains {
   /** An operator's statement to this replica, which counts once a renewal has recorded it. */
   private long affirmedMillis;
 
-  RivalChains(GroupPeers peers) {
+  /** The roster of a later choice over which this replica has decided by itself to prevail. */
+  private @Nullable Roster claim;
+
+  private long claimedNanos;
+
+  /** Whether the claim rests on a status that may have waited out a partition on the link. */
+  private boolean isClaimInDoubt;
+
+  RivalChains(GroupPeers peers, StepTrigger trigger) {
     this.peers = peers;
+    this.trigger = trigger;
   }
 
   void affirm(long wallMillis) {
@@ -76,7 +92,7 @@ final class RivalChains {
     Roster own = peers.roster();
     return latestOther != null
         && !latestOther.isOfSameChain(own)
-        && latestOther.affirmedMillis() > Math.max(own.affirmedMillis(), affirmedMillis);
+        && latestOther.affirmedMillis() > Math.max(own.affirmedMillis(), wantedMillis());
   }
 
   /**
@@ -85,6 +101,9 @@ final class RivalChains {
    * same numbers, so the one that prevails needs a new era.
    */
   boolean overrule(Roster told) {
+    if (isClaimInDoubt && claim != null && told.isOfSameChain(claim) && told.size() > 1) {
+      dropClaim();
+    }
     Roster own = peers.roster();
     boolean isEarlier =
         told.affirmedMillis() < own.affirmedMillis()
@@ -120,25 +139,66 @@ final class RivalChains {
         && peers.isMajority(
             peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)
         && !theirs.hasKept(progress.getAsLong())) {
+      boolean isInDoubt = claim == null || isClaimInDoubt;
       prevailOver(theirs);
+      isClaimInDoubt = isInDoubt;
     }
   }
 
   /** Has this chain overtake one that an operator chose later. */
   void prevailOver(Roster theirs) {
-    affirmedMillis = Math.max(affirmedMillis, theirs.affirmedMillis() + 1);
+    claimedNanos = claim == null ? trigger.nowNanos() : claimedNanos;
+    isClaimInDoubt = false;
+    claim = claim == null ? theirs : claim.orLater(theirs);
     rival = rival == null ? theirs : rival.orLater(theirs);
+  }
+
+  /** Returns true once, when a claim that was in doubt has met with no objection. */
+  boolean takeClaimConfirmed() {
+    boolean isConfirmed = isClaimInDoubt && trigger.isPast(claimedNanos + DOUBT_NANOS);
+    isClaimInDoubt &= !isConfirmed;
+    return isConfirmed;
+  }
+
+  /**
+   * Gives up a claim that no renewal has recorded in time, and returns the roster to which the
+   * replica must then yield. The other members may have failed, or have yielded already. Nobody
+   * else knows of the claim, so it would keep this replica out of the other chain for good.
+   */
+  @Nullable Roster takeLapsedClaim() {
+    Roster lapsed = claim;
+    if (lapsed == null || !trigger.isPast(claimedNanos + CLAIM_NANOS)) {
+      return null;
+    }
+    if (Math.max(peers.roster().affirmedMillis(), affirmedMillis) > lapsed.affirmedMillis()) {
+      claim = null;
+      return null;
+    }
+    dropClaim();
+    return lapsed;
+  }
+
+  private void dropClaim() {
+    claim = null;
+    rival = null;
+    isClaimInDoubt = false;
+  }
+
+  /** Returns the time of choice that the next renewal should record. */
+  private long wantedMillis() {
+    return Math.max(
+        affirmedMillis, claim == null || isClaimInDoubt ? 0 : claim.affirmedMillis() + 1);
   }
 
   /** Returns the roster that this replica wants in place of the installed one, if any. */
   @Nullable Roster renewalOf(Roster installed) {
-    if (installed.isDecreed()) {
+    if (installed.isDecreed() || isClaimInDoubt) {
       return null;
     } else if (rival != null && rival.era() >= installed.era()) {
-      return installed.overtaking(rival).affirmedAt(affirmedMillis);
+      return installed.overtaking(rival).affirmedAt(wantedMillis());
     }
-    return affirmedMillis > installed.affirmedMillis()
-        ? installed.ratified().affirmedAt(affirmedMillis)
+    return wantedMillis() > installed.affirmedMillis()
+        ? installed.ratified().affirmedAt(wantedMillis())
         : null;
   }
 
@@ -147,7 +207,7 @@ final class RivalChains {
    * a rival is overtaken its servers are told again and again, since they forget that they are
    * outranked when they restart.
    */
-  List<ServerId> takeServersToTell(StepTrigger trigger) {
+  List<ServerId> takeServersToTell() {
     Roster later = superior;
     superior = null;
     if (rival != null && rival.era() < peers.roster().era()) {
