@@ -70,6 +70,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   private Service.@Nullable Watch watch;
   private @Nullable Route watched;
+  private boolean isStalled;
   private int replicaFailures;
 
   /** Those of {@link #replicaFailures} that came since the mirror last advanced. */
@@ -312,11 +313,19 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     var otherKeepers = new ArrayList<ServerId>(isKeeper && mayHaveMoved() ? keepers() : List.of());
     otherKeepers.removeAll(otherSeeds);
     if (otherKeepers.isEmpty()) {
-      return rotated(otherSeeds, replicaFailures);
+      return seedsToTry(rotated(otherSeeds, replicaFailures));
     }
     return failuresWithoutProgress % 2 == 1
-        ? rotated(otherSeeds, failuresWithoutProgress / 2)
+        ? seedsToTry(rotated(otherSeeds, failuresWithoutProgress / 2))
         : rotated(otherKeepers, failuresWithoutProgress / 2).stream().limit(KEEPERS_TRIED).toList();
+  }
+
+  /**
+   * A watch prefers a server that is known to be alive, whatever its place in the list. So two
+   * stale servers would only ever watch each other, unless each seed in turn is the only choice.
+   */
+  private List<ServerId> seedsToTry(List<ServerId> inTurn) {
+    return mayHaveMoved() ? inTurn.stream().limit(1).toList() : inTurn;
   }
 
   private static List<ServerId> rotated(List<ServerId> servers, int distance) {
@@ -405,8 +414,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     switchTo(sources.stream().filter(this::isAvailable).findFirst().orElse(route()));
   }
 
+  /**
+   * A watch that stays stalled says so only once. It is begun anew when its source is no longer
+   * avoided, so that it fails again and the other sources get their turn.
+   */
   private void switchTo(Route source) {
-    if (!source.equals(watched)) {
+    if (!source.equals(watched) || (isStalled && isAvailable(source))) {
       stop();
       start(source);
     }
@@ -431,6 +444,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   private void start(Route source) {
     watched = source;
+    isStalled = false;
     boolean mayResume =
         source.group().equals(ServerRequestHandler.EXCERPT)
             || (mirror.seq() > 0 && mirror.isWhole() && !mirror.needsSnapshot());
@@ -455,7 +469,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
               }
             },
             event -> {
-              if (event instanceof Event.Stalled) {
+              isStalled = event instanceof Event.Stalled;
+              if (isStalled) {
                 avoid(source);
               }
               mirror.onEvent(event);

@@ -12,7 +12,6 @@ import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.ChangeRejection;
-import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -43,6 +42,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private @Nullable NameClaim claim;
   private boolean registering;
   private boolean joined;
+  private long knownHistory;
 
   public ServerRegistration(
       ServerEntry self,
@@ -94,13 +94,16 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   }
 
   /**
-   * The lost edits may include this registration, so an earlier incarnation may be on record again.
+   * After a loss, or on another side of the directory, this registration may be missing, and an
+   * earlier incarnation on record again.
    */
-  @Override
-  public void onEraBegun(Directory former) {
-    joined = false;
-    claim = null;
-    links.forgetNameTaken();
+  private void followHistory() {
+    if (history() != knownHistory) {
+      knownHistory = history();
+      joined = false;
+      claim = null;
+      links.forgetNameTaken();
+    }
   }
 
   @Override
@@ -142,6 +145,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   @Override
   public void onAdvanced(Event event) {
+    followHistory();
     long cluster = mirror.directory().cluster();
     if (identity.cluster() == 0) {
       join(cluster);
