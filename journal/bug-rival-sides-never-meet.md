@@ -22,3 +22,8 @@ A replica does not yield to a chain of its own era. It tells that chain's server
 ## Cost
 
 After a loss of the directory, its sequencer keeps greeting the servers that are down. A field of the hello is wider (wire 5).
+
+## The attempt to break it
+
+[Random runs with rival sides](../docs/testing.md#rival-sides) require that the sides have met 20 s after the network is whole. They found that two sides of a board [waited for the directory](bug-sides-wait-for-the-directory.md),
+and that [a mirror could stay behind for good](bug-mirror-keeps-a-dead-source.md) after its side had given way. In none did two working sides of the directory fail to meet.

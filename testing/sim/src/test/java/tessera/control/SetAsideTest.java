@@ -15,8 +15,6 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -26,21 +24,17 @@ import tessera.app.StateHash;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
 import tessera.backup.SalvagedBoard;
-import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
 import tessera.board.Salvage;
 import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
-import tessera.log.LogSettings;
-import tessera.log.SegmentedLog;
-import tessera.runtime.Clock;
-import tessera.runtime.Disk;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.OfflineLog;
 import tessera.sim.world.SimulatedDisk;
 
 /**
@@ -72,7 +66,7 @@ class SetAsideTest extends FleetScenario {
 
     fleet.restart(D, E, F);
     letPass(Duration.ofHours(1));
-    assertThat(SetAsideCopy.allIn(logOf(D))).isEmpty();
+    assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D)))).isEmpty();
   }
 
   @Test
@@ -107,7 +101,7 @@ class SetAsideTest extends FleetScenario {
     await(() -> fleet.server(F).metric("set_aside_copies") == 1);
     fleet.runFor(NOTICED);
 
-    Log log = logOf(F);
+    Log log = OfflineLog.of(fleet.server(F));
     Salvage.Result salvaged = Salvage.of(SetAsideCopy.allIn(log).get(0), log, APPS).orElseThrow();
     assertThat(salvaged.snapshot().seq()).isLessThan(seq);
     assertThat(salvaged.isWhole()).isFalse();
@@ -366,7 +360,7 @@ class SetAsideTest extends FleetScenario {
 
   /** Stops the server, and goes the operator's way from its disk to what a restore would load. */
   private void assertSalvaged(ServerId server, SetAsideCopy.Cause cause) {
-    Log log = logOf(server);
+    Log log = OfflineLog.of(fleet.server(server));
     List<SetAsideCopy> copies =
         SetAsideCopy.allIn(log).stream().filter(copy -> copy.name().equals("north")).toList();
     assertThat(copies).extracting(SetAsideCopy::cause).containsExactly(cause);
@@ -384,44 +378,5 @@ class SetAsideTest extends FleetScenario {
         new BackupArchive(manifest, records::get, APPS).imageOf(manifest.boards().get(0));
     assertThat(image.seq()).isEqualTo(seq);
     assertThat(image.hash()).isEqualTo(hash);
-  }
-
-  private Log logOf(ServerId server) {
-    fleet.crash(server);
-    return SegmentedLog.recover(
-        new ReadOnly(fleet.server(server).disk()),
-        LogSettings.DEFAULT,
-        new Clock(),
-        new SplittableRandom(0),
-        new Metrics());
-  }
-
-  private record ReadOnly(Disk disk) implements Disk {
-    @Override
-    public List<Long> segments() {
-      return disk.segments();
-    }
-
-    @Override
-    public int sizeOf(long segment) {
-      return disk.sizeOf(segment);
-    }
-
-    @Override
-    public byte[] readNow(long segment, int offset, int length) {
-      return disk.readNow(segment, offset, length);
-    }
-
-    @Override
-    public void create(long segment, int bytes, Consumer<Boolean> done) {}
-
-    @Override
-    public void write(long segment, int offset, byte[] bytes, Runnable synced) {}
-
-    @Override
-    public void read(long segment, int offset, int length, Consumer<byte[]> done) {}
-
-    @Override
-    public void delete(long segment, Runnable done) {}
   }
 }

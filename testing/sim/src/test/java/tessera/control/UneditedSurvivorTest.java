@@ -1,6 +1,5 @@
 package tessera.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -12,28 +11,16 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
-import tessera.api.Request;
-import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
-import tessera.sim.fleet.SimulatedFleet;
 
-/**
- * Tests the meeting of a survivor, F, with the working majority that it was told is lost. The
- * checkers know one order for each board, so these scenarios check for themselves.
- */
-class UneditedSurvivorTest extends FleetScenario {
-  private static final Duration NOTICED = Duration.ofSeconds(3);
-  private static final Duration AGES = Duration.ofSeconds(30);
-
-  private int edited;
-
+/** Tests the meeting of a survivor, F, with the working majority that it was told is lost. */
+class UneditedSurvivorTest extends TwoSidesScenario {
   /** F's side has the directory and grows, or is F alone, or has lost the directory too. */
   @ParameterizedTest
   @CsvSource({"ABCF,north", "F,north", "AF,*"})
@@ -85,9 +72,7 @@ class UneditedSurvivorTest extends FleetScenario {
   }
 
   private void goOnFromF(String side, String boards) {
-    fleet = SimulatedFleet.unchecked(2, FleetLayout.of(6));
-    fleet.expectRivalOrders();
-    fleet.foundCluster();
+    beginUnchecked(FleetLayout.of(6));
     fleet.createBoard("north", D, E, F);
     add("before", D);
     fleet.runFor(NOTICED);
@@ -100,22 +85,5 @@ class UneditedSurvivorTest extends FleetScenario {
     assertThat(stateVia(F)).contains("before");
     assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
     fleet.runFor(NOTICED);
-  }
-
-  private Answer add(String berth, ServerId via) {
-    String ops = "[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]";
-    var part = new Request.Part("north", ops.getBytes(UTF_8));
-    long atMillis = fleet.server(via).wallMillis();
-    return ask(new Request.Edit("s", "c", ++edited, atMillis, 0, List.of(part)), via);
-  }
-
-  private void assertEveryServerShows(String... berths) {
-    fleet.serverIds().forEach(via -> assertThat(stateVia(via)).contains(berths));
-  }
-
-  private String stateVia(ServerId via) {
-    Answer answer = ask(new Request.Read("north", OptionalLong.empty()), via);
-    assertThat(answer).as("through %s", via).isInstanceOf(Answer.Found.class);
-    return new String(((Answer.Found) answer).snapshot().stateJson(), UTF_8);
   }
 }

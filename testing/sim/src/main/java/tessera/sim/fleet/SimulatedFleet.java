@@ -76,7 +76,11 @@ public final class SimulatedFleet {
 
   /** Starts a fleet without checkers, for a scenario in which one name is used for two boards. */
   public static SimulatedFleet unchecked(long seed, FleetLayout layout) {
-    return new SimulatedFleet(worldOf(seed), layout, false);
+    return unchecked(worldOf(seed), layout);
+  }
+
+  public static SimulatedFleet unchecked(World world, FleetLayout layout) {
+    return new SimulatedFleet(world, layout, false);
   }
 
   /** Lets two sides of a group go on separately, in a fleet that is {@link #unchecked}. */

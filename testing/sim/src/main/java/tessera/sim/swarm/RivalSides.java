@@ -1,0 +1,219 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.control.FleetSettings;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedServer;
+import tessera.sim.world.World;
+
+/**
+ * Has an operator go on with some of the servers, although the others are only cut off, frozen or
+ * down. That happens up to three times, each time with another side, and then all servers return.
+ * The usual checkers know one order for each board, so {@link RivalEdits} judges these runs.
+ */
+final class RivalSides {
+  private static final String PROMISE = "two sides become one once all servers are back";
+  private static final long EDIT_GAP_NANOS = 150 * MILLIS;
+
+  /** The time that the sides have to find each other on a whole network. */
+  private static final Duration MEETING = Duration.ofSeconds(20);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final SimulatedFleet fleet;
+  private final RandomChoices random;
+  private final RivalEdits edits;
+  private final boolean replacesServers;
+  private final List<Runnable> oldDisks = new ArrayList<>();
+  private boolean isEditing = true;
+
+  RivalSides(World world, RandomChoices random) {
+    this.random = random;
+    this.replacesServers = !random.oneIn(3);
+    var layout = new FleetLayout(random.between(3, 7), 3, random.oneIn(2));
+    var hasty = new FleetSettings(random.scaled(2 * SECONDS, 20 * SECONDS), 1 * SECONDS);
+    this.fleet = SimulatedFleet.unchecked(world, replacesServers ? layout.with(hasty) : layout);
+    this.edits = new RivalEdits(fleet);
+    fleet.expectRivalOrders();
+  }
+
+  SimulatedFleet fleet() {
+    return fleet;
+  }
+
+  void run() {
+    fleet.foundCluster();
+    for (int left = random.between(1, 3); left > 0; left--) {
+      int size = random.oneIn(2) ? 3 : random.between(3, Math.min(5, fleet.servers().size()));
+      SimulatedBoard board = fleet.requestBoard("board-" + left, size, List.of());
+      fleet.runUntil(board::isCreated);
+      fleet.runUntil(edits.book(board, random.pick(fleet.serverIds()))::isConfirmed);
+    }
+    fleet.settle();
+    edits.demandAll();
+
+    keepEditing();
+    List<ServerId> side = List.of();
+    for (int left = random.between(1, 3); left > 0; left--) {
+      side = side.isEmpty() || random.oneIn(2) ? anySide() : othersThan(side);
+      goOnWith(side);
+    }
+    for (SimulatedServer server : random.shuffled(fleet.servers())) {
+      server.start();
+      server.resume();
+      runForUpTo(3 * SECONDS);
+    }
+    fleet.heal();
+    fleet.runFor(MEETING);
+    edits.demandFromNowOn();
+    awaitOneSide();
+    isEditing = false;
+    edits.check();
+
+    if (!oldDisks.isEmpty()) {
+      edits.forgetUndemanded();
+      fleet.heal();
+      awaitOneSide();
+      bringBackAnOldDisk();
+    }
+  }
+
+  private List<ServerId> anySide() {
+    return random.some(random.between(1, fleet.servers().size() - 1), fleet.serverIds());
+  }
+
+  private List<ServerId> othersThan(List<ServerId> side) {
+    return fleet.serverIds().stream().filter(id -> !side.contains(id)).toList();
+  }
+
+  private void keepEditing() {
+    if (isEditing) {
+      edits.book(random.pick(fleet.boards()), random.pick(fleet.serverIds()));
+      fleet.world().after(random.gap(EDIT_GAP_NANOS), this::keepEditing);
+    }
+  }
+
+  private void goOnWith(List<ServerId> side) {
+    List<SimulatedServer> others = othersThan(side).stream().map(fleet::server).toList();
+    fleet.network().heal();
+    fleet.network().partition(side);
+    switch (random.between(0, 3)) {
+      case 0 -> others.forEach(SimulatedServer::crash);
+      case 1 -> others.forEach(SimulatedServer::pause);
+      case 2 -> others.forEach(SimulatedServer::start);
+      default -> {} // Each stays as it was.
+    }
+    for (ServerId id : side) {
+      if (random.oneIn(4)) {
+        fleet.crash(id);
+      }
+      fleet.server(id).start();
+      fleet.resume(id);
+    }
+    fleet.runFor(Duration.ofSeconds(random.between(2, 5)));
+    rescue(side);
+    fleet.runFor(Duration.ofNanos(random.below(random.oneIn(2) ? 2 * SECONDS : 30 * SECONDS)));
+    edits.onSideEnded(side, replacesServers);
+    if (random.oneIn(2)) {
+      SimulatedServer server = fleet.server(random.pick(side));
+      SimulatedDisk.Image image = server.disk().image();
+      oldDisks.add(() -> restartAlone(server, image));
+    }
+  }
+
+  private void rescue(List<ServerId> side) {
+    ServerId via = random.pick(side);
+    if (random.oneIn(2)) {
+      side.forEach(
+          server -> choose(new Command.Vouch(server, Command.ALL_BOARDS, true), via, side));
+      fleet.runFor(Duration.ofSeconds(2));
+    }
+    if (order(new Command.Status(), via) instanceof Report.Fleet status) {
+      List<ServerId> lost = othersThan(side);
+      List<String> boards =
+          random.oneIn(2)
+              ? List.of(Command.ALL_BOARDS)
+              : random.some(
+                  random.between(0, status.troubles().size()),
+                  status.troubles().stream().map(Report.Trouble::board).toList());
+      boards.forEach(board -> choose(new Command.AcceptLoss(lost, board, true), via, side));
+    }
+  }
+
+  private void choose(Command command, ServerId via, List<ServerId> side) {
+    Answer answer = order(command, via);
+    if (answer instanceof Report.Rescue rescue) {
+      rescue.boards().forEach(board -> edits.onChosen(board, side));
+    } else if (answer instanceof Answer.Unknown) {
+      edits.onChoiceUnknown();
+    }
+  }
+
+  /** The operator vouches for every server while any board waits, which is true of their disks. */
+  private void awaitOneSide() {
+    long limitNanos = fleet.world().nanos() + PATIENCE.toNanos();
+    for (var said = complaint(); said.isPresent(); said = complaint()) {
+      require(fleet.world().nanos() < limitNanos, PROMISE, "%s", said.get());
+      fleet.serverIds().forEach(id -> order(new Command.Vouch(id, Command.ALL_BOARDS, true), id));
+      fleet.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  private Optional<String> complaint() {
+    for (SimulatedServer server : fleet.servers()) {
+      if (!(order(new Command.Status(), server.id()) instanceof Report.Fleet status)) {
+        return Optional.of(server.id() + " gives no status");
+      } else if (!status.troubles().isEmpty() || !status.changes().isEmpty()) {
+        return Optional.of(server.id() + " reports " + status.troubles() + status.changes());
+      } else if (status.boards() != fleet.boards().size() || !server.service().isReady()) {
+        return Optional.of(server.id() + " is not ready, or lists " + status.boards() + " boards");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** That disk may be of a sole survivor, or of a side that has since given way. */
+  private void bringBackAnOldDisk() {
+    fleet.runFor(MEETING);
+    isEditing = true;
+    keepEditing();
+    random.pick(oldDisks).run();
+    runForUpTo(10 * SECONDS);
+    fleet.heal();
+    fleet.runFor(MEETING);
+    awaitOneSide();
+    isEditing = false;
+    edits.check();
+  }
+
+  private void restartAlone(SimulatedServer server, SimulatedDisk.Image image) {
+    server.restoreDisk(image);
+    fleet.network().partition(List.of(server.id()));
+    server.start();
+  }
+
+  private Answer order(Command command, ServerId via) {
+    Submission order = fleet.order(command, via, 1);
+    fleet.runUntil(order::isAnswered);
+    return order.lastAnswer();
+  }
+
+  private void runForUpTo(long nanos) {
+    fleet.runFor(Duration.ofNanos(random.scaled(10 * MILLIS, nanos)));
+  }
+}

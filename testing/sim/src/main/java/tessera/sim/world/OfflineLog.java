@@ -1,0 +1,56 @@
+package tessera.sim.world;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import tessera.base.Metrics;
+import tessera.log.Log;
+import tessera.log.LogSettings;
+import tessera.log.SegmentedLog;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+
+/** Reads a server's log without changing its disk, as {@code tessera salvage} does. */
+public final class OfflineLog {
+  private OfflineLog() {}
+
+  /** Crashes the server first, if it is up. */
+  public static Log of(SimulatedServer server) {
+    server.crash();
+    return SegmentedLog.recover(
+        new ReadOnly(server.disk()),
+        LogSettings.DEFAULT,
+        new Clock(),
+        new SplittableRandom(0),
+        new Metrics());
+  }
+
+  private record ReadOnly(Disk disk) implements Disk {
+    @Override
+    public List<Long> segments() {
+      return disk.segments();
+    }
+
+    @Override
+    public int sizeOf(long segment) {
+      return disk.sizeOf(segment);
+    }
+
+    @Override
+    public byte[] readNow(long segment, int offset, int length) {
+      return disk.readNow(segment, offset, length);
+    }
+
+    @Override
+    public void create(long segment, int bytes, Consumer<Boolean> done) {}
+
+    @Override
+    public void write(long segment, int offset, byte[] bytes, Runnable synced) {}
+
+    @Override
+    public void read(long segment, int offset, int length, Consumer<byte[]> done) {}
+
+    @Override
+    public void delete(long segment, Runnable done) {}
+  }
+}

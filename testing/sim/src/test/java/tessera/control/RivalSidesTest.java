@@ -1,0 +1,168 @@
+package tessera.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.ObservedReplica;
+
+/** The meetings of two sides that went wrong in random runs. */
+class RivalSidesTest extends TwoSidesScenario {
+  private static final FleetSettings HASTY =
+      new FleetSettings(NOTICED.toNanos() / 2, NOTICED.toNanos() / 3);
+
+  @Test
+  void aSurvivorThatHasGrownIsNotOverruledForAStatusFromWhenItWasAlone() {
+    beginWithNorthOnTheSeeds(6);
+    fleet.network().partition(List.of(C, D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, F), Command.ALL_BOARDS, true), C);
+    order(new Command.Drain(C), A);
+    fleet.runFor(AGES);
+    assertThat(add("chosen", C)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(add("working", A)).isInstanceOf(Answer.Confirmed.class);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "chosen");
+  }
+
+  @Test
+  void aReplicaThatOverrulesASoleSurvivorInVainYieldsToIt() {
+    beginWithNorthOnTheSeeds(4);
+    fleet.network().partition(List.of(C));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, D), Command.ALL_BOARDS, true), C);
+    order(new Command.Drain(C), A);
+    fleet.runFor(AGES);
+    add("alone", C);
+    add("working", A);
+
+    // A hears from C before it misses the rest of its side.
+    fleet.crash(B, D);
+    fleet.network().heal();
+    fleet.restart(C);
+    fleet.runFor(AGES);
+
+    assertThat(fleet.server(A).metric("set_aside_lost_copies")).isEqualTo(2);
+  }
+
+  /** D's watch of its own replica stalls while the seeds, which were out of reach, are avoided. */
+  @Test
+  void aServerWhoseRebuiltDirectoryIsOverruledFollowsTheOtherOne() {
+    beginUnchecked(FleetLayout.of(4).with(HASTY));
+    fleet.network().partition(List.of(D));
+    fleet.runFor(AGES);
+    order(new Command.Drain(D), A);
+    order(new Command.AcceptLoss(List.of(A, B, C), DirectoryApp.NAME, true), D);
+    fleet.runFor(NOTICED);
+    List<ServerId> listed =
+        requireNonNull(fleet.server(D).directory().boardOf(DirectoryApp.GROUP)).involved();
+
+    fleet.seeds().stream()
+        .filter(seed -> !listed.contains(seed))
+        .forEach(seed -> fleet.network().repair(D, seed));
+    fleet.runFor(AGES);
+
+    assertThat(fleet.server(D).directory().roster())
+        .isEqualTo(fleet.server(A).directory().roster());
+  }
+
+  @Test
+  void twoFormerMembersOfTheDirectoryDoNotOnlyWatchEachOther() {
+    beginUnchecked(FleetLayout.of(4).with(HASTY));
+    fleet.network().partition(List.of(A, C));
+    fleet.pause(C);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(B, C, D), DirectoryApp.NAME, true), A);
+    fleet.resume(C);
+    fleet.runFor(AGES);
+    order(new Command.AcceptLoss(List.of(A, C), DirectoryApp.NAME, true), B);
+    fleet.runFor(AGES);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(status(A).directory()).hasSize(3).isEqualTo(status(B).directory());
+  }
+
+  /** A accepts three losses and C one, so that both sides reach era 3. */
+  @Test
+  void aServerThatComesToAnotherSideOfTheSameEraRegistersThere() {
+    beginWithNorthOnTheSeeds(4);
+    order(new Command.Drain(D), A);
+    fleet.crash(B);
+    fleet.network().partition(List.of(C, D));
+    for (ServerId side : List.of(C, A, A, A)) {
+      fleet.restart(side);
+      fleet.runFor(NOTICED);
+      for (ObservedReplica replica : fleet.server(side).replicas()) {
+        fleet.server(side).inNextTurn(() -> replica.group().acceptLoss(List.of(side), 0));
+      }
+      fleet.runFor(NOTICED);
+    }
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    for (int edits = 0; edits < 10; edits++) {
+      fleet.restart(B); // Each registration raises the seq of A's side.
+      await(fleet.server(B).service()::isReady);
+    }
+
+    fleet.crash(C);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(fleet.server(D).isUp()).isTrue();
+  }
+
+  @Test
+  void twoSidesThatShareNoServerMeetWhileTheDirectoryIsDown() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B, C);
+    fleet.network().partition(List.of(F));
+    fleet.restart(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, C, F), "north", true), D);
+    fleet.runFor(NOTICED);
+    assertThat(add("first", D)).isInstanceOf(Answer.Confirmed.class);
+    order(new Command.AcceptLoss(List.of(A, B, C, D, E), "north", true), F);
+    fleet.runFor(NOTICED);
+    assertThat(add("second", F)).isInstanceOf(Answer.Confirmed.class);
+
+    fleet.crash(D, E);
+    fleet.network().heal();
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(D)).contains("second");
+  }
+
+  /** The board is not pinned, so that it can be moved and can grow. */
+  private void beginWithNorthOnTheSeeds(int servers) {
+    beginUnchecked(FleetLayout.of(3));
+    SimulatedBoard board = fleet.requestBoard("north", 3, List.of());
+    await(board::isCreated);
+    while (fleet.servers().size() < servers) {
+      await(fleet.addServer().service()::isReady);
+    }
+    add("before", A);
+    fleet.runFor(NOTICED);
+  }
+}
