@@ -79,7 +79,7 @@ final class RivalEdits {
     if (choice != null && choice.side.contains(via)) {
       edit.whenOver(
           unused -> {
-            if (choice == openChoices.get(board.name())) {
+            if (choice.equals(openChoices.get(board.name()))) {
               choice.bookings.add(booking);
             }
           });
