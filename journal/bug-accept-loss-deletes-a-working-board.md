@@ -33,9 +33,7 @@ After a true loss of a decider with a move under way, the voter refuses default 
 Between the command and the heal, the board is 404 on the directory's side. That is the command's meaning: the directory sees the same as after a true loss, where the board must count as deleted.
 If a survivor was in reach, the command makes it go on, and [the other side's edits are set aside](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
 
-A move of three or more boards is still half applied if a voter is written off by mistake, and the decider is deleted before that voter is back (`PartlyLostMoveTest.aMoveOfThreeIsWholeAfterAVoterWasGivenUpByMistakeAndTheDeciderDeleted`, expected to fail).
-The decision is then gone. Making the deletion wait would bring back [a deletion that never ends](bug-decider-never-deleted.md) after a true loss, and stop all backups meanwhile. The directory could keep such decisions for the voter. That has not been tried.
-
 ## The attempt to break it
 
 A decider was written off between its commit and its voter's, which showed the half-applied edit above. Reading found that the stale copy of a former member also listed the board again. Both are fixed.
+A voter was written off, and its decider deleted, which left [a move half applied](bug-deleted-decider-takes-its-decision.md). That is fixed too.

@@ -11,7 +11,7 @@ A decider kept its record of a commit until the voter sent its `seq`, and a vote
 ## Fix
 
 The decider's sequencer asks for any `seq` that has been missing for five to ten seconds, or for a second if it is being deleted (`ReceiptCollector`). If the voter has neither the hold nor its `seq`, the record is closed, and resends are answered `expired`.
-A voter that no longer exists counts the same, but only once the decider is being deleted, since a board that was given up by mistake may come back.
+A voter that was deleted counts the same, once the decider is being deleted. For one that was written off, and may come back, the decider [leaves the commit with the directory](bug-deleted-decider-takes-its-decision.md).
 
 ## Test
 

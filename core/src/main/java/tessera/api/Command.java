@@ -114,6 +114,12 @@ public sealed interface Command extends Request {
    */
   record Bypass() implements Inquiry {}
 
+  /**
+   * Takes a reminder to the directory, since its decider is deleted. The answer is a verdict if the
+   * decider has left an {@link OwedCommit}, and otherwise what a request for that board gets.
+   */
+  record Recall(MultiBoardStep.Remind reminder) implements Inquiry {}
+
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 

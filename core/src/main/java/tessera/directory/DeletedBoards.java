@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.api.OwedCommit;
 import tessera.group.api.GroupId;
 
 /**
@@ -34,6 +35,11 @@ final class DeletedBoards {
   @Nullable BoardEntry writtenOff(String name) {
     DeletedBoard board = byName.get(name);
     return board == null ? null : board.writtenOff();
+  }
+
+  List<OwedCommit> owedBy(String name) {
+    DeletedBoard board = byName.get(name);
+    return board == null || board.owed() == null ? List.of() : board.owed();
   }
 
   void remove(BoardEntry board) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.api.OwedCommit;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
@@ -286,6 +287,11 @@ public final class Directory implements State, StreamedState, EraAware {
     return deletedBoards.writtenOff(board) != null;
   }
 
+  /** Returns what a deleted board has left for its voters, which only a whole copy can tell. */
+  public List<OwedCommit> owedBy(String board) {
+    return deletedBoards.owedBy(board);
+  }
+
   /** Whether a {@link DirectoryChange.Review} with this scope would change the board's target. */
   public boolean wantsReview(BoardEntry board, RebalanceScope scope) {
     return boardRules().targetFor(board, scope) != null;
@@ -381,10 +387,14 @@ public final class Directory implements State, StreamedState, EraAware {
 
   /**
    * Returns the boards that are known to be deleted for good. In an excerpt their names are empty.
+   * What they owe is left out, since it could overfill an offer to the directory.
    */
   List<DeletedBoard> knownDeletedBoards() {
     return orphans == null
-        ? deletedBoards.all().stream().filter(board -> board.writtenOff() == null).toList()
+        ? deletedBoards.all().stream()
+            .filter(board -> board.writtenOff() == null)
+            .map(board -> new DeletedBoard(board.name(), board.group()))
+            .toList()
         : orphans.values().stream()
             .filter(orphan -> orphan.wasDeleted() && !orphan.mayReturn())
             .map(orphan -> new DeletedBoard("", orphan.group()))

@@ -4,6 +4,8 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
+import tessera.api.MultiBoardStep;
+import tessera.api.OwedCommit;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BackupRequestHandler;
@@ -55,6 +57,8 @@ record DirectoryRequestHandler(
       backupHandler.list(list, deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Enter enter) {
       backupHandler.enter(enter, deadlineNanos, answer);
+    } else if (request instanceof Command.Recall recall) {
+      recall(recall.reminder(), deadlineNanos, answer);
     } else if (request instanceof Command command) {
       commands.submit(command, deadlineNanos, answer);
     } else {
@@ -95,6 +99,22 @@ record DirectoryRequestHandler(
     } else {
       submit(request, deadlineNanos, answer);
     }
+  }
+
+  /** The board is resolved again, because this server's mirror may not have the deletion yet. */
+  private void recall(MultiBoardStep.Remind reminder, long deadlineNanos, Consumer<Answer> answer) {
+    long hold = OwedCommit.holdOf(reminder.voter(), reminder.id(), reminder.vote());
+    resolver.resolve(
+        reminder.board(),
+        deadlineNanos,
+        unused -> answer.accept(Answer.Verdict.WAIT),
+        failure ->
+            answer.accept(
+                mirror.directory().owedBy(reminder.board()).stream()
+                    .filter(owed -> owed.hold() == hold)
+                    .<Answer>map(owed -> Answer.Verdict.commitAt(owed.timestamp()))
+                    .findAny()
+                    .orElse(failure)));
   }
 
   private Report.Location locationOf(Route route) {

@@ -88,6 +88,7 @@ class CodecsTest {
             new Command.Join(S1, new Address("g", 7400), "a", List.of(new Address("h", 7400))),
             new Request.Batch(List.of(new Request.Barrier("north"))),
             new Request.Referral(new Request.Batch(List.of(new Request.Barrier("north"))), 750),
+            new Command.Recall(new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 0, 4)),
             new Command.ListSites(),
             new Command.Bypass(),
             new Command.ListServers(),

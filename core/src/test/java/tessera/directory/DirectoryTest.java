@@ -10,11 +10,13 @@ import java.io.ByteArrayOutputStream;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Event;
+import tessera.api.OwedCommit;
 import tessera.api.Request;
 import tessera.app.Rejection;
 import tessera.app.StateHash;
@@ -268,6 +270,16 @@ class DirectoryTest {
             List.copyOf(directory.boards()));
 
     assertThat(new Directory(excerpt).toJson()).isEqualTo(DirectoryJson.write(excerpt));
+  }
+
+  @Test
+  void allThatADeletedBoardMayOweFitsOneMessage() {
+    var largest = new OwedCommit(Long.MIN_VALUE, Long.MAX_VALUE / 1_000);
+    var forget =
+        new DirectoryChange.Forget(
+            new GroupId(9), Collections.nCopies(OwedCommit.MAX_PER_BOARD, largest));
+
+    assertThat(forget.toJson()).hasSizeLessThan(500 << 10);
   }
 
   private void delete(String name) {

@@ -2,16 +2,24 @@ package tessera.board.multiboard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
+import tessera.api.OwedCommit;
 import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.CommitRecord;
 import tessera.board.machine.Vote;
 import tessera.runtime.Clock;
@@ -30,13 +38,19 @@ public final class ReceiptCollector {
   /** An operator waits for the deletion of a sealed board. */
   private static final long SEALED_PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
-  private record Missing(CommitRecord commit, Vote vote) {}
+  private record Missing(CommitRecord commit, Vote vote) {
+    OwedCommit toOwed() {
+      return new OwedCommit(
+          OwedCommit.holdOf(vote.board(), commit.id(), vote.timestamp()), commit.timestamp());
+    }
+  }
 
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
   private final StepSender stepSender;
   private final Clock.Timer timer;
   private final Set<String> votersBeingAsked = new HashSet<>(0);
+  private final Set<String> writtenOff = new HashSet<>(0);
   private Set<EditId> openLastTime = Set.of();
 
   public ReceiptCollector(
@@ -58,24 +72,41 @@ public final class ReceiptCollector {
 
   public void close() {
     timer.cancel();
+    writtenOff.clear();
     openLastTime = Set.of();
+  }
+
+  /** Whether all open commits lack only voters that are written off, and fit the directory. */
+  public boolean awaitsOnlyWrittenOffVoters() {
+    return missing().allMatch(each -> writtenOff.contains(each.vote().board()))
+        && missing().count() <= OwedCommit.MAX_PER_BOARD;
+  }
+
+  /** Returns the open commits, once for each voter whose {@code seq} is missing. */
+  public List<OwedCommit> owed() {
+    return missing().map(Missing::toOwed).toList();
+  }
+
+  private Stream<Missing> missing() {
+    return board.machine().decisions().all().stream()
+        .flatMap(
+            commit ->
+                commit.votes().stream()
+                    .skip(1)
+                    .filter(vote -> !commit.seqs().containsKey(vote.board()))
+                    .map(vote -> new Missing(commit, vote)));
   }
 
   private void collect() {
     boolean isInCharge = board.canTakeEdits() && board.group().isSequencer();
-    var byVoter = new TreeMap<String, Queue<Missing>>();
-    var open = new HashSet<EditId>();
-    for (CommitRecord commit : board.machine().decisions().all()) {
-      open.add(commit.id());
-      for (Vote vote : commit.votes().subList(1, commit.votes().size())) {
-        if (openLastTime.contains(commit.id()) && !commit.seqs().containsKey(vote.board())) {
-          byVoter
-              .computeIfAbsent(vote.board(), unused -> new ArrayDeque<>())
-              .add(new Missing(commit, vote));
-        }
-      }
-    }
-    openLastTime = open;
+    Map<String, Queue<Missing>> byVoter =
+        missing()
+            .filter(each -> openLastTime.contains(each.commit().id()))
+            .collect(
+                groupingBy(
+                    each -> each.vote().board(), TreeMap::new, toCollection(ArrayDeque::new)));
+    openLastTime =
+        board.machine().decisions().all().stream().map(CommitRecord::id).collect(toSet());
     onDecisionsChanged();
     byVoter.forEach(
         (voter, missing) -> {
@@ -97,7 +128,7 @@ public final class ReceiptCollector {
         new MultiBoardStep.Commit(voter, commit.id(), vote, commit.timestamp()),
         PERIOD_NANOS,
         given -> {
-          long seq = seqIn(given);
+          long seq = seqIn(given, voter);
           if (seq == 0 || !board.canTakeEdits()) {
             votersBeingAsked.remove(voter);
             return;
@@ -110,16 +141,16 @@ public final class ReceiptCollector {
   }
 
   /**
-   * Returns 0 if the answer settles nothing. A voter that was given up by mistake may come back and
-   * need the decision, so only a decider that is being deleted stops waiting for a missing board.
+   * Returns 0 if the answer settles nothing. A voter that was written off by mistake may come back
+   * and need the decision, so a decider that is being deleted leaves that to the directory.
    */
-  private long seqIn(Answer given) {
+  private long seqIn(Answer given, String voter) {
+    if (given.equals(BoardRefusals.writtenOff(voter))) {
+      writtenOff.add(voter);
+    }
     if (given instanceof Answer.Reached reached) {
       return reached.seq();
     }
-    boolean isGone =
-        given instanceof Answer.Invalid invalid
-            && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD;
-    return isGone && board.isSealed() ? MultiBoardStep.NO_SEQ : 0;
+    return BoardRefusals.saysDeleted(given, voter) && board.isSealed() ? MultiBoardStep.NO_SEQ : 0;
   }
 }

@@ -88,8 +88,9 @@ final class Reminders {
 
   /**
    * Treats a deleted decider as a release. A decider is deleted only once all that it committed has
-   * been applied everywhere. One that is written off may be at work behind a partition, and may
-   * have committed the edit, which matters unless this board is being deleted.
+   * been applied everywhere, or is left with the directory, which has then been asked. One that is
+   * written off may be at work behind a partition, and may have committed the edit, which matters
+   * unless this board is being deleted.
    */
   private Answer asVerdict(Answer given, String decider) {
     return BoardRefusals.saysDeleted(given, decider)
