@@ -146,3 +146,7 @@ They were judged at `9994a9a3`.
 | The fixture `Machines` (`d8c9906d`) | By reading. | It gains aliases, renamed servers and a number of keepers. A scenario that uses none of them runs as before. Its network has a fixed delay and no random loss, which is milder than the simulated fleet's. |
 | The assertions on `isWhole` in `SetAsideTest` and `SetAsideCopiesTest` (`5842702f`) | Each half of the reader's answer was removed in turn, and one test failed each time. | They only add conditions. The runs without damage demand that every copy is called whole, so a reader that never says so fails too. |
 | The torture's HISTORY_END and PENDING_TRUE (`947a960d`) | By reading. A run of 420 s exercised them 4,712 and 89,330 times. | Both are sound, and no older rule changed. The load only gains a read and a request for history. PENDING_TRUE does not judge an edit that was rejected, nor a `pending` event. |
+
+A later change, `f49b9388`, was judged by reading. `BackupRestoreTest` flipped a bit in the log's first edit, and demanded that `verify` name a damaged board. **That test was wrong:** a slow delivery now
+[brings a checkpoint forward](bug-expensive-edits-freeze-servers.md), after which that record harms no board. The new test demands that every flip is found, that the file is left alone, and that some flip names a board.
+It believes `verify` that the earlier flips are harmless, which nothing outside the log can check. That this caused the failure was inferred, and was not reproduced.
