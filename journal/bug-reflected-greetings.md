@@ -27,8 +27,9 @@ A server that is listed by an alias sends itself a hello every 2 s. `init` refus
 A network that cuts off every server with data, and delivers a wiped seed's greetings to as many other *empty* servers as there are seeds, can still let `init` found a cluster on those.
 `WhichClusterTest.initChangesNothingIfGreetingsAreRedirectedToOtherEmptyServers` is expected to fail. New seeds that are listed by their addresses in front of a NAT exchange exactly the same datagrams, and P88 demands a founding there.
 
-Once the network heals, the old cluster [reclaims its seed](bug-wiped-seeds.md), which stops (`aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsStops`). The other servers of that founding were never the old cluster's, and must be wiped by hand.
+Once the network heals, the old cluster [reclaims its seed](bug-wiped-seeds.md), which stops (`aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsStops`). It [takes the other servers of that founding with it](bug-wrong-cluster-reclaims-the-seeds.md).
 
 ## The attempt to break it
 
 A sole seed that was listed as `localhost` [could no longer found a cluster](bug-sole-seed-cannot-found.md); that is fixed. The redirection under "What is left" was reproduced.
+The spare servers of such a founding went on answering 404 after the network had healed; that is fixed.

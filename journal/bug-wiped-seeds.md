@@ -28,7 +28,7 @@ For the late refusal: `aClusterThatInitFoundedOnCutOffSeedsStopsAndTheOldOneGoes
 ## Cost
 
 One more field in the hello. A few hellos a second from each member of the directory, once it has left the seeds or a server is down. `init` takes up to a second longer on seeds that have just started.
-An older cluster with the same secret and a working directory, if it is switched on again, stops the seeds of a newer one that it still lists under the same names and addresses. Their data stays.
+An older cluster with the same secret and a working directory, if it is switched on again, stops a newer one whose seeds it still lists under the same names and addresses. Its data stays.
 
 ## What is left
 
@@ -41,3 +41,6 @@ A server without seeds is called only once it has been reported down, after 15 s
 ## The attempt to break it
 
 Seeds that had been down since the directory's members last started [were called too late](bug-outdated-seeds-stop-a-healthy-fleet.md) to prevent a founding; that is fixed. `./tessera dev` still starts.
+
+The reclaiming was tried in the simulator with a forgotten server, with a second cluster that had servers of its own, and with seeds that went back to the first.
+It [stopped the wrong cluster, or only part of the mistaken one](bug-wrong-cluster-reclaims-the-seeds.md); that is fixed. `init` through a renamed seed founded nothing while the directory was elsewhere.

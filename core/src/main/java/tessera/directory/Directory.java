@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +40,18 @@ public final class Directory implements State, StreamedState, EraAware {
    *
    * @param era left out until edits have been lost, so that older data keeps its hash
    * @param isRestoring true during a restore, false after it, and otherwise left out
+   * @param founded the time of the founding in seconds, left out if that was before disk format 9
    */
   record Header(
       long cluster,
       int nextGroup,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isRestoring) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isRestoring,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long founded) {
+    Header with(int group, @Nullable Era nextEra, @Nullable Boolean restoring) {
+      return new Header(cluster, group, nextEra, restoring, founded);
+    }
+  }
 
   record Document(
       Header header,
@@ -65,7 +72,7 @@ public final class Directory implements State, StreamedState, EraAware {
    */
   private static final int MAX_ORPHANS = 16_384;
 
-  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null);
+  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
@@ -247,6 +254,16 @@ public final class Directory implements State, StreamedState, EraAware {
                 recovering, awaitedServers().size(), awaitedServers().stream().limit(8).toList()));
   }
 
+  /** Returns the time of the founding in seconds: 0 before it, and 1 if it was not recorded. */
+  public long founded() {
+    return cluster() == 0 ? 0 : Math.max(1, Objects.requireNonNullElse(header.founded(), 1L));
+  }
+
+  /** Whether there is any board besides the directory's own. */
+  public boolean hasBoards() {
+    return boards.size() > 1;
+  }
+
   /** Whether the cluster takes its boards from a backup, or has done so. */
   public boolean isRestored() {
     return header.isRestoring() != null;
@@ -381,8 +398,7 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   void setEra(Era era) {
-    header =
-        new Header(cluster(), Math.max(nextGroup(), era.firstGroup()), era, header.isRestoring());
+    header = header.with(Math.max(nextGroup(), era.firstGroup()), era, header.isRestoring());
   }
 
   /**
@@ -422,7 +438,7 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   GroupId takeGroup() {
-    header = new Header(cluster(), nextGroup() + 1, header.era(), header.isRestoring());
+    header = header.with(nextGroup() + 1, header.era(), header.isRestoring());
     return new GroupId(nextGroup() - 1);
   }
 
@@ -480,7 +496,7 @@ public final class Directory implements State, StreamedState, EraAware {
     if (cluster() != 0) {
       return ChangeRejection.STALE.because("the cluster is founded");
     }
-    header = new Header(found.cluster(), nextGroup(), null, found.isRestore());
+    header = new Header(found.cluster(), nextGroup(), null, found.isRestore(), found.seconds());
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(
@@ -491,13 +507,13 @@ public final class Directory implements State, StreamedState, EraAware {
 
   private Optional<Rejection> setRestoring(@Nullable Boolean isRestoring) {
     if (Boolean.TRUE.equals(isRestoring)) {
-      if (isRestoring() || boards.size() > 1) {
+      if (isRestoring() || hasBoards()) {
         return ChangeRejection.STALE.because("a restore is under way, or the cluster has boards");
       }
     } else if (!isRestoring()) {
       return ChangeRejection.STALE.because("no restore is under way");
     }
-    header = new Header(cluster(), nextGroup(), header.era(), isRestoring);
+    header = header.with(nextGroup(), header.era(), isRestoring);
     return Optional.empty();
   }
 

@@ -35,6 +35,7 @@ public final class ClusterBootstrap {
   private final Router router;
   private final TimeoutQueue deadlines;
   private final long proposedId;
+  private final long wallSeconds;
   private final long deadlineNanos;
   private final Consumer<Answer> answer;
   private boolean inDoubt;
@@ -47,6 +48,7 @@ public final class ClusterBootstrap {
       Router router,
       TimeoutQueue deadlines,
       long proposedId,
+      long wallMillis,
       long deadlineNanos,
       Consumer<Answer> answer) {
     this.request = request;
@@ -56,6 +58,7 @@ public final class ClusterBootstrap {
     this.router = router;
     this.deadlines = deadlines;
     this.proposedId = proposedId;
+    this.wallSeconds = MILLISECONDS.toSeconds(wallMillis);
     this.deadlineNanos = deadlineNanos;
     this.answer = answer;
   }
@@ -90,7 +93,8 @@ public final class ClusterBootstrap {
     if (reply.answer() instanceof Report.Location group) {
       var roster = new Roster(group.epoch(), group.roster(), group.isDecreed());
       directory.submit(
-          new DirectoryChange.FoundCluster(proposedId, roster, isRestore() ? true : null),
+          new DirectoryChange.FoundCluster(
+              proposedId, roster, isRestore() ? true : null, wallSeconds),
           deadlineNanos,
           this::onEdited);
     } else if (reply.answer() instanceof Answer.Refused refused) {

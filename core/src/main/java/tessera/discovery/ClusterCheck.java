@@ -13,12 +13,10 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Address;
-import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.group.ServerIdentity;
-import tessera.link.Claim;
 import tessera.link.DatagramLinks;
 import tessera.runtime.Clock;
 
@@ -39,7 +37,7 @@ import tessera.runtime.Clock;
  * show which those are, so its server first asks a keeper.
  *
  * <p>A running cluster makes its seeds refuse {@code init}, unless they are cut off from it. If
- * they have founded a cluster that way, it is they who stop, once a running server reclaims them.
+ * they have founded a cluster that way, it is they who stop ({@link SeedReclamation}).
  */
 public final class ClusterCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCheck.class);
@@ -56,6 +54,7 @@ public final class ClusterCheck {
 
   private final ServerIdentity identity;
   private final ServerRegistration registration;
+  private final SeedReclamation reclamation;
   private final SeedList seeds;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
@@ -71,6 +70,7 @@ public final class ClusterCheck {
   public ClusterCheck(
       ServerIdentity identity,
       ServerRegistration registration,
+      SeedReclamation reclamation,
       SeedList seeds,
       DatagramLinks links,
       DirectoryMirror mirror,
@@ -80,6 +80,7 @@ public final class ClusterCheck {
       Consumer<String> fatal) {
     this.identity = identity;
     this.registration = registration;
+    this.reclamation = reclamation;
     this.seeds = seeds;
     this.links = links;
     this.mirror = mirror;
@@ -104,42 +105,14 @@ public final class ClusterCheck {
   }
 
   public void start() {
-    links.useForeignClaims(this::claimOnForeigner);
     timer.setAfter(0);
   }
 
-  private Claim claimOnForeigner(Address advertised) {
-    if (seeds.foreign().stream()
-        .anyMatch(seed -> links.advertisedAt(seed).equals(advertised) && reclaims(seed))) {
-      return Claim.RECLAIMED;
-    }
-    return mirror.directory().isRestored() ? Claim.SUPERSEDED : Claim.NONE;
-  }
-
-  /** A server that has not joined since it started may be a stray, and so reclaims nobody. */
-  private boolean reclaims(Address seed) {
-    ServerId name = links.serverAt(seed);
-    return registration.hasJoined()
-        && name != null
-        && ServerCaller.isClaimed(mirror.directory(), name, links.advertisedAt(seed))
-        && !isRestored(seed);
-  }
-
-  /** A restore of disk format 8 shows only in the cluster's id. */
-  private boolean isRestored(Address seed) {
-    return links.claimFrom(seed) == Claim.SUPERSEDED
-        || ClusterIds.lineageOf(links.clusterAt(seed)) == ClusterIds.lineageOf(identity.cluster());
-  }
-
   private void poll() {
-    Directory copy = mirror.directory();
-    if (links.reclaimant() != null && copy.cluster() != 0 && !copy.isRestored()) {
-      fatal.accept(
-          "this server is a seed of another cluster, which still runs on "
-              + links.reclaimant()
-              + ": give it an empty folder to rejoin, or stop all of that cluster's servers");
+    if (reclamation.stopsThisServer()) {
       return;
     }
+    Directory copy = mirror.directory();
     boolean hasJoined = registration.hasJoined();
     timer.setAfter(hasJoined ? POLL_NANOS : STARTING_POLL_NANOS);
     if (hasJoined && identity.seenSeeds() == ServerIdentity.SEEDS_UNRECORDED) {
@@ -217,8 +190,8 @@ public final class ClusterCheck {
       Report.Roll roll = answer == null || mirror.isWhole() ? rollOf(mirror.directory()) : answer;
       boolean isMember = isAmong(seed, roll.members());
       boolean isUnanswered = answer == null && clock.nanos() >= deadlineNanos;
-      if (reclaims(seed)) {
-        return false;
+      if (reclamation.hasRightTo(seed)) {
+        return reclamation.isDefiedBy(seed, deadlineNanos) && isDirectoryTaken();
       } else if (!isMember && isAmong(seed, roll.removed())) {
         return false; // An address may have had several servers, of which only the last counts.
       } else if (isMember && (isDirectoryTaken() || isSuccessor(seed, roll))) {
@@ -228,12 +201,12 @@ public final class ClusterCheck {
       }
       return (!isMember && !hasSeenSeeds())
           || isSuccessor(seed, roll)
-          || (isUnanswered && isRestored(seed));
+          || (isUnanswered && reclamation.isRestored(seed));
     }
 
     /** A working directory would have called its namesake back, had it not been cut off. */
     private boolean isSuccessor(Address seed, Report.Roll roll) {
-      return isRestored(seed)
+      return reclamation.isRestored(seed)
           && roll.members().stream().anyMatch(site -> site.server().equals(links.serverAt(seed)));
     }
 

@@ -124,6 +124,10 @@ public final class SeedList {
     return addresses.stream().anyMatch(this::isSelf);
   }
 
+  ServerId ownName() {
+    return self.id();
+  }
+
   Address ownAddress() {
     return self.address();
   }

@@ -76,6 +76,10 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     return self.equals(recorded(self.id()));
   }
 
+  long cluster() {
+    return identity.cluster();
+  }
+
   public boolean isRemoved() {
     FleetPosition position = mirror.directory().position(self.id());
     return position != null && position.duty() == FleetPosition.Duty.REMOVED;

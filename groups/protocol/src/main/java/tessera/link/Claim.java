@@ -10,8 +10,13 @@ public enum Claim {
   LISTED,
   /** The recipient is listed, and the cluster can take it back now, through the sender. */
   INVITED,
-  /** The recipient is in another cluster, although the sender's still runs and has it as a seed. */
+  /**
+   * The recipient's cluster was founded on a seed of an older one, which still runs. The older one
+   * tells that seed, and the seed tells its own cluster.
+   */
   RECLAIMED,
   /** The recipient is in another cluster, and the sender's was restored from a backup. */
-  SUPERSEDED
+  SUPERSEDED,
+  /** The recipient is in another cluster, and the sender's has boards. */
+  IN_USE
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ final class HandshakeProtocol {
   private NameRegistry names = NameRegistry.NONE;
   private BiFunction<ServerId, Address, Claim> claims = (server, address) -> Claim.NONE;
   private Function<Address, Claim> foreignClaims = address -> Claim.NONE;
+  private LongSupplier founded = () -> 0;
   private boolean nameTaken;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
@@ -93,8 +95,9 @@ final class HandshakeProtocol {
     this.claims = claims;
   }
 
-  void useForeignClaims(Function<Address, Claim> claims) {
-    foreignClaims = claims;
+  void useForeignClaims(Function<Address, Claim> claims, LongSupplier founded) {
+    this.foreignClaims = claims;
+    this.founded = founded;
   }
 
   /** Sends one hello to a server that is claimed, whether or not it seems to have a session. */
@@ -321,7 +324,7 @@ final class HandshakeProtocol {
     // Answer once, so that the sender can tell its operator what is wrong. Only an answer proves a
     // claim to be fresh, so a seed's answer is answered to reclaim it. That exchange ends there.
     if (!answersUs(hello)
-        || (hello.claim() == Claim.NONE
+        || (hello.claim() != Claim.RECLAIMED
             && foreignClaims.apply(hello.advertised()) == Claim.RECLAIMED)) {
       answer(hello, 0, false, Refusal.NONE);
     }
@@ -396,7 +399,7 @@ final class HandshakeProtocol {
     return hello.echo().incarnation() == alias.incarnation();
   }
 
-  private boolean isMet(SeedProber.Occupant occupant) {
+  private boolean isMet(Occupant occupant) {
     return !endpoint.isForeign(occupant.cluster())
         && (occupant.server().equals(endpoint.self.server())
             || linkTable.incarnationOf(occupant.server()) != null);
@@ -467,6 +470,7 @@ final class HandshakeProtocol {
         refusal,
         renewals,
         holder,
-        Claim.NONE);
+        Claim.NONE,
+        founded.getAsLong());
   }
 }

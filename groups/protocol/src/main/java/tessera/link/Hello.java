@@ -24,6 +24,7 @@ import tessera.base.Member;
  * @param renewals how often the sender has started afresh with the recipient; see {@link #alias}
  * @param holder whom the sender lists under that incarnation's name
  * @param claim whether the sender's cluster counts the recipient as one of its servers
+ * @param founded when the sender's cluster was founded, in seconds, or zero if it does not know
  */
 record Hello(
     Formats.Range versions,
@@ -37,7 +38,8 @@ record Hello(
     Refusal refusal,
     int renewals,
     NameRegistry.Holder holder,
-    Claim claim) {
+    Claim claim,
+    long founded) {
 
   /**
    * Every hello is padded to this size, so a replayed hello cannot be used for an amplification
@@ -75,7 +77,8 @@ record Hello(
         in.choice(Refusal.values()),
         in.int31(),
         NameRegistry.Holder.read(in),
-        in.choice(Claim.values()));
+        in.choice(Claim.values()),
+        in.number());
   }
 
   /** Returns the newest wire version that both the sender and this server support. */
@@ -109,7 +112,8 @@ record Hello(
         refusal,
         renewals,
         holder,
-        other);
+        other,
+        founded);
   }
 
   Echo toEcho() {
@@ -126,7 +130,7 @@ record Hello(
     out.fixed64(cluster).fixed64(challenge).number(greeting);
     out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
     holder.write(out.flag(inSession).choice(refusal).number(renewals));
-    out.choice(claim);
+    out.choice(claim).number(founded);
     invariant(
         out.size() + DatagramHeader.TAG_BYTES <= DATAGRAM_BYTES,
         "a name and address fit in a hello");

@@ -28,9 +28,6 @@ import tessera.runtime.Clock;
  * once.
  */
 final class SeedProber {
-  /** The server that answered at an address, which may be an alias of the one it advertises. */
-  record Occupant(ServerId server, long cluster, Address advertised, Claim claim) {}
-
   /** The latest claim that a server of some cluster has made on this one. */
   private record Claimant(long cluster, long nanos) {}
 
@@ -83,7 +80,7 @@ final class SeedProber {
   private final RateLimit greetings = new RateLimit(MAX_GREETINGS_PER_PERIOD, PERIOD_NANOS);
   private final RateLimit backloggedGreetings =
       new RateLimit(MAX_BACKLOGGED_GREETINGS_PER_PERIOD, PERIOD_NANOS);
-  private @Nullable ServerId reclaimant;
+  private @Nullable Occupant reclaimant;
   private boolean isInHurry;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private int turn;
@@ -110,7 +107,7 @@ final class SeedProber {
     this.isMet = isMet;
     this.sayHello = sayHello;
     this.timer = clock.timer(this::greetUnmet);
-    occupants.put(advertised, new Occupant(self, 0, advertised, Claim.NONE));
+    occupants.put(advertised, Occupant.self(self, advertised));
   }
 
   void add(Address address) {
@@ -159,8 +156,7 @@ final class SeedProber {
    * for, or zero.
    */
   void onAnswer(Hello hello, int greeting) {
-    var occupant =
-        new Occupant(hello.sender().server(), hello.cluster(), hello.advertised(), hello.claim());
+    Occupant occupant = Occupant.of(hello, clock.nanos());
     boolean isForSeed = greeting >= 1 && greeting <= seeds.size();
     if (isForSeed && !occupants.containsKey(seeds.get(greeting - 1).address())) {
       // A seed's first answer lets the next one be greeted at once, with no longer a pause.
@@ -197,8 +193,7 @@ final class SeedProber {
   void onOwnGreeting(int greeting) {
     if (greeting >= 1
         && greeting <= seeds.size()
-        && occupants.putIfAbsent(
-                seeds.get(greeting - 1).address(), new Occupant(self, 0, advertised, Claim.NONE))
+        && occupants.putIfAbsent(seeds.get(greeting - 1).address(), Occupant.self(self, advertised))
             == null) {
       review();
     }
@@ -207,7 +202,7 @@ final class SeedProber {
   /** Records the claim of a hello, which must not be a replay from an earlier start. */
   void onClaim(Hello hello) {
     if (hello.claim() == Claim.RECLAIMED) {
-      reclaimant = hello.sender().server();
+      reclaimant = Occupant.of(hello, clock.nanos());
     } else if (hello.claim() == Claim.LISTED || hello.claim() == Claim.INVITED) {
       Map<ServerId, Claimant> table = hello.claim() == Claim.INVITED ? inviters : claimants;
       table.put(hello.sender().server(), new Claimant(hello.cluster(), clock.nanos()));
@@ -228,7 +223,7 @@ final class SeedProber {
         .orElse(null);
   }
 
-  @Nullable ServerId reclaimant() {
+  @Nullable Occupant reclaimant() {
     return reclaimant;
   }
 

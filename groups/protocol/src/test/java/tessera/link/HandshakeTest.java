@@ -461,7 +461,8 @@ final class HandshakeTest {
               Hello.Refusal.NONE,
               0,
               NameRegistry.Holder.UNKNOWN,
-              Claim.NONE);
+              Claim.NONE,
+              0);
       b.links.onDatagram(a.address, new KeyDerivation(SECRET).sign(hello.toDatagram()));
       Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());
       if (step == 1) {

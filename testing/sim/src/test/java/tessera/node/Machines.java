@@ -3,6 +3,7 @@ package tessera.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,8 +85,14 @@ final class Machines {
 
   void restart(int... numbers) {
     for (int number : numbers) {
-      restartWith(get(number).seeds, number);
+      restart(get(number));
     }
+  }
+
+  /** Starts a former process's server again on its disk, in place of whatever runs there now. */
+  void restart(Machine former) {
+    former.kill();
+    machines.put(former.number, new Machine(former.number, former.name, former.seeds, former.disk));
   }
 
   void restartWith(List<Integer> seeds, int number) {
@@ -128,6 +135,10 @@ final class Machines {
         () -> Arrays.stream(numbers).allMatch(number -> get(number).isReady()));
   }
 
+  private long wallMillis() {
+    return NANOSECONDS.toMillis(world.nanos());
+  }
+
   static ServerId name(int number) {
     return new ServerId("s" + number);
   }
@@ -145,6 +156,7 @@ final class Machines {
     private final SimulatedDisk disk;
     private final long startNanos = world.nanos();
     private boolean isKilled;
+    private boolean isFrozen;
 
     private Machine(int number, ServerId name, List<Integer> seeds, SimulatedDisk disk) {
       this.name = name;
@@ -164,7 +176,12 @@ final class Machines {
               .with(settings);
       var stack =
           new GroupNode(
-              config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
+              config.forGroupNode(),
+              this::send,
+              disk,
+              world.newRandom(),
+              wallMillis(),
+              lastWords::add);
       this.node = new Node(config, stack);
       world.after(0, this::turn);
     }
@@ -198,6 +215,10 @@ final class Machines {
       return isRunning() && node.service().isReady();
     }
 
+    void setFrozen(boolean isFrozen) {
+      this.isFrozen = isFrozen;
+    }
+
     void kill() {
       isKilled = true;
       disk.crash();
@@ -214,7 +235,7 @@ final class Machines {
           TURN_NANOS,
           () -> {
             Machine peer = machines.get(actual);
-            if (peer != null && peer.isRunning()) {
+            if (peer != null && peer.isRunning() && !peer.isFrozen) {
               peer.node.stack().onDatagram(address(number), datagram);
             }
           });
@@ -222,8 +243,10 @@ final class Machines {
 
     private void turn() {
       if (isRunning()) {
-        node.stack().advance(world.nanos() - startNanos, 0);
-        node.stack().endTurn();
+        if (!isFrozen) {
+          node.stack().advance(world.nanos() - startNanos, wallMillis());
+          node.stack().endTurn();
+        }
         world.after(TURN_NANOS, this::turn);
       }
     }
