@@ -36,7 +36,7 @@ public final class SeedReclamation {
   private final DirectoryMirror mirror;
   private final BoardTable boards;
   private final Clock clock;
-  private final Consumer<String> fatal;
+  private Consumer<String> fatal;
 
   /** Since when a group here has worked while a seed was to be reclaimed. */
   private long workingSinceNanos = Clock.NEVER;
@@ -57,6 +57,14 @@ public final class SeedReclamation {
     this.clock = clock;
     this.fatal = fatal;
     links.useForeignClaims(this::claimOnForeigner, () -> mirror.directory().founded());
+  }
+
+  /**
+   * Sets how this server ends once it is reclaimed. A supervisor should not start it again, because
+   * it would serve the mistaken cluster until it was found once more.
+   */
+  public void endWith(Consumer<String> fatal) {
+    this.fatal = fatal;
   }
 
   /**

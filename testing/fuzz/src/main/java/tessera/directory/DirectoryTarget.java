@@ -39,7 +39,7 @@ public final class DirectoryTarget implements Target {
     }
     var excerpt =
         new DirectoryExcerpt(
-            new Directory.Header(7, 3, null, null),
+            new Directory.Header(7, 3, null, null, null),
             List.of("json"),
             List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),

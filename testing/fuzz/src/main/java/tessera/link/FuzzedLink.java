@@ -70,7 +70,8 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
             Hello.Refusal.NONE,
             0,
             NameRegistry.Holder.UNKNOWN,
-            Claim.NONE)
+            Claim.NONE,
+            0)
         .toDatagram();
   }
 
