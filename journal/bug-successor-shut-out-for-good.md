@@ -25,3 +25,8 @@ It judges the refusing peer in the same way, so a stray process cannot make it d
 ## Cost
 
 None. The messages are the same.
+
+## The attempt to break it
+
+Two live namesakes that never reach each other were made to displace each other in turn, with and without a directory. Without one they [went on doing so for ever](bug-namesakes-flap.md); that is fixed.
+By reading, no key can repeat: each renewal takes a new alias of its own, and for one alias a peer's stays retired.

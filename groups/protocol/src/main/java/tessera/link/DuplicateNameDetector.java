@@ -81,6 +81,11 @@ final class DuplicateNameDetector {
     return rival.incarnation();
   }
 
+  /** A verdict holds for one incumbent, so a rival that is displaced again must be judged again. */
+  void onSession(ServerId name) {
+    claims.remove(name);
+  }
+
   void onIncumbentHello(Hello hello) {
     Claim claim = claims.get(hello.sender().server());
     if (claim != null && hello.echo().challenge() == challengeAbout(claim.rival)) {

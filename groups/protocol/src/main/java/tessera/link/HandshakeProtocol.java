@@ -362,6 +362,7 @@ final class HandshakeProtocol {
             IdleSession.SequenceNumbers.START,
             link.scheduler());
     linkTable.begin(link, session, renewals, random.nextLong());
+    duplicateNames.onSession(hello.sender().server());
     endpoint.metrics.sessions.increment();
     listeners.onSession(hello.sender());
   }
