@@ -37,3 +37,6 @@ The survivor's disk, and all that it hears, are the same whether or not those se
 
 The operator's commands still said that the board did not exist while its servers were awaited, so a `delete` seemed done. They are now refused too, and the test above sends them.
 An older log replays as before: without `AwaitServers`, a creation is rejected exactly when it was.
+
+A mistyped name in a command that was refused was awaited after the corrected one, and a command for all boards still said "there is no server".
+Names now count only once the directory's loss is ordered, by either form of the command (`aNameThatWasMistypedInARefusedCommandIsNotAwaited`).

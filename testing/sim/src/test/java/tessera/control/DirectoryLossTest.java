@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
@@ -281,8 +282,9 @@ class DirectoryLossTest extends FleetScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void serversThatOnlyTheOperatorKnowsOfAreAwaitedUntilTheyReturnOrAreRemoved(boolean doReturn) {
+  @CsvSource({"false, .directory", "true, .directory", "false, ''", "true, ''"})
+  void serversThatOnlyTheOperatorKnowsOfAreAwaitedUntilTheyReturnOrAreRemoved(
+      boolean doReturn, String board) {
     fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
     fleet.foundCluster();
     stopC();
@@ -296,7 +298,7 @@ class DirectoryLossTest extends FleetScenario {
     fleet.restart(C);
     fleet.runFor(Duration.ofSeconds(3));
 
-    order(new Command.AcceptLoss(List.of(A, B, D, E, F), DirectoryApp.NAME, true), C);
+    order(new Command.AcceptLoss(List.of(A, B, D, E, F), board, true), C);
     fleet.restart(A, B);
     fleet.runFor(RECOVERY);
 
@@ -313,6 +315,24 @@ class DirectoryLossTest extends FleetScenario {
     }
     fleet.runFor(RECOVERY);
     assertThat(ask(read, C)).isInstanceOf(doReturn ? Answer.Found.class : Answer.Invalid.class);
+    assertThat(ask(creationOf("hamburg", A, B, C), C)).isEqualTo(new Answer.Created(true));
+  }
+
+  @Test
+  void aNameThatWasMistypedInARefusedCommandIsNotAwaited() {
+    fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
+    fleet.foundCluster();
+    stopC();
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    var mistyped = new Command.AcceptLoss(List.of(A, new ServerId("V")), DirectoryApp.NAME, true);
+    assertThat(ask(mistyped, C)).isInstanceOf(Answer.Invalid.class);
+
+    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
+    fleet.restart(A, B);
+    fleet.runFor(RECOVERY);
+
     assertThat(ask(creationOf("hamburg", A, B, C), C)).isEqualTo(new Answer.Created(true));
   }
 
