@@ -22,7 +22,8 @@ A server can still have joined with another list, or before this rule. So it rec
 
 ## Cost
 
-One more field in the server's identity, and two in the request to join. A new server waits if most of its seeds are silent and are unknown to the cluster, as when it lists them by other host names than the answering seed does. Correct its list then.
+One more field in the server's identity, and two in the request to join. A new server waits if most of its seeds are silent and are unknown to the cluster, as when it lists them by addresses in front of a NAT that the answering seed does not use. Correct its list then.
+Such a list looks exactly like one whose silent seeds are the right ones, and whose one answer is from the wrong cluster.
 
 ## What is left
 
@@ -31,3 +32,4 @@ Nothing, unless most of the list points at the other cluster, which makes that t
 ## The attempt to break it
 
 A server that had joined, or was upgraded, with an outdated list of seeds [was stopped later](bug-outdated-seeds-stop-a-healthy-fleet.md); that is fixed.
+A server that listed its seeds by host names [could not join while half of them were down](bug-host-names-keep-a-server-out.md); that is fixed too.

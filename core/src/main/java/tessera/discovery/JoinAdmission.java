@@ -99,8 +99,9 @@ public final class JoinAdmission {
   }
 
   private boolean isOnRecord(Address address) {
+    List<Address> forms = List.of(address, seeds.resolved(address));
     return mirror.directory().positions().stream()
-        .anyMatch(position -> position.server().address().equals(address));
+        .anyMatch(position -> forms.contains(position.server().address()));
   }
 
   private boolean admit(ServerId newcomer) {

@@ -70,8 +70,13 @@ public final class SeedList {
         .anyMatch(seed -> links.clusterOf(seed) != 0 && !toBeVouchedBy(seed).isEmpty());
   }
 
+  /** Whether an address is in the list, perhaps under another host name. */
   boolean include(Address address) {
-    return addresses.contains(address);
+    return addresses.stream().map(this::resolved).toList().contains(resolved(address));
+  }
+
+  Address resolved(Address address) {
+    return links.resolved(address);
   }
 
   @Nullable ServerId claimant(Claim least) {

@@ -88,6 +88,12 @@ final class UdpSocket implements Network, Closeable {
     sender.add(AddressResolver.literalOf(unauthenticatedSender), datagram, datagram.length);
   }
 
+  @Override
+  public Address resolved(Address address) {
+    InetSocketAddress socket = addresses.socketOf(address);
+    return socket == null ? address : AddressResolver.addressOf(socket);
+  }
+
   void flush(boolean mayHandOff) {
     sender.flush(mayHandOff);
   }

@@ -56,6 +56,10 @@ final class LocalEndpoint {
     return length;
   }
 
+  Address resolved(Address address) {
+    return network.resolved(address);
+  }
+
   void reply(Address source, byte[] datagram) {
     count(datagram.length);
     network.reply(source, datagram);

@@ -23,4 +23,12 @@ public interface Network {
   default void reply(Address source, byte[] datagram) {
     send(source, datagram);
   }
+
+  /**
+   * Returns the numeric address that a host name stands for. It never waits, so it returns its
+   * argument until the name has been looked up.
+   */
+  default Address resolved(Address address) {
+    return address;
+  }
 }

@@ -54,6 +54,11 @@ public final class DevPartition implements Network {
   }
 
   @Override
+  public Address resolved(Address address) {
+    return real.resolved(address);
+  }
+
+  @Override
   public void send(Address to, byte[] datagram) {
     Set<Integer> far = farSide;
     if (far.contains(ownPort) == far.contains(to.port())) {

@@ -25,6 +25,7 @@ import tessera.control.FleetSettings;
 import tessera.group.GroupNode;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
+import tessera.runtime.Network;
 import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
@@ -147,7 +148,11 @@ final class Machines {
     return new Address(NETWORK + number, 7400);
   }
 
-  final class Machine {
+  private static int numberAt(Address address) {
+    return Integer.parseInt(address.host().substring(NETWORK.length())) % ALIAS;
+  }
+
+  final class Machine implements Network {
     final Node node;
     final List<String> lastWords = new ArrayList<>();
     private final int number;
@@ -176,12 +181,7 @@ final class Machines {
               .with(settings);
       var stack =
           new GroupNode(
-              config.forGroupNode(),
-              this::send,
-              disk,
-              world.newRandom(),
-              wallMillis(),
-              lastWords::add);
+              config.forGroupNode(), this, disk, world.newRandom(), wallMillis(), lastWords::add);
       this.node = new Node(config, stack);
       world.after(0, this::turn);
     }
@@ -228,9 +228,14 @@ final class Machines {
       return !isKilled && lastWords.isEmpty() && equals(machines.get(number));
     }
 
-    private void send(Address to, byte[] datagram) {
-      int wanted = Integer.parseInt(to.host().substring(NETWORK.length())) % ALIAS;
-      int actual = routing.applyAsInt(number, wanted);
+    @Override
+    public Address resolved(Address address) {
+      return address(numberAt(address));
+    }
+
+    @Override
+    public void send(Address to, byte[] datagram) {
+      int actual = routing.applyAsInt(number, numberAt(to));
       world.after(
           TURN_NANOS,
           () -> {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -67,9 +68,9 @@ final class OutdatedSeedsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aServerThatJoinedWithAnOutdatedListGoesOn(boolean byAlias) {
-    found(byAlias ? ALIASES : SEEDS);
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aServerThatJoinedWithAnOutdatedListGoesOn(boolean wasFoundedByAlias, boolean byAlias) {
+    found(wasFoundedByAlias ? ALIASES : SEEDS);
     retire(1, 2);
     int[] newcomers = {10, 11, 12}; // Two of them take the places of the former keepers.
     machines.startEmpty(byAlias ? ALIASES : SEEDS, newcomers);

@@ -483,6 +483,36 @@ final class WhichClusterTest {
     machines.awaitReady(7);
   }
 
+  @Test
+  void oneSeedOfTwoIsEnoughThoughTheListHasHostNames() {
+    foundSix();
+    machines.get(1).kill();
+
+    machines.startEmpty(List.of(Machines.ALIAS + 1, Machines.ALIAS + 2), 7);
+
+    machines.awaitReady(7);
+  }
+
+  /** The first case has the directory's majority, and the second has to wait for it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWipedSeedRejoinsThroughOneOtherThoughItsListHasHostNames(boolean isDirectoryDown) {
+    foundSix();
+    if (!isDirectoryDown) {
+      moveDirectoryOffSeeds(false);
+    }
+    machines.get(2).kill();
+
+    machines.startEmpty(SEEDS.stream().map(seed -> Machines.ALIAS + seed).toList(), 1);
+    machines.runSeconds(10);
+
+    if (isDirectoryDown) {
+      assertThat(machines.get(1).init()).isNotEqualTo(FOUNDED);
+      machines.restart(2);
+    }
+    assertRejoined(1);
+  }
+
   /** The seed s1 and two new servers take each other for the seeds, and hear no other server. */
   private void redirectGreetingsOfWipedSeed() {
     machines.route(
