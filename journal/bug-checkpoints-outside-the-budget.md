@@ -10,13 +10,14 @@ Nothing counted those copies, nor the drafts that wait for a comparison of hashe
 
 ## Fix
 
-`CheckpointBudget` counts them for the whole server, as `tessera_group_checkpoint_bytes`. Above 10 MiB, a board whose last checkpoint was large waits for its turn.
+`CheckpointBudget` counts them for the whole server, as `tessera_group_checkpoint_bytes`. Above 10 MiB, a large board waits for its turn.
+At first only the size of its last checkpoint counted, so boards that became large together were all held at once. The scenario showed that on two seeds of 40.
 The simulator's replicas now also pass `openSnapshot` on, so random runs read a streamed snapshot over many turns.
 
 ## Test
 
-`LargeCheckpointTest.manyLargeBoardsAreNotCopiedAtOnce`.
+`LargeCheckpointTest.manyLargeBoardsAreNotCopiedAtOnce` and `boardsThatBecomeLargeTogetherAreNotCopiedAtOnce`.
 
 ## Cost
 
-A large board's checkpoint may come later, which lengthens its replay at a restart. The limit can be passed by one board, and by boards that have only just become large.
+A large board's checkpoint may come later, which lengthens its replay at a restart. The limit can be passed by one board. A board that has only just become large may be copied once in vain.

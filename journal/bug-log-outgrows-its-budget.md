@@ -10,7 +10,8 @@ A large checkpoint wrote 64 KiB for each sync, while edits added up to 1 MiB, an
 
 ## Fix
 
-A piece is four times as large as the records that the server has logged since the piece before, between 64 KiB and 4 MiB.
+A piece is eight times as large as the records that the server has logged since the piece before, between 64 KiB and 4 MiB.
+With four times, the test's log still reached up to 4.2 times its board, on six seeds of 32. It now stays under 3.95 on 110 seeds.
 
 ## Test
 

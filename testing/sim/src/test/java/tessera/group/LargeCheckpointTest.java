@@ -91,6 +91,31 @@ final class LargeCheckpointTest extends GroupScenario {
   }
 
   @Test
+  void boardsThatBecomeLargeTogetherAreNotCopiedAtOnce() {
+    begin(THREE.withSmallSettings());
+    int notes = 8;
+    var boards = new ArrayList<SimulatedBoard>();
+    var ops = new ArrayList<String>();
+    for (int i = 0; i < notes; i++) {
+      boards.add(fleet.createBoard("quay-" + i, D, E, F));
+      ops.add(book("call-" + i, "B1", 10L * i, 10L * i + 5));
+      ops.add(annotate("call-" + i, NOTE_BYTES));
+    }
+
+    boards.forEach(each -> fleet.planner("ines").submit(each, ops.toArray(String[]::new)));
+    long[] mostHeld = {0};
+    long endNanos = fleet.world().nanos() + AGES.toNanos();
+    fleet.runUntil(
+        () -> {
+          mostHeld[0] = Math.max(mostHeld[0], fleet.server(F).metric("group_checkpoint_bytes"));
+          return fleet.world().nanos() >= endNanos;
+        });
+
+    assertThat(mostHeld[0]).isBetween(1L, 3L * notes * NOTE_BYTES / 2);
+    recover();
+  }
+
+  @Test
   void aTransferStopsWhenTheDiskFills() {
     createLargeBoard();
     SimulatedServer server = fleet.server(F);

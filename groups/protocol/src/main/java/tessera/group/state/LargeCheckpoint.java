@@ -22,9 +22,9 @@ final class LargeCheckpoint {
   private static final int MIN_PIECES = 2;
 
   /**
-   * While all of a server's states are rewritten once, its log grows by a quarter of their size.
+   * While all of a server's states are rewritten once, its log grows by an eighth of their size.
    */
-  private static final int PIECE_BYTES_PER_RECORD_BYTE = 4;
+  private static final int PIECE_BYTES_PER_RECORD_BYTE = 8;
 
   private static final int MAX_GROWTH = 64;
 
