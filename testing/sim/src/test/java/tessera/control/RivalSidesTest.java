@@ -11,6 +11,8 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -41,8 +43,10 @@ class RivalSidesTest extends TwoSidesScenario {
     assertEveryServerShows("before", "chosen");
   }
 
-  @Test
-  void aReplicaThatOverrulesASoleSurvivorInVainYieldsToIt() {
+  /** A vouch that does not get the board working is no choice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatOverrulesASoleSurvivorInVainYieldsToIt(boolean isVouchedFor) {
     beginWithNorthOnTheSeeds(4);
     fleet.network().partition(List.of(C));
     fleet.runFor(NOTICED);
@@ -56,6 +60,12 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.crash(B, D);
     fleet.network().heal();
     fleet.restart(C);
+    fleet.runFor(NOTICED);
+    if (isVouchedFor) {
+      for (ObservedReplica replica : fleet.server(A).replicas()) {
+        fleet.server(A).inNextTurn(replica.group()::vouch);
+      }
+    }
     fleet.runFor(AGES);
 
     assertThat(fleet.server(A).metric("set_aside_lost_copies")).isEqualTo(2);

@@ -170,7 +170,7 @@ final class RivalChains {
     if (lapsed == null || !trigger.isPast(claimedNanos + CLAIM_NANOS)) {
       return null;
     }
-    if (Math.max(peers.roster().affirmedMillis(), affirmedMillis) > lapsed.affirmedMillis()) {
+    if (peers.roster().affirmedMillis() > lapsed.affirmedMillis()) {
       claim = null;
       return null;
     }
