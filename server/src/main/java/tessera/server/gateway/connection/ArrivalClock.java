@@ -3,12 +3,14 @@ package tessera.server.gateway.connection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Ticker;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates when the request that one event loop is reading arrived, so that its timeout can start
@@ -22,6 +24,9 @@ import io.netty.util.concurrent.Ticker;
 public final class ArrivalClock {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
 
+  /** No socket holds more than this. Linux lets a receive buffer grow to 6 MiB by default. */
+  private static final long SOCKET_BYTES = 8 << 20;
+
   private final Ticker ticker;
   private long ticks;
   private long lastTickNanos;
@@ -29,8 +34,8 @@ public final class ArrivalClock {
   /** The loop has polled its sockets since this tick, but maybe not since the last. */
   private long earlierTickNanos;
 
-  /** For how long the connection that is being read has had unread bytes without a break. */
-  private long backlogNanos;
+  /** The connection that is being read. */
+  private @Nullable BacklogMeter reading;
 
   public ArrivalClock(EventExecutor loop) {
     ticker = loop.ticker();
@@ -47,7 +52,7 @@ public final class ArrivalClock {
 
   /** Returns for how long a request that is read now may have waited. */
   long waitedMillis() {
-    long nanos = Math.max(ticker.nanoTime() - earlierTickNanos, backlogNanos);
+    long nanos = ticker.nanoTime() - (reading == null ? earlierTickNanos : reading.arrivedNanos);
     return NANOSECONDS.toMillis(Math.max(0, nanos - 2 * TICK_NANOS));
   }
 
@@ -59,19 +64,32 @@ public final class ArrivalClock {
   private final class BacklogMeter extends ChannelInboundHandlerAdapter {
     private int readsInPass;
     private boolean isBacklogged;
-    private long emptiedNanos;
     private long ticksAtPass;
+    private long lastReadNanos = earlierTickNanos;
+
+    /** The bytes that are read now arrived no earlier than this. */
+    private long arrivedNanos = earlierTickNanos;
+
+    private long markNanos = earlierTickNanos;
+    private long bytesSinceMark;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       // A socket that the loop has polled in vain was emptied by its last, full pass.
       if (readsInPass++ == 0 && (!isBacklogged || ticks - ticksAtPass > 2)) {
-        isBacklogged = false;
-        emptiedNanos = earlierTickNanos;
+        arrivedNanos = Math.max(earlierTickNanos, lastReadNanos);
       }
-      backlogNanos = isBacklogged ? ticker.nanoTime() - emptiedNanos : 0;
+      lastReadNanos = ticker.nanoTime();
+      // Even if the socket is never empty, all that it held at the mark has now been read.
+      if (bytesSinceMark > SOCKET_BYTES) {
+        arrivedNanos = Math.max(arrivedNanos, markNanos);
+        markNanos = lastReadNanos;
+        bytesSinceMark = 0;
+      }
+      bytesSinceMark += ((ByteBuf) bytes).readableBytes();
+      reading = this;
       context.fireChannelRead(bytes);
-      backlogNanos = 0;
+      reading = null;
     }
 
     /** Netty reads only so many times in one pass. A shorter pass has emptied the socket. */

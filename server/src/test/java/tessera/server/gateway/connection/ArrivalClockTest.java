@@ -3,6 +3,7 @@ package tessera.server.gateway.connection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -71,8 +72,30 @@ final class ArrivalClockTest {
     assertThat(read(1)).isZero();
   }
 
+  @Test
+  void aSocketThatIsNeverEmptyIsChargedOnlyForWhatItCanHold() {
+    for (int pass = 0; pass < 1_000; pass++) {
+      assertThat(read(FULL_PASS, 64 << 10)).isLessThan(200);
+      run(10);
+    }
+  }
+
+  @Test
+  void aRequestThatFollowsAnAnswerIsNotChargedForAStallBeforeThat() {
+    channel.advanceTimeBy(6_000, MILLISECONDS);
+    channel.runScheduledPendingTasks();
+    read(1);
+
+    assertThat(read(1)).isZero();
+  }
+
   private long read(int times) {
-    channel.writeInbound(Collections.nCopies(times, "bytes").toArray());
+    return read(times, 100);
+  }
+
+  private long read(int times, int bytes) {
+    var buffer = Unpooled.wrappedBuffer(new byte[bytes]);
+    channel.writeInbound(Collections.nCopies(times, buffer).toArray());
     return waitedMillis;
   }
 
