@@ -109,12 +109,16 @@ final class HostileClientsTest {
                 .getMaxFileDescriptorCount()
             > 17_000,
         "the limit on open files is too low");
+    String watch = "{'type':'watch','ref':1,'board':'small'}";
     for (int i = 0; i < 15_000; i++) {
-      attacker().greet(http.token()).text("{'type':'watch','ref':1,'board':'small'}");
+      attacker().greet(http.token()).text(watch);
     }
     edit("small", "{'op':'add','path':'/news','value':'extra'}");
     for (RawSocket watcher : attackers) {
-      watcher.expect("extra");
+      // A server that is not run for five seconds must refuse a watch. No other refusal will do.
+      while (!watcher.expectAny("extra", "too far behind to answer in time").equals("extra")) {
+        watcher.text(watch);
+      }
     }
   }
 

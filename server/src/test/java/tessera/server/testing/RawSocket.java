@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 
 /** A client that keeps to no manners, and costs its own process next to nothing. */
@@ -85,18 +86,34 @@ public final class RawSocket implements AutoCloseable {
 
   /** Reads until that has come, and drops whatever came along with it. */
   public RawSocket expect(String text) throws IOException {
+    expectAny(text);
+    return this;
+  }
+
+  /** Like {@link #expect}, and returns which of the texts has come. */
+  public String expectAny(String... texts) throws IOException {
     InputStream in = socket.getInputStream();
     var seen = new StringBuilder();
     var buffer = new byte[512];
-    while (seen.indexOf(text) < 0) {
-      int read = in.read(buffer);
+    while (true) {
+      int read;
+      try {
+        read = in.read(buffer);
+      } catch (SocketTimeoutException e) {
+        throw new AssertionError("the server never said " + texts[0] + ", after " + seen, e);
+      }
       if (read < 0) {
-        throw new AssertionError("the server hung up without saying " + text + ", after " + seen);
+        throw new AssertionError(
+            "the server hung up without saying " + texts[0] + ", after " + seen);
       }
       seen.delete(0, Math.max(0, seen.length() - buffer.length));
       seen.append(new String(buffer, 0, read, UTF_8));
+      for (String text : texts) {
+        if (seen.indexOf(text) >= 0) {
+          return text;
+        }
+      }
     }
-    return this;
   }
 
   @Override
