@@ -1,24 +1,25 @@
-# A directory that has lost every keeper cannot be rescued (open)
+# A directory that had lost every keeper could not be rescued
 
 ## How it showed
 
-In a fleet of over 64 servers, the directory's members and all 64 keepers lose their disks. At most a member is left that died while the cluster was being founded, and so has no copy.
-The other servers' boards go on, and lose nothing. But `accept-loss`, every other command and `backup` are refused for good.
+In a fleet of over 64 servers, the directory's members and all 64 keepers lost their disks. At most a member was left that had died while the cluster was being founded, and so had no copy.
+The other servers' boards went on, and lost nothing. But `accept-loss`, every other command and `backup` were refused for good.
 
 ## Cause
 
-Commands run only on a whole copy of the directory, and the directory is [rebuilt](../docs/fleet.md#when-the-directory-has-lost-edits) only from one. The other servers have excerpts.
+Commands ran only on a whole copy of the directory, and the directory was [rebuilt](../docs/fleet.md#when-the-directory-has-lost-edits) only from one. The other servers have excerpts.
 
 ## Fix
 
-None, and none was built. If any keeper is left, as in every smaller fleet, the directory is rebuilt from its mirror.
+An `accept-loss` of the directory that names all of its members and all keepers runs on any server, which widens its excerpt into a directory that may have forgotten anything (`RecoveryRules.widenedFor`).
+The usual recovery does the rest. Every server offers its excerpt, which names its neighbours and its successors, and those are awaited and asked in turn.
 
-An excerpt names only its server's neighbours, and no deleted board. A directory that was rebuilt from one would not know whom to wait for, and would deny the boards of every other cell and give their names away. That is worse than a refusal.
+That chain may miss servers. So the recovery also awaits the name `unlisted-servers`, and denies no board until the operator has seen the fleet complete and has removed that name.
 
 ## Test
 
-`UninformedSurvivorTest.theDirectoryIsRebuiltThoughEveryKeeperIsLost` is expected to fail. The other test there shows the rescue with a keeper.
+`UninformedSurvivorTest.theDirectoryIsRebuiltThoughEveryKeeperIsLost`, and `EveryKeeperLostTest`.
 
 ## Cost
 
-None.
+One more command after such a loss. As with any [entry that no copy remembers](bug-one-name-means-two-boards.md#what-is-left), the names of deleted boards, and of boards that lay only on the lost servers, are free afterwards.

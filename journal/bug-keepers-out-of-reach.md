@@ -21,3 +21,10 @@ An older test demanded the delay even of a single server. `manyNewServersThatRea
 ## Cost
 
 One more question to a seed from each server whose keepers all fail. If many servers lose their keepers together, all but a few still wait 8 to 16 s, which is what protects the seeds.
+
+## The attempt to break it
+
+The replaced test was read: it allows the seeds' six exceptions in 7 s and no more, so twenty servers that did not wait would fail it. Nothing else was tried.
+
+The wait of a crowd cannot simply go. In its first seconds, a fleet whose keepers are still starting shows each server and each seed the same as one whose keepers are gone, and in the first case all of it would fall on the seeds.
+Any rate of exceptions that a large fleet cannot abuse leaves a large crowd waiting. It costs only time, and boards that a server already holds do not wait.

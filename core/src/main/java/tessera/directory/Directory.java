@@ -521,7 +521,7 @@ public final class Directory implements State, StreamedState, EraAware {
     return new BoardRules(this, loads, placement, planner);
   }
 
-  private RecoveryRules recoveryRules() {
+  RecoveryRules recoveryRules() {
     return new RecoveryRules(this, new ServerRules(this, loads));
   }
 

@@ -167,6 +167,12 @@ public final class DirectoryMirror {
     }
   }
 
+  /** Makes an excerpt the whole copy, for a server that rebuilds the directory from it. */
+  public void widenFor(ServerId self) {
+    adopt(directory.recoveryRules().widenedFor(self));
+    advance(seq, toSnapshot());
+  }
+
   /** Takes the next event of a watch on the directory. */
   public void onEvent(Event event) {
     if (event instanceof Event.Snapshot snapshot) {

@@ -3,6 +3,7 @@ package tessera.directory;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -25,6 +26,12 @@ record Era(
     List<Integer> completeBelow,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ServerId> awaited) {
   static final Era FIRST = new Era(0, 0, false, List.of(), null);
+
+  /**
+   * Stands among the awaited servers for all that a directory cannot name, because it was rebuilt
+   * from an excerpt. The operator removes it like any other server.
+   */
+  static final ServerId UNLISTED = new ServerId("unlisted-servers");
 
   /**
    * An era has four group numbers for each board that a cluster may create, to allow for failed
@@ -66,6 +73,12 @@ record Era(
       bounds.add(bounds.size() == number ? complete : firstGroupOf(bounds.size()));
     }
     return new Era(later, kept, true, bounds, null);
+  }
+
+  /** Returns this era as one who has only an excerpt knows it: any entry may be missing. */
+  Era asExcerpted() {
+    var bounds = IntStream.range(0, completeBelow.size()).mapToObj(Era::firstGroupOf).toList();
+    return new Era(number, keptSeq, false, bounds, List.of(UNLISTED));
   }
 
   Era recovered() {

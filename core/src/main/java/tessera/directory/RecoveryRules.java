@@ -32,7 +32,30 @@ record RecoveryRules(Directory directory, ServerRules servers) {
         directory.put(board.boundFor(List.of()));
       }
     }
-    directory.setEra(era.succeededBy(own.era(), keptSeq, completeBelow));
+    if (directory.awaitedServers().contains(Era.UNLISTED)) {
+      // No edit was kept for certain, so every server has something to offer.
+      directory.setEra(
+          era.succeededBy(own.era(), 0, completeBelow).withAwaited(List.of(Era.UNLISTED)));
+    } else {
+      directory.setEra(era.succeededBy(own.era(), keptSeq, completeBelow));
+    }
+  }
+
+  /**
+   * Turns an excerpt into a whole directory that denies no board, and that is bound for the server
+   * which will rebuild it.
+   */
+  Directory widenedFor(ServerId holder) {
+    Era era = directory.era().asExcerpted();
+    var whole = new Directory();
+    whole.adopt(
+        directory.header().with(era.firstGroup(), era, directory.header().isRestoring()),
+        List.of());
+    directory.positions().forEach(whole::put);
+    directory
+        .boards()
+        .forEach(it -> whole.put(it.isDirectory() ? it.boundFor(List.of(holder)) : it));
+    return whole;
   }
 
   Optional<Rejection> endRecovery(DirectoryChange.EndRecovery end) {

@@ -11,6 +11,7 @@ import tessera.api.Request;
 import tessera.backup.BackupRequestHandler;
 import tessera.control.CommandHandler;
 import tessera.control.CreateBoardHandler;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.AddressDistributor;
 import tessera.discovery.BoardResolver;
@@ -49,7 +50,7 @@ record DirectoryRequestHandler(
 
   /** Answers a request that this handler {@link #includes} exactly once, by the deadline. */
   void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
-    if (!mirror.isWhole()) {
+    if (!mirror.isWhole() && !declaresAllKeepersLost(request)) {
       directoryForwarder.refer(request, deadlineNanos, answer);
     } else if (request instanceof Request.CreateBoard create) {
       creations.submit(create, deadlineNanos, answer);
@@ -65,6 +66,14 @@ record DirectoryRequestHandler(
       answer.accept(
           new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to the directory"));
     }
+  }
+
+  /** Such a command has no keeper to go to, and so may rebuild the directory from an excerpt. */
+  private boolean declaresAllKeepersLost(Request request) {
+    return request instanceof Command.AcceptLoss loss
+        && loss.board().equals(DirectoryApp.NAME)
+        && loss.lost().containsAll(mirror.keepers())
+        && loss.lost().containsAll(mirror.directory().roster().servers());
   }
 
   /** Answers a request that another server has forwarded here. It is never forwarded again. */

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.directory.DirectoryApp;
@@ -27,9 +26,6 @@ final class UninformedSurvivorTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every command needs a whole copy of the directory, and only excerpts are left",
-      withExceptions = AssertionError.class)
   void theDirectoryIsRebuiltThoughEveryKeeperIsLost() {
     assertRescued(1);
   }
