@@ -24,7 +24,7 @@ One more question to a seed from each server whose keepers all fail. If many ser
 
 ## The attempt to break it
 
-The replaced test was read: it allows the seeds' six exceptions in 7 s and no more, so twenty servers that did not wait would fail it. Nothing else was tried.
+Letting the seeds excuse every server was tried. All twenty newcomers of the replaced test then fell on the seeds at once, and it failed, as it should.
 
 The wait of a crowd cannot simply go. In its first seconds, a fleet whose keepers are still starting shows each server and each seed the same as one whose keepers are gone, and in the first case all of it would fall on the seeds.
 Any rate of exceptions that a large fleet cannot abuse leaves a large crowd waiting. It costs only time, and boards that a server already holds do not wait.

@@ -31,3 +31,6 @@ Nothing.
 
 On real servers, a restore gave up waiting, all servers were killed, two more attempts were killed, and it was then run to its end twice. It also ran after `init`. Each time boards could be made afterwards.
 A [backup during the restore](bug-backup-during-a-restore.md) succeeded with no boards; that is fixed.
+
+A restore was then aimed at a directory that had lost edits and was still waiting for the servers of its boards. It set the flag, and once those boards were back, no board could ever be made again.
+It now waits until the directory is complete (`DirectoryLossTest.aRestoreThatWasTriedWhileBoardsWereAwaitedDoesNotHinderTheCluster`).

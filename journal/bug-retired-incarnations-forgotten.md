@@ -19,3 +19,7 @@ It remembers all of them (`Link`).
 ## Cost
 
 About 150 bytes for each restart of a peer, until this server restarts.
+
+## The attempt to break it
+
+The code was read for other ways to forget one, through a dormant link or a renewal, and none was found. Two namesakes that [renewed their sessions without end](bug-namesakes-flap.md) made the set grow without end; that is fixed.

@@ -26,7 +26,7 @@ A replica recovers only entries that its log marks as safe. Its state is thus on
 
 Nothing is copied from a replica that has logged a forced roster and not yet delivered its view, since its state may hold edits that were never confirmed.
 Nothing can be copied from a replica that stopped before it knew the cluster's founding to be safe. If such a server also has no mirror, and every other keeper is
-lost, the directory counts as having no copy left, and [the cluster must be restored from a backup](bug-every-keeper-lost.md).
+lost, the directory counts as having no copy left, and [is rebuilt from an excerpt](bug-every-keeper-lost.md).
 
 ## What a review found
 

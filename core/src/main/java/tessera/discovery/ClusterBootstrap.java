@@ -3,6 +3,7 @@ package tessera.discovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Reply;
@@ -70,10 +71,13 @@ public final class ClusterBootstrap {
     }
     seeds.hurry();
     if (mirror.directory().cluster() != 0) {
-      if (isRestore()) {
-        setRestoring(true, this::catchUp); // The cluster may have been founded by init.
-      } else {
+      Optional<String> doubt = mirror.directory().whyIncomplete();
+      if (!isRestore()) {
         catchUp();
+      } else if (doubt.isPresent()) {
+        retry(doubt.get()); // It may only seem to have no boards.
+      } else {
+        setRestoring(true, this::catchUp); // The cluster may have been founded by init.
       }
     } else if (!seeds.foreign().isEmpty()) {
       retry("the seeds at " + seeds.foreign() + " belong to another cluster");

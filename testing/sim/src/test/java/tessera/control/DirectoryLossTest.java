@@ -319,6 +319,27 @@ class DirectoryLossTest extends FleetScenario {
   }
 
   @Test
+  void aRestoreThatWasTriedWhileBoardsWereAwaitedDoesNotHinderTheCluster() {
+    fleet = SimulatedFleet.unchecked(6, FleetLayout.of(6));
+    fleet.foundCluster();
+    stopC();
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.crash(D, E, F);
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(A, B, D, E, F), DirectoryApp.NAME, true), C);
+    fleet.restart(A, B);
+    fleet.runFor(RECOVERY);
+
+    ask(new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 0), C);
+    fleet.restart(D, E, F);
+    fleet.runFor(RECOVERY);
+
+    assertThat(ask(creationOf("hamburg", A, B, C), C)).isEqualTo(new Answer.Created(true));
+  }
+
+  @Test
   void aNameThatWasMistypedInARefusedCommandIsNotAwaited() {
     fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
     fleet.foundCluster();
