@@ -361,6 +361,32 @@ class SoleSurvivorTest extends FleetScenario {
   /** The first side has grown onto servers that the second has never had on its roster. */
   @Test
   void everyMemberOfTheEarlierChoiceWaitsOnceALoneReplicaOfTheLaterIsBack() {
+    List<ServerId> first = meetALoneReplicaOfTheLaterChoiceOnD();
+    fleet.restart(first.toArray(ServerId[]::new));
+    fleet.runFor(AGES);
+
+    for (ServerId via : first) {
+      assertWaitsForTheOperator(via, first);
+    }
+  }
+
+  @Test
+  void aMemberThatRestartsAfterTheLoneReplicaIsGoneWaitsWithTheOthersForOneVouch() {
+    List<ServerId> first = meetALoneReplicaOfTheLaterChoiceOnD();
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    first.forEach(via -> assertWaitsForTheOperator(via, List.of()));
+    order(new Command.Vouch(F, "north", true), F);
+    fleet.runFor(NOTICED);
+
+    first.forEach(via -> add("through " + via, via));
+  }
+
+  /** Returns the roster of the earlier choice. */
+  private List<ServerId> meetALoneReplicaOfTheLaterChoiceOnD() {
     beginUnchecked(6);
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     add("before", D);
@@ -382,11 +408,33 @@ class SoleSurvivorTest extends FleetScenario {
 
     fleet.network().heal();
     fleet.runFor(AGES);
-    fleet.restart(first.toArray(ServerId[]::new));
+    return first;
+  }
+
+  @Test
+  void oneVouchLetsTheEarlierChoiceGoOnAfterTheLoneReplicaOfTheLaterWasWiped() {
+    goOnFromCAndThenFromAAndB();
+    fleet.crash(A, B);
+    fleet.server(C).setClock(-Duration.ofMinutes(1).toMillis());
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+    order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
+    fleet.runFor(NOTICED);
+    fleet.restart(A);
+    fleet.runFor(AGES);
+    fleet.wipe(A);
+    fleet.restart(A);
     fleet.runFor(AGES);
 
-    for (ServerId via : first) {
-      assertWaitsForTheOperator(via, first);
+    assertWaitsForTheOperator(A, List.of());
+    order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
+    fleet.runFor(AGES);
+
+    for (ServerId via : List.of(A, C)) {
+      assertThat(stateVia(via)).contains("alone");
+      assertThat(fleet.server(via).replicas())
+          .hasSize(2)
+          .allMatch(replica -> replica.group().status() == Group.Status.MEMBER);
     }
   }
 

@@ -6,11 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.group.api.Mandate;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
+import tessera.group.message.Stance;
+import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.StepTrigger;
 
@@ -26,6 +29,7 @@ import tessera.group.schedule.StepTrigger;
  * <p>A replica that hears from a copy of a later choice is <em>outranked</em>, and serves no client
  * until that chain has overtaken it or an operator has chosen its own again. It lacks that copy's
  * edits, and whatever it confirmed meanwhile would be set aside when the other chain has a quorum.
+ * It keeps telling its peers, so that one which restarts or joins waits too.
  */
 final class RivalChains {
   /** They answer with their roster, which would otherwise have them told again at once. */
@@ -93,6 +97,12 @@ final class RivalChains {
     return latestOther != null
         && !latestOther.isOfSameChain(own)
         && latestOther.affirmedMillis() > Math.max(own.affirmedMillis(), wantedMillis());
+  }
+
+  @Nullable Stance stance() {
+    return latestOther != null && isOutranked()
+        ? new Stance(Stance.Kind.OUTRANKED, latestOther)
+        : null;
   }
 
   /**
@@ -205,7 +215,7 @@ final class RivalChains {
   /**
    * Returns the servers of a rival that has just been overtaken, or must overtake this chain. Until
    * a rival is overtaken its servers are told again and again, since they forget that they are
-   * outranked when they restart.
+   * outranked when they restart. So are the peers of a replica that is outranked.
    */
   List<ServerId> takeServersToTell() {
     Roster later = superior;
@@ -217,9 +227,14 @@ final class RivalChains {
     }
     Roster unaware = later != null ? later : rival;
     List<ServerId> due = List.of();
-    while (unaware != null && trigger.isPast(nextTellingNanos)) {
+    while ((unaware != null || isOutranked()) && trigger.isPast(nextTellingNanos)) {
       nextTellingNanos = trigger.nowNanos() + TELLING_PAUSE_NANOS;
-      due = unaware.servers().stream().filter(id -> !id.equals(peers.identity().server())).toList();
+      due =
+          Stream.concat(
+                  unaware == null ? Stream.empty() : unaware.servers().stream(),
+                  isOutranked() ? peers.all().stream().map(GroupPeer::server) : Stream.empty())
+              .filter(id -> !id.equals(peers.identity().server()))
+              .toList();
     }
     return due;
   }

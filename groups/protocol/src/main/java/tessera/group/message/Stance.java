@@ -6,21 +6,24 @@ import tessera.group.api.Roster;
 
 /**
  * What a replica says to a rival chain, while the two find out whether only the earlier choice has
- * edits of its own. It travels in a {@link MembershipBatch}.
+ * edits of its own, or to its own peers about such a chain. It travels in a {@link
+ * MembershipBatch}.
  *
  * @param later the roster of the chain that an operator chose last
  */
 public record Stance(Kind kind, Roster later) implements GroupMessage {
   static final int TAG = 24;
 
-  /** The first comes from the earlier chain, and the others answer it. */
+  /** The first comes from the earlier chain, and the next two answer it. */
   public enum Kind {
     /** The sender's chain is at work, and has edits that the later one lacks. */
     CONTESTS,
     /** The sender has had no edit since its chain began, and takes none for a while. */
     CONCEDES,
     /** The sender's chain has edits of its own. */
-    INSISTS
+    INSISTS,
+    /** A copy of the later chain has been heard from, so the earlier one must serve nobody. */
+    OUTRANKED
   }
 
   static Stance read(Decoder in) {
