@@ -30,3 +30,7 @@ The state and its hash may change at the jump, where watchers get a snapshot any
 ## What is left
 
 A user's app that keeps versions must implement two more methods, as its contract now says. The server cannot tell if it does not.
+
+## The attempt to break it
+
+An edit that named a lost version was sent to the survivor before it noticed that it was cut off. It [was applied before the jump](bug-survivors-tail-names-a-lost-version.md), which is fixed.

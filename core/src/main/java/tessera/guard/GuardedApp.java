@@ -63,6 +63,11 @@ public final class GuardedApp implements App {
         });
   }
 
+  @Override
+  public long latestVersionNamedIn(byte[] opsJson) {
+    return onInput(() -> app.latestVersionNamedIn(opsJson));
+  }
+
   private static <T> T onInput(Supplier<T> call) {
     try {
       return call.get();

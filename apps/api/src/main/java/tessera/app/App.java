@@ -27,4 +27,12 @@ public interface App {
    * @throws BadInputException if {@code opsJson} is malformed regardless of the state
    */
   void validate(byte[] opsJson);
+
+  /**
+   * Returns the highest version that an edit tests, or 0 if it tests none. An app whose states are
+   * {@link VersionedState}s must override this.
+   */
+  default long latestVersionNamedIn(byte[] opsJson) {
+    return 0;
+  }
 }

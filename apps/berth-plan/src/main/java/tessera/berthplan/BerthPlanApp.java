@@ -34,6 +34,15 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
+  @Override
+  public long latestVersionNamedIn(byte[] opsJson) {
+    long latest = 0;
+    for (Op op : Parser.ops(opsJson)) {
+      latest = Math.max(latest, op.ifVersion().orElse(0));
+    }
+    return latest;
+  }
+
   private static State fill(BerthPlan plan, Parser.Contents contents) {
     plan.calls().reserveFor(contents.calls());
     var draft = new Draft(plan);

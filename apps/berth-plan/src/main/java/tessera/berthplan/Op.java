@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation of an edit. */
 sealed interface Op {
+  /** Returns the version that the operation's call must have, if it names one. */
+  default OptionalLong ifVersion() {
+    return OptionalLong.empty();
+  }
+
   /** Returns the operation without its {@code ifVersion}. */
   default Op withoutVersion() {
     if (this instanceof Amend amend) {

@@ -41,6 +41,16 @@ public final class AppRegistry {
     }
   }
 
+  /** Returns 0 for operations that the app cannot read, which {@link #validate} reports. */
+  public long latestVersionNamedIn(String app, byte[] opsJson) {
+    App named = named(app);
+    try {
+      return named.latestVersionNamedIn(opsJson);
+    } catch (RuntimeException e) {
+      return 0;
+    }
+  }
+
   private static Answer malformed(String message) {
     return new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, message);
   }

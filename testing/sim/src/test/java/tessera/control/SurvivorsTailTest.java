@@ -52,6 +52,25 @@ class SurvivorsTailTest extends FleetScenario {
         .isTrue();
   }
 
+  /** The survivor wakes with the edit in its socket, before it notices that it is cut off. */
+  @Test
+  void anEditThatReachesTheSurvivorHasNoEffectIfItNamesALostVersion() {
+    cutOffTheSequencer();
+    fleet.planner("omar").via(D).withAttempts(1).submit(board, annotate("aurora", 1));
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.pause(D);
+    fleet.runFor(NOTICED);
+    long lostVersion = finish(E, annotate("aurora", 2)).seq();
+    var pia = fleet.planner("pia").via(D).withAttempts(1);
+    Submission stale = pia.submit(board, ifVersion(lostVersion, annotate("aurora", 3)));
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.resume(D);
+    loseAnEdit();
+    finish(D, book("borealis", "B1", 20, 30));
+
+    assertThat(board.appliedEdits()).doesNotContain(stale.id());
+  }
+
   @Test
   void aVersionThatNoLostEditCanHaveHadStillMatches() {
     cutOffTheSequencer();
@@ -75,25 +94,40 @@ class SurvivorsTailTest extends FleetScenario {
         .isTrue();
   }
 
-  /** The decider is down during the loss, so the part is still held after the jump. */
   @Test
-  void aHeldPartThatNamesARenewedVersionIsStillHeld() {
+  void aPartThatNamesAVersionWhichTheSurvivorHasNotReachedIsNotHeld() {
     cutOffTheSequencer();
     var omar = fleet.planner("omar").via(D).withAttempts(1);
     omar.submit(board, annotate("aurora", 1));
     fleet.runFor(Duration.ofMillis(10));
     omar.submit(decider.part(), board.part(ifVersion(2, annotate("aurora", 4))));
-    fleet.runFor(NOTICED);
-    finish(E, annotate("aurora", 2));
-    fleet.wipe(E, F);
+    loseAnEditWhileTheDeciderIsDown();
+
+    assertThat(board.on(D).replica().holds()).isEmpty();
+  }
+
+  /**
+   * The part names a version in advance, and reaches the sequencer after the edit that takes it.
+   * The decider is down during the loss, so the part is still held after the jump.
+   */
+  @Test
+  void aHeldPartThatNamesARenewedVersionIsStillHeld() {
+    makeBoardsWithTheDeciderOn(E, A, B);
+    fleet.network().hold(E, D);
+    var part = board.part(ifVersion(2, annotate("aurora", 4)));
+    fleet.planner("pia").via(E).withAttempts(1).submit(decider.part(), part);
+    fleet.runFor(Duration.ofMillis(100));
     fleet.crash(A, B);
-    fleet.network().heal();
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(A, B, E, F), "north", true), C);
-    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D), true, false);
+    fleet.planner("omar").via(D).withAttempts(1).submit(board, annotate("aurora", 1));
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.network().repairOneWay(E, D);
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.network().partition(List.of(D));
+    loseAnEditWhileTheDeciderIsDown();
 
     assertThat(finish(D, ifVersion(2, annotate("aurora", 3))).isRejectedAs("held")).isTrue();
-    fleet.restart(A, B);
+    fleet.restart(A, B, E);
     awaitRoster(board, 3);
     fleet.runFor(NOTICED);
 
@@ -121,12 +155,27 @@ class SurvivorsTailTest extends FleetScenario {
   }
 
   private void cutOffTheSequencer() {
+    makeBoardsWithTheDeciderOn(D, A, B);
+    fleet.network().partition(List.of(D));
+  }
+
+  private void makeBoardsWithTheDeciderOn(ServerId... roster) {
     begin(1, 6);
-    decider = fleet.createBoard("east", D, A, B);
+    decider = fleet.createBoard("east", roster);
     board = fleet.createBoard("north", D, E, F);
     finish(D, book("aurora", "B1", 0, 10));
     fleet.runFor(NOTICED);
-    fleet.network().partition(List.of(D));
+  }
+
+  private void loseAnEditWhileTheDeciderIsDown() {
+    fleet.runFor(NOTICED);
+    finish(F, annotate("aurora", 2));
+    fleet.wipe(E, F);
+    fleet.crash(A, B);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, E, F), "north", true), C);
+    fleet.runFor(NOTICED);
   }
 
   private long loseAnEdit() {

@@ -54,6 +54,11 @@ public final class ObservedApp implements App {
     app.validate(opsJson);
   }
 
+  @Override
+  public long latestVersionNamedIn(byte[] opsJson) {
+    return app.latestVersionNamedIn(opsJson);
+  }
+
   /** One replica's state. */
   static final class ObservedState implements SizedState, VersionedState {
     private final State state;
