@@ -26,7 +26,8 @@ The torture's CUT_OFF experiment now demands that the board comes back, and only
 ## Cost
 
 Two new changes of the directory, and a larger record for such a board. A board that was rightly given up reappears, without a majority, if one of its disks turns up.
-After a true loss of a decider with a move under way, the voter refuses default reads, moves and backups until the operator gives the second command. The first command and `status` say so.
+After a true loss of a decider with a move under way, the voter refuses default reads, moves and backups until the operator gives the second command. The first command and `status` name it.
+It is not needed if all of the decider's servers answer without a copy while a voter is in doubt: the first command then deletes the board for good, and says so.
 
 ## What is left
 
@@ -37,3 +38,6 @@ If a survivor was in reach, the command makes it go on, and [the other side's ed
 
 A decider was written off between its commit and its voter's, which showed the half-applied edit above. Reading found that the stale copy of a former member also listed the board again. Both are fixed.
 A voter was written off, and its decider deleted, which left [a move half applied](bug-deleted-decider-takes-its-decision.md). That is fixed too.
+
+A decider was truly lost on real servers, with moves under way. `board delete` ended the doubt and backups worked again, but `status` did not name that command. It now does, and servers that answer with empty disks end the doubt at once
+(`PartlyLostMoveTest.acceptingTheLossEndsTheDoubtIfTheDecidersServersAllAnswerWithoutACopy`). `server remove` does not end it: a board whose servers were cut off, written off and removed came back with an edit that it had confirmed meanwhile.

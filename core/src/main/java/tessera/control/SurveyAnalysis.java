@@ -165,6 +165,17 @@ final class SurveyAnalysis {
         .toList();
   }
 
+  /** Returns the boards that have voted for an edit, and wait for this one to say how it ended. */
+  List<String> inDoubtAbout(String decider) {
+    return first.byGroup().values().stream()
+        .flatMap(List::stream)
+        .filter(replica -> replica.doubts().contains(decider))
+        .map(Report.Replica::board)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   List<Report.Trouble> troubles() {
     var troubles = new ArrayList<Report.Trouble>();
     stalls().forEach(stall -> troubles.add(troubleOf(stall, second)));
@@ -186,7 +197,12 @@ final class SurveyAnalysis {
               if (board != null && !deciders.isEmpty()) {
                 troubles.add(
                     new Report.Trouble(
-                        board.name(), "in_doubt", board.roster().servers(), deciders));
+                        board.name(),
+                        "in_doubt",
+                        board.roster().servers(),
+                        deciders,
+                        List.of(),
+                        deciders.stream().filter(directory::isWrittenOff).toList()));
               }
               List<String> outgrown =
                   replicas.stream()
@@ -237,6 +253,7 @@ final class SurveyAnalysis {
         "no_majority",
         stall.roster(),
         awaited,
-        stall.overruled().stream().sorted().toList());
+        stall.overruled().stream().sorted().toList(),
+        List.of());
   }
 }

@@ -96,12 +96,26 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.println(
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
     }
-    for (JsonNode trouble : troubles) {
-      if (!trouble.path("overruled").isEmpty()) {
-        System.out.printf(
-            "Board %s has two sides. The one on %s was chosen earlier, and waits for the other.%n",
-            trouble.path("board").asString(), TextTable.text(trouble.path("overruled")));
-      }
+    troubles.forEach(StatusCommand::printAdvice);
+  }
+
+  private static void printAdvice(JsonNode trouble) {
+    String board = trouble.path("board").asString();
+    if (!trouble.path("overruled").isEmpty()) {
+      System.out.printf(
+          "Board %s has two sides. The one on %s was chosen earlier, and waits for the other.%n",
+          board, TextTable.text(trouble.path("overruled")));
+    } else if (trouble.path("waitingFor").isEmpty()) {
+      System.out.printf(
+          "Board %1$s lacks no server. It has restarted, or has met a later side that is now out of"
+              + " reach. If it keeps waiting, see `tessera board vouch %1$s --server %2$s`.%n",
+          board, trouble.path("roster").path(0).asString());
+    }
+    for (JsonNode decider : trouble.path("writtenOff")) {
+      System.out.printf(
+          "Board %1$s waits for %2$s, whose loss was accepted. If none of its servers will return,"
+              + " run `tessera board delete %2$s`.%n",
+          board, decider.asString());
     }
   }
 
@@ -111,7 +125,7 @@ public final class StatusCommand implements Callable<Integer> {
       if (copies > 0) {
         System.out.printf(
             "%s keeps %d copies that were declared lost, and may have confirmed edits that their"
-                + " boards lack. See `tessera salvage --help`.%n",
+                + " boards lack. See `tessera salvage --help`. To drop them, drain and wipe it.%n",
             server.path("name").asString(), copies);
       }
     }
