@@ -56,3 +56,6 @@ Random stories were run in the simulator: five to seven servers, rosters of thre
 They showed that [two sides might never meet](bug-rival-sides-never-meet.md), and that [a later rescue chose the overruled copy](bug-rescue-chose-the-overruled-copy.md). Reading found that [a removal was dated too late](bug-late-removal-outranks-a-loss.md).
 They also showed that the open case needs no partition: four of five servers that restart while the survivor is down confirm edits, and lose them when it returns.
 By reading, the rule for a replaced sole survivor also discarded that survivor's edits if the other side had confirmed none, which is fixed.
+
+A lone disk of the later choice was stopped, wiped and removed in the simulator, for a board and for the directory. One `vouch` ended the wait each time, unless a member had restarted or joined, which [left the others stalled](bug-outranked-members-wait-for-good.md).
+A move on the working side showed that [two boards can choose different sides](bug-boards-of-a-move-choose-different-sides.md). The guide now says how to drop lost copies, which takes a wipe.

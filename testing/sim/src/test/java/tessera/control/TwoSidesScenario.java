@@ -40,7 +40,11 @@ abstract class TwoSidesScenario extends FleetScenario {
   }
 
   String stateVia(ServerId via) {
-    Answer answer = ask(new Request.Read("north", OptionalLong.empty()), via);
+    return stateOf("north", via);
+  }
+
+  String stateOf(String board, ServerId via) {
+    Answer answer = ask(new Request.Read(board, OptionalLong.empty()), via);
     assertThat(answer).as("through %s", via).isInstanceOf(Answer.Found.class);
     return new String(((Answer.Found) answer).snapshot().stateJson(), UTF_8);
   }

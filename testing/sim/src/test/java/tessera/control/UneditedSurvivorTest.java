@@ -15,9 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 
 /** Tests the meeting of a survivor, F, with the working majority that it was told is lost. */
 class UneditedSurvivorTest extends TwoSidesScenario {
@@ -69,6 +72,36 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertEveryServerShows(answer instanceof Answer.Confirmed ? "racing" : "before");
+  }
+
+  /**
+   * Only north is edited on F's side, so the old side of east goes on, and that of north does not.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "each board of a move decides by itself which of its sides goes on",
+      withExceptions = AssertionError.class)
+  void aMoveOfTheWorkingSideIsWholeIfOnlyOneOfItsBoardsWasEditedOnTheOther() {
+    beginUnchecked(FleetLayout.of(6));
+    SimulatedBoard east = fleet.createBoard("east", D, E, F);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), Command.ALL_BOARDS, true), F);
+    fleet.runFor(AGES);
+    add("chosen", F);
+    String op = "{\"op\":\"equip\",\"addBerths\":[\"moved\"]}";
+    Submission move = fleet.planner("ines").via(D).submit(east.part(op), north.part(op));
+    fleet.runUntil(move::isConfirmed);
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(stateOf("east", F).contains("moved"))
+        .as("whether east has applied it")
+        .isEqualTo(stateVia(F).contains("moved"));
   }
 
   private void goOnFromF(String side, String boards) {
