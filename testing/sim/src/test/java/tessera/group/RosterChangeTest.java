@@ -15,7 +15,9 @@ import static tessera.sim.world.RarePath.REPLICAS_REVIVED;
 import static tessera.sim.world.RarePath.ROSTERS_CARRIED_ON;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 import static tessera.sim.world.RarePath.ROSTERS_WITHDRAWN;
+import static tessera.sim.world.RarePath.TOKENS_PASSED;
 import static tessera.sim.world.RarePath.TOMBSTONES_SHOWN;
+import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
 import java.time.Duration;
@@ -91,6 +93,29 @@ final class RosterChangeTest extends GroupScenario {
     fleet.runFor(AGES);
 
     assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
+    recover();
+  }
+
+  @Test
+  void aMemberThatIsPassedTheTokenGoesOnThoughNobodyHeardThatTheRosterIsInstalled() {
+    List<ServerId> others = List.of(E, F, G);
+    others.forEach(other -> network.delay(other, D, LAZY_MOMENT.toNanos()));
+    confirmManyVia(D, 20);
+    proposeG();
+    runUntilNext(D, VIEWS_INSTALLED);
+
+    // D's notices are lost. It passes the token on, and fails before it would repeat them.
+    others.forEach(other -> network.cutOneWay(D, other));
+    fleet.runFor(Duration.ofMillis(1));
+    others.forEach(other -> network.repairOneWay(D, other));
+    fleet.server(D).stallDisk(true);
+    fleet.server(D).terminate(0, () -> {});
+    runUntilNext(D, TOKENS_PASSED);
+    fleet.runFor(Duration.ofMillis(1));
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(E))).isInstanceOf(Answer.Confirmed.class);
     recover();
   }
 
