@@ -139,7 +139,8 @@ public final class HistoryCopier {
             } else if (store.add(page)) {
               failures = 0;
               pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
-              copyAfter(after + page.size());
+              // A disk that is slower than the link must not keep the other boards waiting.
+              store.afterSync(this::resume);
             } else {
               retryLater();
             }

@@ -84,6 +84,11 @@ public final class CopiedHistory {
     return true;
   }
 
+  /** Runs the action once all that was added is on disk. */
+  public void afterSync(Runnable action) {
+    log.afterSync(action);
+  }
+
   public void erase() {
     if (last() > 0 || ledger().state() != null || ledger().wasDamaged()) {
       ledger().erase();

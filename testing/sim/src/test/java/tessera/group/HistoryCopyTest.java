@@ -119,12 +119,7 @@ final class HistoryCopyTest extends GroupScenario {
 
   @Test
   void aRebuiltReplicaCopiesAHistoryOfAnySize() {
-    begin(THREE);
-    confirmVia(D, book("c", "B1", 0, 5));
-    var notes = IntStream.range(0, 60).mapToObj(i -> annotate("c", 4_000)).toArray(String[]::new);
-    for (int edit = 0; edit < 200; edit++) {
-      confirmVia(D, notes);
-    }
+    beginWithALargeHistory();
 
     board.on(F).replica().tamper();
     confirmVia(D);
@@ -132,6 +127,35 @@ final class HistoryCopyTest extends GroupScenario {
     fleet.runFor(ofSeconds(10));
 
     assertHasAllHistory(F);
+  }
+
+  @Test
+  void aCopyWaitsForADiskThatIsSlowerThanItsLink() {
+    beginWithALargeHistory();
+    board.on(F).replica().tamper();
+    confirmVia(D);
+    awaitSnapshot(F);
+    fleet.server(F).disk().slowDown(ofMillis(200).toNanos());
+
+    long backlog = 0;
+    for (int look = 0; look < 300; look++) {
+      fleet.runFor(ofMillis(100));
+      backlog = Math.max(backlog, fleet.server(F).metric("log_backlog_bytes"));
+    }
+
+    assertThat(backlog).isLessThan(2 << 20);
+    fleet.server(F).disk().slowDown(0);
+    fleet.runFor(ofSeconds(30));
+    assertHasAllHistory(F);
+  }
+
+  private void beginWithALargeHistory() {
+    begin(THREE);
+    confirmVia(D, book("c", "B1", 0, 5));
+    var notes = IntStream.range(0, 60).mapToObj(i -> annotate("c", 4_000)).toArray(String[]::new);
+    for (int edit = 0; edit < 200; edit++) {
+      confirmVia(D, notes);
+    }
   }
 
   private void beginWithAHistory() {
