@@ -96,6 +96,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public boolean isDiskFull() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean reserve(long bytes) {
     throw new UnsupportedOperationException();
   }

@@ -49,6 +49,9 @@ public interface Log {
    */
   boolean isExhausted();
 
+  /** Also returns true while the reserve is complete, but a large write finds no room. */
+  boolean isDiskFull();
+
   /**
    * Returns whether the segments for a write of this size exist. Without them it could meet a full
    * disk, and hold up every later write. If they do not, the log tries to create them, and {@link

@@ -121,7 +121,7 @@ public final class SegmentedLog implements Log {
     return !isExhausted() && !segments.isOutrun();
   }
 
-  /** Also returns true while the reserve is complete, but a large write finds no room. */
+  @Override
   public boolean isDiskFull() {
     return segments.isFull() || segments.isRetrying();
   }

@@ -40,6 +40,22 @@ final class FullDiskAndASecondFaultTest extends GroupScenario {
   }
 
   @Test
+  void aCoordinatorWhoseReserveIsCompleteButTooSmallForTheCutMakesWayToo() {
+    begin(FIVE.withSmallSettings());
+    // E lags within the view. It writes so little that it never finds its disk full.
+    fleet.server(E).fillDisk(true);
+    network.narrow(E, 5_000);
+    outgrowTheReserve();
+
+    fleet.crash(D);
+    network.heal();
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(G))).isInstanceOf(Answer.Confirmed.class);
+    recover();
+  }
+
+  @Test
   void aLeaverHelpsToInstallTheViewThatAFullMemberCannotFlushInto() {
     beginWithOneToSpare();
     fleet.server(E).fillDisk(true);
@@ -70,6 +86,24 @@ final class FullDiskAndASecondFaultTest extends GroupScenario {
       planner.submit(other, book("c" + i, "B1", i, i + 1), annotate("c" + i, 1_000));
       fleet.runFor(MOMENT);
     }
+    fleet.runFor(ofSeconds(30));
+
+    assertThat(board.roster()).doesNotContain(F);
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
+    recover();
+  }
+
+  @Test
+  void aLeaverIsTakenBackIfTheFlushDoesNotFitAReserveThatIsComplete() {
+    beginWithOneToSpare();
+    fleet.order(new Command.Drain(F), A, 1);
+    fleet.runUntil(() -> board.roster().size() == 4);
+    fleet.server(E).fillDisk(true);
+    network.narrow(E, 5_000);
+    outgrowTheReserve();
+    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
+
+    network.heal();
     fleet.runFor(ofSeconds(30));
 
     assertThat(board.roster()).doesNotContain(F);

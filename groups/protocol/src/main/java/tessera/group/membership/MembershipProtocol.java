@@ -165,7 +165,8 @@ public final class MembershipProtocol implements MembershipPhase.Next {
             peers.reachability(),
             components.priority().isAwaited() && !(activity.isSatisfied() && isInstalled(start)),
             reconfiguration.holdsLeavers(),
-            peers.self().memberStatus().lacksMemory()));
+            peers.self().memberStatus().lacksMemory(),
+            components.transferReceiver().lacksDisk()));
   }
 
   private boolean isInstalled(LogEntry.@Nullable ViewStart start) {

@@ -24,6 +24,7 @@ import tessera.group.api.View;
  *     waiting for it
  * @param holdsLeavers see {@link tessera.group.api.Group#holdLeavers}
  * @param lacksMemory whether the replica has stopped delivering until its server has more memory
+ * @param lacksDisk whether its disk has no room for what the replica has to fetch
  */
 public record MemberStatus(
     Configuration configuration,
@@ -37,7 +38,8 @@ public record MemberStatus(
     QuorumReachability reachability,
     boolean isHighPriority,
     boolean holdsLeavers,
-    boolean lacksMemory)
+    boolean lacksMemory,
+    boolean lacksDisk)
     implements GroupMessage {
   static final int TAG = 0;
 
@@ -127,7 +129,8 @@ public record MemberStatus(
       QuorumReachability reachability,
       boolean isHighPriority,
       boolean holdsLeavers,
-      boolean lacksMemory)
+      boolean lacksMemory,
+      boolean lacksDisk)
       implements GroupMessage {
     static final int TAG = 21;
 
@@ -139,6 +142,7 @@ public record MemberStatus(
           in.number(),
           QuorumRule.Voter.read(in),
           in.choice(REACHABILITIES),
+          in.flag(),
           in.flag(),
           in.flag(),
           in.flag());
@@ -157,14 +161,19 @@ public record MemberStatus(
           reachability,
           isHighPriority,
           holdsLeavers,
-          lacksMemory);
+          lacksMemory,
+          lacksDisk);
     }
 
     @Override
     public void write(Encoder out) {
       voter.write(
           out.number(TAG).number(promise).choice(activity).number(workingView).number(lastView));
-      out.choice(reachability).flag(isHighPriority).flag(holdsLeavers).flag(lacksMemory);
+      out.choice(reachability)
+          .flag(isHighPriority)
+          .flag(holdsLeavers)
+          .flag(lacksMemory)
+          .flag(lacksDisk);
     }
   }
 
@@ -186,6 +195,7 @@ public record MemberStatus(
         in.number(),
         QuorumRule.Voter.read(in),
         in.choice(REACHABILITIES),
+        in.flag(),
         in.flag(),
         in.flag(),
         in.flag());
@@ -216,6 +226,7 @@ public record MemberStatus(
         QuorumReachability.NO_MAJORITY,
         false,
         false,
+        false,
         false);
   }
 
@@ -236,7 +247,8 @@ public record MemberStatus(
         reachability,
         isHighPriority,
         holdsLeavers,
-        lacks);
+        lacks,
+        lacksDisk);
   }
 
   public Update asUpdate() {
@@ -249,7 +261,8 @@ public record MemberStatus(
         reachability,
         isHighPriority,
         holdsLeavers,
-        lacksMemory);
+        lacksMemory,
+        lacksDisk);
   }
 
   @Override
@@ -266,6 +279,10 @@ public record MemberStatus(
       admissions.write(out);
     }
     voter.write(out.number(lastView));
-    out.choice(reachability).flag(isHighPriority).flag(holdsLeavers).flag(lacksMemory);
+    out.choice(reachability)
+        .flag(isHighPriority)
+        .flag(holdsLeavers)
+        .flag(lacksMemory)
+        .flag(lacksDisk);
   }
 }

@@ -165,7 +165,7 @@ public final class GroupPeer implements Links.Source {
 
   /** Returns whether the peer has the disk space and the memory for new messages. */
   public boolean hasRoom() {
-    return neighbour.hasRoom() && !memberStatus.lacksMemory();
+    return neighbour.hasRoom() && !memberStatus.lacksMemory() && !memberStatus.lacksDisk();
   }
 
   public void onMemberStatus(MemberStatus memberStatus) {

@@ -52,6 +52,7 @@ public final class StateTransferReceiver {
   private final HardState hardState;
   private final SafeDelivery delivery;
   private final MemoryWait memoryWait;
+  private final DiskWait diskWait;
   private final GroupResources resources;
   private final StepTrigger trigger;
   private final Runnable resume;
@@ -79,6 +80,7 @@ public final class StateTransferReceiver {
     this.hardState = hardState;
     this.delivery = delivery;
     this.memoryWait = memoryWait;
+    this.diskWait = new DiskWait(resources.log(), trigger);
     this.resources = resources;
     this.trigger = trigger;
     this.resume = trigger::wake;
@@ -92,6 +94,11 @@ public final class StateTransferReceiver {
   /** Returns whether the transfer has stopped until the disk has room. */
   public boolean awaitsRoom() {
     return transfer != null && transfer.awaitsRoom;
+  }
+
+  /** See {@link DiskWait}. */
+  public boolean lacksDisk() {
+    return diskWait.isWaiting();
   }
 
   public long lastId() {
@@ -246,10 +253,11 @@ public final class StateTransferReceiver {
       resources.log().reserve(current.answerBytes + current.answerBytes / 2);
       return true;
     }
-    return resources.log().reserve(current.answerBytes);
+    return diskWait.reserve(current.answerBytes);
   }
 
   public void step() {
+    diskWait.step();
     Transfer current = transfer;
     if (current == null) {
       return;
@@ -261,7 +269,7 @@ public final class StateTransferReceiver {
       partial.clear();
       end(); // Entries that cannot be delivered would only take the other groups' memory.
     } else if (current.awaitsRoom) {
-      if (resources.log().hasRoom() && resources.log().reserve(current.answerBytes)) {
+      if (resources.log().hasRoom() && diskWait.reserve(current.answerBytes)) {
         current.awaitsRoom = false;
         request(current, current.after, current.needsSnapshot);
       } else {
