@@ -27,6 +27,16 @@ Hashes travelled only with acknowledgements, so an idle board compared none, and
 A few hashes of some bytes for each edit, and one of its operations at each step of a hold. Restoring up to 1 MiB of shown states a second. About ten bytes in a read's reply.
 Checking a snapshot now reads its outcomes too. The hash in a checkpoint has a new meaning in disk format 9.
 
+## The attempt to break it
+
+Any difference in these tables now stops a replica, so 60,000 random logs were run through the real state machines of formats 6, 7, 8 and 9, upgraded in every order, on five replicas that each made checkpoints and restarted at other positions.
+The logs had edits, resends, holds, decisions, reminders, `Forget` and wrong clocks. They had no backups and no accepted losses. No log without format 6 gave two hashes, and none gave three. A few with format 6 [gave two](bug-logical-clocks-differ-after-format-6.md).
+
+A lawful state that did not restore to its own hash would now stop every replica at a read. None was found among 226,000 states of both built-in apps, with odd numbers, escapes, surrogates, broken UTF-8, the greatest depth and renewed versions.
+A user's app cannot trip the check, because `GuardedState` undoes any change that is not an applied edit. That rests on reading.
+
+`DeferredDeliveryTest` and `tamperWithDirectory` now corrupt a state so that the replica cannot notice by itself. Their assertions are unchanged, and without that they would no longer reach the comparison that they test.
+
 ## What is left
 
 A bit that flips behind the kept hash is found only by hashing anew, which takes a restore on the protocol's thread and a second copy on the heap. So that is not done for a state of over 256 KiB, or beyond the budget

@@ -35,6 +35,10 @@ Format: a data folder has the file `log.marks`. Availability: a folder that was 
 Several bad sectors marked every ledger as damaged even if the place where the next batch must begin was readable and blank, so that nothing after it can have been synced.
 That is now a torn write (`LogRecoveryTest.unreadableSectorsOfAWriteWhoseFirstSectorIsBlankAreATornWrite`). The audit log had [a sibling](bug-unreadable-audit-journal.md).
 
+The marks were tried on three real servers, which were all killed under load. On all three at once they were then removed, emptied, cut short, overwritten with garbage, replaced by older ones or by another folder's, or had their newer slot destroyed.
+The last batch was also blanked, with and without its mark. No log counted as damaged, the board went on by itself, and every confirmed edit was there.
+A folder that was copied file by file under load counted as damaged, as said above. `verify` reported that, and its server was mended from its peers.
+
 ## What is left
 
 A last batch that was synced, and that goes bad in a crash before the log is sealed 100 ms later, leaves the same disk as a torn write, as with a flipped bit. That disk counts as an old one.

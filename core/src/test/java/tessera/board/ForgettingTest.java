@@ -16,8 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
+import tessera.board.machine.BoardMessage;
 import tessera.board.machine.ForgottenEdits;
 import tessera.board.machine.IntervalSet;
+import tessera.board.machine.Timestamps;
+import tessera.group.api.Application;
 
 /** Tests how a board handles edits whose outcomes it has dropped, while its wall clocks jump. */
 class ForgettingTest {
@@ -238,6 +241,16 @@ class ForgettingTest {
 
     replica.ask(replica.edit("ines", 1, 0, "1"));
     other.ask(other.edit("omar", 1, 0, "1"));
+
+    assertThat(other.board.digest()).isNotEqualTo(replica.board.digest());
+  }
+
+  @Test
+  void replicasWhoseLogicalClocksDifferHaveDifferentHashes() {
+    var other = ScriptedReplica.created();
+    byte[] tick = new BoardMessage.Forget(new Timestamps(0, 0, 0)).toBytes();
+
+    other.board.onMessage(2, tick, Application.NO_TICKET);
 
     assertThat(other.board.digest()).isNotEqualTo(replica.board.digest());
   }

@@ -147,9 +147,12 @@ public final class DedupTable {
     return tick;
   }
 
-  /** Returns a hash of the clients' settled marks and outcomes. */
+  /**
+   * Returns a hash of the clients' settled marks and outcomes, and of the logical clock. A replica
+   * whose clock is wrong would otherwise be found only once it had made its peers forget too early.
+   */
   long digest() {
-    return digest;
+    return Digests.of(digest, tick, agedTick);
   }
 
   public int entries() {
