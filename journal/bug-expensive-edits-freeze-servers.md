@@ -23,7 +23,7 @@ An edit that moves three million windows, which is about all that a plan can hol
 
 ## Test
 
-`ExpensiveEditsTest`; `StepSchedulerTest.deliveriesThatEachStayWithinTheirSliceDoNotAddUpToALongTurn`; `BerthPlanTest.anEditOfMillionsOfWindowsTakesAboutAsLongAsLoadingThem` and `namesThatCollideUnderAFixedHashDoNotSlowAnEdit`.
+`ExpensiveEditsTest`; `StepSchedulerTest.deliveriesThatEachStayWithinTheirSliceDoNotAddUpToALongTurn`; `BerthPlanTest.anEditOfMillionsOfWindowsTakesAboutAsLongAsLoadingThem` and `namesThatCollideUnderAFixedHashAreSpreadOverATable`.
 The first of those two replaces an expected failure that allowed 10 ms of real time, in which a JVM that has just started cannot even hash the calls.
 
 ## Cost
