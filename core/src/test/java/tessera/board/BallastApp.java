@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
 import tessera.app.App;
+import tessera.app.Format8Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -45,7 +46,7 @@ final class BallastApp implements App {
     return new String(opsJson, UTF_8).equals(DOUBLE) ? bytes : numberIn(opsJson);
   }
 
-  static final class Ballast implements SizedState {
+  static final class Ballast implements SizedState, Format8Hash {
     int serializations;
     private long bytes;
 
@@ -78,6 +79,11 @@ final class BallastApp implements App {
     @Override
     public StateHash hash() {
       return new StateHash(0, bytes);
+    }
+
+    @Override
+    public StateHash hashInFormat8() {
+      return new StateHash(8, bytes);
     }
 
     /** The text has the state's size, up to a megabyte. */
