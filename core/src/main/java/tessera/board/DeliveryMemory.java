@@ -34,6 +34,7 @@ final class DeliveryMemory {
   private final BoardAccount account;
   private final BoardInitializer initializer;
   private final BoardMemory memory;
+  private long reserveBytes;
 
   DeliveryMemory(
       StateMachineHolder holder,
@@ -50,6 +51,19 @@ final class DeliveryMemory {
   boolean mayDefer() {
     return memory.states().hasRoomHere()
         && !(holder.machine().content().state() instanceof SizedState sized && sized.mayMultiply());
+  }
+
+  boolean hasRoomFor(long bytes) {
+    return bytes <= memory.roomBelowCeiling() + reserveBytes;
+  }
+
+  /** A deletion makes room, but must first get past the messages that lie before it. */
+  void useReserve() {
+    reserveBytes = memory.reserveAboveCeiling();
+  }
+
+  long usedBytes() {
+    return account.countedBytes() + outcomeBytes();
   }
 
   long forMessage(byte[] bytes) {
@@ -79,9 +93,7 @@ final class DeliveryMemory {
   }
 
   private long withMargin(long growth) {
-    return growth <= 0
-        ? 0
-        : growth + (account.countedBytes() + outcomeBytes() + growth) / SIZE_PER_FREE_BYTE;
+    return growth <= 0 ? 0 : growth + (usedBytes() + growth) / SIZE_PER_FREE_BYTE;
   }
 
   private long outcomeBytes() {

@@ -250,6 +250,23 @@ class BoardMemoryTest {
   }
 
   @Test
+  void aReplayGetsPastASmallEditToTheOneThatShrinksALargeCheckpoint() {
+    replica.ask(edit("s", "c", 1, 0, String.valueOf(HEAP / 4)));
+    byte[] checkpoint = replica.board.snapshot();
+    replica.ask(edit("s", "c", 2, 0, "1"));
+    byte[] small = replica.logged.lastEntry().getValue();
+    replica.restart();
+
+    replica.boards.recover(
+        () -> {
+          replica.board.restore(checkpoint);
+
+          assertThat(replica.board.hasMemoryFor(replica.board.memoryForMessage(small))).isTrue();
+          assertThat(replica.board.hasMemoryFor(HEAP / 4)).isFalse();
+        });
+  }
+
+  @Test
   void aSnapshotNeedsRoomUnlessItCannotBeRead() {
     var roomy = ScriptedReplica.ofBallast(100 * HEAP);
     roomy.ask(edit("s", "c", 1, 0, String.valueOf(HEAP)));

@@ -179,12 +179,7 @@ class SmallHeapTest {
             .mapToObj(i -> large.createBoard("b" + i, others.get(i), others.get(i ^ 1), C))
             .toList();
     large.runFor(Duration.ofSeconds(10));
-    String[] ops =
-        IntStream.range(0, 18)
-            .boxed()
-            .flatMap(
-                i -> Stream.of(Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000)))
-            .toArray(String[]::new);
+    String[] ops = bookings(0, 18);
 
     List<Submission> edits =
         IntStream.range(0, 8)
@@ -197,6 +192,93 @@ class SmallHeapTest {
     large.restart(C);
     large.runFor(Duration.ofSeconds(10));
     assertThat(large.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES / 5 * 3);
+  }
+
+  @Test
+  void aBoardWhoseMajorityWaitsForMemoryCanBeDeleted() {
+    var large = withSmallHeap(FleetLayout.of(10));
+    large.server(D).setHeap(HEAP_BYTES);
+    large.restart(D);
+    large.settle();
+    List<ServerId> others =
+        large.serverIds().stream().filter(id -> !id.equals(C) && !id.equals(D)).toList();
+    List<SimulatedBoard> boards =
+        others.stream().map(id -> large.createBoard("of-" + id.name(), id, C, D)).toList();
+    large.runFor(Duration.ofSeconds(10));
+    for (int i = 0; i < others.size(); i++) {
+      large
+          .planner("p" + i)
+          .via(others.get(i))
+          .withAttempts(1)
+          .submit(boards.get(i), bookings(0, 18));
+    }
+    large.runFor(Duration.ofSeconds(10));
+    SimulatedBoard stuck =
+        boards.stream()
+            .filter(board -> waitsAt(board, C) && waitsAt(board, D))
+            .findFirst()
+            .orElseThrow();
+
+    large.requestDeletion(stuck, A);
+
+    large.runUntil(() -> !stuck.isOn(C) && !stuck.isOn(D));
+  }
+
+  @Test
+  void boardsThatFilledTheHeapInTurnAndWereEmptiedFitAfterARestart() {
+    fleet.server(C).setHeap(4 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    for (int i = 0; i < 20; i++) {
+      SimulatedBoard board = fleet.createBoard("b" + i, A, B, C);
+      confirm(board, bookings(0, 60));
+      confirm(board, cancellations(0, 60));
+    }
+
+    fleet.crash(A, B, C);
+    fleet.restart(A, B, C);
+
+    assertThat(fleet.server(C).metric("board_state_bytes")).isLessThan(HEAP_BYTES);
+    fleet.settle();
+  }
+
+  @Test
+  void aRestartDoesNotPassThroughAPeakThatIsLongGone() {
+    fleet.server(C).setHeap(4 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    confirm(north, bookings(0, 25));
+    long bytes = fleet.server(C).metric("board_state_bytes");
+    confirm(north, bookings(25, 85));
+    confirm(north, cancellations(25, 85));
+    fleet.runFor(Duration.ofSeconds(5));
+
+    fleet.crash(A, B, C);
+    fleet.restart(A, B, C);
+
+    assertThat(fleet.server(C).metric("board_state_bytes")).isLessThan(3 * bytes / 2);
+  }
+
+  private void confirm(SimulatedBoard board, String[] ops) {
+    fleet.runUntil(fleet.planner("filler").via(A).submit(board, ops)::isConfirmed);
+    fleet.runFor(Duration.ofMillis(500));
+  }
+
+  private static boolean waitsAt(SimulatedBoard board, ServerId server) {
+    return board.on(server).replica().group().lacksMemoryAt(server);
+  }
+
+  /** Books calls of 4 kB each. */
+  private static String[] bookings(int from, int to) {
+    return IntStream.range(from, to)
+        .boxed()
+        .flatMap(i -> Stream.of(Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000)))
+        .toArray(String[]::new);
+  }
+
+  private static String[] cancellations(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> Ops.cancel("c" + i)).toArray(String[]::new);
   }
 
   /** Grows the board beyond C's heap while C is down. */

@@ -49,6 +49,14 @@ public interface Application {
   }
 
   /**
+   * Returns about how much memory the state takes. The replica asks at every delivery, and takes a
+   * checkpoint when the state has shrunk, so that a restart needs little more than this.
+   */
+  default long memoryBytes() {
+    return 0;
+  }
+
+  /**
    * Returns the most memory that delivering this message can add, or 0 if it is sure to fit. The
    * replica delivers it only once the application {@link #hasMemoryFor} that much. It does not ask
    * about a message that it {@linkplain #mayDefer defers}.
