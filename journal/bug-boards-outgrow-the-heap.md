@@ -37,3 +37,6 @@ A replica's own checkpoint is restored whatever it takes, so a server must not b
 ## The attempt to break it
 
 Copies through all members at once [broke it](bug-members-spend-the-same-room.md), and so did [restores and waiting boards](bug-restores-and-foundings-outside-the-account.md). `bench --scale 0.2` with the default heaps met no refusal, and used a third of the room for states.
+
+The wait broke in two ways: [a restart after boards had shrunk](bug-restart-with-shrunken-boards.md), and [the deletion of a board whose majority waits](bug-waiting-board-cannot-be-deleted.md).
+Waits were also injected at random into 500 seeds. Six failed because a wait aborted a move while the simulator knew of no fault. In one a group forked, after the simulator had woken two replaced processes of a roster of three, which is beyond what the system assumes.

@@ -30,3 +30,8 @@ The first of those two replaces an expected failure that allowed 10 ms of real t
 
 Each delivery reads the system's clock. A board whose edits fill whole slices gets at most two thirds of its server's time, or a quarter if they take over 500 ms each. A pause of the process within a delivery delays that board by up to 500 ms more.
 An edit of a few calls now passes over their pieces' whole timelines. One edit is still never cut, and a flooded board is ready only when its slices have applied the backlog.
+
+## The attempt to break it
+
+The timed test had a margin of only two on a busy machine. It keeps its limit, but now takes the best of up to twenty runs, all of which fail on the former code. The test of colliding names now counts collisions.
+By reading, a replica whose replay was cut short is `CATCHING_UP` until it has delivered its new view, so its server is not ready before that.

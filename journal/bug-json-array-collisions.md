@@ -32,3 +32,8 @@ XXH3, which hashes the parts and the strings, does not claim to resist a forger 
 It was not made, because it would change the published hash of every board. Clients and outside checkers compute that hash, and would take every read for a faulty copy.
 
 No data depends on it. Replicas apply the same edits, so a forger cannot make their states differ, and what their comparison must catch is accidents.
+
+## The attempt to break it
+
+The dearest edits that were found, 256 KiB of moves in nested arrays of 250,000 elements in all, take 0.5 s, where they took 0.1 s. Restoring such a document takes 0.15 s, and it takes less heap than is counted for it.
+On real servers, boards with arrays went through an upgrade from disk format 8 with one member behind, a wiped server, resumed watches, the restore of an old backup, and the replay of a restore that the old version had logged. Nothing broke. `RestoreUploadTest` now covers that replay.
