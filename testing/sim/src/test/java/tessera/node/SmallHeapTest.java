@@ -248,16 +248,16 @@ class SmallHeapTest {
     fleet.restart(C);
     fleet.settle();
     SimulatedBoard north = fleet.createBoard("north", A, B, C);
-    confirm(north, bookings(0, 25));
-    long bytes = fleet.server(C).metric("board_state_bytes");
-    confirm(north, bookings(25, 85));
-    confirm(north, cancellations(25, 85));
+    confirm(north, bookings(0, 17));
+    confirm(north, bookings(17, 77));
+    confirm(north, cancellations(17, 77));
     fleet.runFor(Duration.ofSeconds(5));
 
-    fleet.crash(A, B, C);
-    fleet.restart(A, B, C);
+    fleet.server(C).setHeap(HEAP_BYTES);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(10));
 
-    assertThat(fleet.server(C).metric("board_state_bytes")).isLessThan(3 * bytes / 2);
+    assertThat(north.on(C).status()).isEqualTo(Group.Status.MEMBER);
   }
 
   private void confirm(SimulatedBoard board, String[] ops) {
