@@ -161,6 +161,28 @@ class ForgettingTest {
     assertThat(small.board.machine().dedupTable().tombstoneBytes()).isLessThan(500_000);
   }
 
+  @Test
+  void aRoomyServerDoesNotFillAnotherMembersHeapWithNames() {
+    var roomy = ScriptedReplica.ofBallast(4L << 30);
+    var small = ScriptedReplica.ofBallast(64 << 20);
+    roomy.clocks.headrooms.put(ScriptedReplica.C, small.clocks.announcedHeadroom);
+    for (int client = 0; client < 40 * ForgottenEdits.NAMED; client++) {
+      roomy.ask(roomy.edit("client" + client, 1, 0, "0"));
+      roomy.pass(ofSeconds(2));
+    }
+
+    assertThat(roomy.board.machine().dedupTable().tombstoneBytes())
+        .isLessThan(small.metric("board_state_limit_bytes") / 15);
+  }
+
+  @Test
+  void aServerThatHearsNoOtherClockDoesNotCallANewEditExpiredEither() {
+    runAheadForWeeksAndReturnToThatTime();
+    replica.clocks.skewMillis.keySet().retainAll(List.of(ScriptedReplica.A));
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Refused.class);
+  }
+
   /** Returns the first edit that was made meanwhile. */
   private Request.Edit runAheadForWeeksAndReturnToThatTime() {
     replica.leap(ofDays(30));

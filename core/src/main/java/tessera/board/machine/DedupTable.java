@@ -88,7 +88,7 @@ public final class DedupTable {
       if (!isClosed(atMillis)) {
         return null;
       }
-      if (timestamps.format() >= 9 && timestamps.floorMillis() != 0) {
+      if (timestamps.format() >= 9) {
         return BoardRefusals.closedTime(); // It may well be new, so "expired" could be untrue.
       }
     }
