@@ -150,3 +150,6 @@ They were judged at `9994a9a3`.
 A later change, `f49b9388`, was judged by reading. `BackupRestoreTest` flipped a bit in the log's first edit, and demanded that `verify` name a damaged board. **That test was wrong:** a slow delivery now
 [brings a checkpoint forward](bug-expensive-edits-freeze-servers.md), after which that record harms no board. The new test demands that every flip is found, that the file is left alone, and that some flip names a board.
 It believes `verify` that the earlier flips are harmless, which nothing outside the log can check. That this caused the failure was inferred, and was not reproduced.
+
+`d7a31285` raised a timeout in `SlowServerTest.itGetsTheEditsOfClientsThatStayConfirmed` from 1 s to 5 s after a failure. **That test was wrong:** 1 s was only the simulated client's default, and nothing promises it through a link with a tenth of
+the capacity that it needs. On 60 seeds the edit took up to 1.0 s, and mostly under 0.3 s. The timeout is now 3 s, in which a majority must take edits again after a fault.

@@ -272,8 +272,8 @@ final class SlowServerTest extends GroupScenario {
     keepBusy(ofSeconds(2));
 
     SimulatedClient planner = fleet.planner("omar").via(D).withAttempts(1);
-    var edit = planner.withTimeout(ofSeconds(5)).submit(board);
-    keepBusy(ofSeconds(5));
+    var edit = planner.withTimeout(ofSeconds(3)).submit(board);
+    keepBusy(ofSeconds(3));
 
     assertThat(edit.answers()).singleElement().isInstanceOf(Answer.Confirmed.class);
   }
