@@ -15,7 +15,7 @@ Each event loop estimates how long the request that it reads may have waited (`A
 and a connection counts as backlogged until a pass of the loop has emptied it. A request with no time left is refused at once, which also drains the backlog.
 
 A server that gets no processor time at all until after a request's timeout cannot answer in time. P50 assumes that it runs.
-The wait of a pipelined HTTP request for the answers before it is not counted, nor that of a new connection for the thread that accepts it.
+The wait of a new connection for the thread that accepts it is not counted, and that of a pipelined HTTP request [only in part](bug-pipelined-timeouts-add-up.md).
 
 ## Test
 
@@ -23,4 +23,12 @@ The wait of a pipelined HTTP request for the answers before it is not counted, n
 
 ## Cost
 
-Each gateway thread wakes 40 times a second. The estimate is a bound, so a request that arrives within 50 ms of the end of a pause is charged the whole pause, and may be refused.
+Each gateway thread wakes 40 times a second. The estimate is a bound, so a connection's first request in the 50 ms after a pause is charged the whole pause, and may be refused.
+
+## The attempt to break it
+
+On real servers, 5,000 edits, watches or reads in one write were all served, and so was an edit of 200 KB that took 6 s to arrive, with a timeout of 1 s. Pauses of up to 3 s refused no watch.
+A connection that was never empty, and a longer pause, [caused false refusals](bug-busy-socket-is-refused.md). `hello` and `ping` have no deadline. TLS was not tried, but its bytes are counted before they are decrypted.
+
+`HostileClientsTest.fifteenThousandIdleWatchersAreAllKept` had timed out once on a very busy machine, and left no log. It waited for ever on a watch that was refused, and a pause of 5.5 s was the only fault tried that refused one.
+It now sends a watch again after that one kind of refusal, and says what it heard if it times out.

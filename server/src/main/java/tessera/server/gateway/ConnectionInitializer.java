@@ -69,6 +69,7 @@ final class ConnectionInitializer {
                 slowSenders.intakeOf(channel),
                 new HttpAccounts(resources),
                 stamper,
+                arrivals,
                 () ->
                     new WebSocketConnection(channel, securityConfig, bridge, resources, stamper)));
   }

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Ticker;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates when the request that one event loop is reading arrived, so that its timeout can start
@@ -27,6 +26,8 @@ public final class ArrivalClock {
   /** No socket holds more than this. Linux lets a receive buffer grow to 6 MiB by default. */
   private static final long SOCKET_BYTES = 8 << 20;
 
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
   private final Ticker ticker;
   private long ticks;
   private long lastTickNanos;
@@ -34,8 +35,8 @@ public final class ArrivalClock {
   /** The loop has polled its sockets since this tick, but maybe not since the last. */
   private long earlierTickNanos;
 
-  /** The connection that is being read. */
-  private @Nullable BacklogMeter reading;
+  /** When the request that is being handled arrived, or {@link #UNKNOWN} between requests. */
+  private long currentNanos = UNKNOWN;
 
   public ArrivalClock(EventExecutor loop) {
     ticker = loop.ticker();
@@ -50,9 +51,25 @@ public final class ArrivalClock {
     lastTickNanos = ticker.nanoTime();
   }
 
-  /** Returns for how long a request that is read now may have waited. */
+  /** Returns the earliest time at which the request that is being handled can have arrived. */
+  public long arrivalNanos() {
+    return currentNanos == UNKNOWN ? earlierTickNanos : currentNanos;
+  }
+
+  /** Handles a request that was read earlier, and has kept its {@link #arrivalNanos}. */
+  public void handle(long arrivalNanos, Runnable handler) {
+    long outerNanos = currentNanos;
+    currentNanos = arrivalNanos;
+    try {
+      handler.run();
+    } finally {
+      currentNanos = outerNanos;
+    }
+  }
+
+  /** Returns for how long the request that is being handled may have waited. */
   long waitedMillis() {
-    long nanos = ticker.nanoTime() - (reading == null ? earlierTickNanos : reading.arrivedNanos);
+    long nanos = ticker.nanoTime() - arrivalNanos();
     return NANOSECONDS.toMillis(Math.max(0, nanos - 2 * TICK_NANOS));
   }
 
@@ -87,9 +104,9 @@ public final class ArrivalClock {
         bytesSinceMark = 0;
       }
       bytesSinceMark += ((ByteBuf) bytes).readableBytes();
-      reading = this;
+      currentNanos = arrivedNanos;
       context.fireChannelRead(bytes);
-      reading = null;
+      currentNanos = UNKNOWN;
     }
 
     /** Netty reads only so many times in one pass. A shorter pass has emptied the socket. */

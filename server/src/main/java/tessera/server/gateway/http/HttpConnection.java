@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.StallDetector;
+import tessera.server.gateway.connection.ArrivalClock;
 import tessera.server.gateway.connection.ConnectionDrainer;
 import tessera.server.gateway.connection.SlowReaderGuard;
 import tessera.server.gateway.connection.SlowSenderGuard;
@@ -53,7 +54,8 @@ import tessera.server.gateway.websocket.FrameDecoder;
  * One HTTP/1.1 connection, until it closes or becomes a WebSocket.
  *
  * <p>Pipelined requests are served one after another, each once the last response is written. That
- * keeps responses in order, and bounds a connection's memory to one read and one response.
+ * keeps responses in order, and bounds a connection's memory to one read and one response. The wait
+ * counts towards their timeouts.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
@@ -76,6 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     final long headBytes;
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     long bytes;
+    long arrivalNanos;
     boolean keepAlive;
     @Nullable RequestDeniedException denial;
 
@@ -103,6 +106,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final SlowSenderGuard.Intake intake;
   private final HttpAccounts accounts;
   private final StallDetector.Stamper stamper;
+  private final ArrivalClock arrivals;
   private final Supplier<ChannelHandler> webSocket;
 
   /** An array would keep the size of the longest pipeline, for which nothing is charged. */
@@ -125,6 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       SlowSenderGuard.Intake intake,
       HttpAccounts accounts,
       StallDetector.Stamper stamper,
+      ArrivalClock arrivals,
       Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
     this.origins = origins;
@@ -132,6 +137,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.intake = intake;
     this.accounts = accounts;
     this.stamper = stamper;
+    this.arrivals = arrivals;
     this.webSocket = webSocket;
   }
 
@@ -218,6 +224,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void enqueue(ChannelHandlerContext context, Incoming request) {
     arriving = null;
     inputEnded |= !request.keepAlive;
+    request.arrivalNanos = arrivals.arrivalNanos();
     waiting.add(request);
     arrivedBytes += request.heldBytes();
     intake.onRequestFinished();
@@ -245,14 +252,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (isUpgrade(request.head)) {
       upgrade(context, request.head);
     } else {
-      routes.serve(
+      var call =
           new HttpRoutes.Call(
               request.head,
               request.takeBody(),
               request.heldBytes(),
               stamper,
               accounts,
-              response -> respond(context, request, response)));
+              response -> respond(context, request, response));
+      arrivals.handle(request.arrivalNanos, () -> routes.serve(call));
     }
   }
 
