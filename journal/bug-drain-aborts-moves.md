@@ -19,3 +19,8 @@ Only a view that lacks a member which is still on the roster counts as a failure
 ## Cost
 
 If a coordinator fails just as it leaves the roster, and nobody resends its edit, the holds last 1.2 s, as they do when a follower fails.
+
+## The attempt to break it
+
+Four servers were drained or stopped in turn in the simulator: the decider's sequencer, its follower, and a member of each voter. Moves of three boards came through all nine servers, with one vote delayed by 0, 40 or 300 ms.
+None was aborted in 72 runs. With 300 ms, servers found themselves far behind and [sent some clients elsewhere](bug-slow-server-refuses.md).

@@ -29,3 +29,8 @@ After a power loss the time goes into starting the JVMs, reading the logs and fo
 `CollapseTest.aFleetThatHasLostPowerIsReadyWithinFiveSecondsOfItsReturn` is expected to fail.
 
 A server does not learn of the stop of one that it does not monitor, and so may still use its 2 s then.
+
+## The attempt to break it
+
+A torture of a drain and four stops on a starved machine kept HAND_OVER. It broke CALM_DRAIN once, for an edit with a timeout under 200 ms, and REFUSALS_END twice:
+a server took 10 s to start and read its log, and was then far behind, so its 2 s followed the refusals of its start. The look at every server for each edit happens only within those 2 s.

@@ -21,3 +21,8 @@ Blocked edits also look for room every 50 ms.
 ## Cost
 
 While any edit is blocked, the server visits the boards with open edits 20 times a second. A board whose edits take over 50 ms gains nothing from the first rule.
+
+## The attempt to break it
+
+This was judged by reading, and nothing was found. A subject whose boards answer promptly and then stall can have a weight of about 64 open on each, where it had one edit. That excess takes nothing from other subjects' share of the window,
+and the gateway's limit on requests in flight bounds its memory.
