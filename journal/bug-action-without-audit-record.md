@@ -27,3 +27,5 @@ A record that only one disk took is lost with that disk, until it has been copie
 ## The attempt to break it
 
 Every way in which a record can fail to become durable was read for lasting refusals. [One unreadable journal](bug-unreadable-audit-journal.md) caused them.
+
+A real sole survivor with a full disk was sent requests to make boards from 200 connections for 20 s, and then `accept-loss`. The reserve took the record, and both boards went on.

@@ -29,3 +29,9 @@ The voter now has such a hold dropped first, or else does not say so.
 
 A `held` answer takes a round trip to the deciders and a second multicast, or up to 0.4 s more if a decider is silent. Other edits take one more byte in the log.
 A check covers the newest 64 undecided holds, and a message is final after half a second of finding stale ones.
+
+## The attempt to break it
+
+On six real servers, twelve clients sent 46,560 edits of one to three boards, all on three calls of each. Every edit went through two servers at once, two thirds had a timeout of 0.3 s or less, and a server was paused every few seconds.
+The histories showed each edit on all of its boards once or on none, and none that had been rejected, or refused by both servers. Every request was answered.
+An edit that is sent again can be overtaken by its client's next one. The contract allows that for edits in flight together, and the client libraries keep one in flight.
