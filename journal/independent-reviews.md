@@ -153,3 +153,6 @@ It believes `verify` that the earlier flips are harmless, which nothing outside 
 
 `d7a31285` raised a timeout in `SlowServerTest.itGetsTheEditsOfClientsThatStayConfirmed` from 1 s to 5 s after a failure. **That test was wrong:** 1 s was only the simulated client's default, and nothing promises it through a link with a tenth of
 the capacity that it needs. On 60 seeds the edit took up to 1.0 s, and mostly under 0.3 s. The timeout is now 3 s, in which a majority must take edits again after a fault.
+
+The planted bug `forget-without-trace` follows the split of the check that it disables (`ff5092b9`). It is still caught first on seed 125, and by the same checker.
+`bench/undefended/no-admission.patch` only follows a renamed call (`4e2f2e5f`), and gives the same code as before.

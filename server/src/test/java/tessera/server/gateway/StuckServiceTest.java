@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Reply;
@@ -27,6 +28,13 @@ final class StuckServiceTest {
   @AutoClose private final FakeServer server = new FakeServer();
   private final Http admin = server.admin();
   private final CompletableFuture<Void> unstuck = new CompletableFuture<>();
+
+  /** A JVM's first request loads many classes, and that time counts towards its timeout. */
+  @BeforeEach
+  void warmUp() throws Exception {
+    admin.insist("POST", "/v1/edits", "{'client':'w','n':1,'boards':{'north':[]}}");
+    server.requests.clear();
+  }
 
   @AfterEach
   void release() {
