@@ -46,6 +46,8 @@ final class NamesakeTest {
     }
     long before = sessionsOf(3);
     machines.startNamesake(SEEDS, 5, 4);
+    machines.cutOff(4);
+    machines.await("the namesake has found the seed", () -> sessionsOf(3) > before);
     for (int turn = 0; turn < 10; turn++) {
       machines.cutOff(4 + turn % 2);
       machines.runSeconds(2);
