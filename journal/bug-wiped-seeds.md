@@ -43,4 +43,4 @@ A server without seeds is called only once it has been reported down, after 15 s
 Seeds that had been down since the directory's members last started [were called too late](bug-outdated-seeds-stop-a-healthy-fleet.md) to prevent a founding; that is fixed. `./tessera dev` still starts.
 
 The reclaiming was tried in the simulator with a forgotten server, with a second cluster that had servers of its own, and with seeds that went back to the first.
-It [stopped the wrong cluster, or only part of the mistaken one](bug-wrong-cluster-reclaims-the-seeds.md); that is fixed. `init` through a renamed seed founded nothing while the directory was elsewhere.
+It [stopped the wrong cluster, or only part of the mistaken one](bug-wrong-cluster-reclaims-the-seeds.md); that is fixed. `init` through a renamed seed [founded a second cluster](bug-renamed-seed-founds-a-cluster.md) while the directory was elsewhere, which is fixed too.

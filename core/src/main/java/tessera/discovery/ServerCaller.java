@@ -101,7 +101,12 @@ public final class ServerCaller implements DirectoryMirror.Listener {
     if (isListed(mirror.directory(), server, address) && hasWorkingDirectory()) {
       return Claim.INVITED;
     }
-    return isClaimed(mirror.directory(), server, address) ? Claim.LISTED : Claim.NONE;
+    // A seed under a new name could otherwise found a cluster with those that would refuse to.
+    boolean replacesSeed =
+        atSeedAddresses.stream().anyMatch(seed -> isListed(mirror.directory(), seed, address));
+    return replacesSeed || isClaimed(mirror.directory(), server, address)
+        ? Claim.LISTED
+        : Claim.NONE;
   }
 
   private boolean hasWorkingDirectory() {
