@@ -22,3 +22,7 @@ An objection ends the attempt, and is made whether or not the group exists (`See
 ## Cost
 
 `init` under new names is refused on the addresses of a running cluster's directory, until that cluster's servers are stopped.
+
+## The attempt to break it
+
+With the directory on other servers, `init` through a renamed seed [still founded a cluster](bug-renamed-seed-founds-a-cluster.md); that is fixed.

@@ -24,3 +24,7 @@ While `owner` is missing, a wrong `--name` or secret is found only later, by the
 ## What is left
 
 A server cannot learn a new secret from a file that it cannot read. `tessera secrets` then shows it lagging at the first step.
+
+## The attempt to break it
+
+The handling of an unusable secret file was read against each step of a rotation, and nothing was found. It was not tried beyond its test.

@@ -26,3 +26,7 @@ A server that starts at a new address becomes ready about 3 s later, and makes a
 ## What is left
 
 A first server that reaches neither the directory nor the newcomer, nor any peer of the newcomer, for those 3 s is replaced, as a dead one must be. It stops on its return, and its disk is untouched.
+
+## The attempt to break it
+
+Two namesakes that could not reach each other, while the directory was down, [took the sessions in turn for ever](bug-namesakes-flap.md); that is fixed.

@@ -118,8 +118,10 @@ final class ReclaimedSeedsTest {
           "the seed is empty", () -> machines.get(4).node.directory().replicasOn(name(seed)) == 0);
     }
     machines.runSeconds(1);
-    machines.startEmpty(SEEDS, 1, 2);
+    IntStream.of(1, 2).forEach(number -> machines.get(number).kill());
     machines.startRenamed(SEEDS, 3);
+    machines.runSeconds(2);
+    machines.startEmpty(SEEDS, 1, 2);
 
     assertThat(machines.get(via).init()).isNotEqualTo(CREATED);
 
