@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Member;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
 import tessera.group.message.StateTransferMessage;
@@ -56,6 +54,7 @@ public final class StateTransferReceiver {
   private final GroupResources resources;
   private final StepTrigger trigger;
   private final Runnable resume;
+  private final FetchWriter writer;
   private final PartialSnapshot partial = new PartialSnapshot();
   private @Nullable Transfer transfer;
   private long lastId;
@@ -84,6 +83,7 @@ public final class StateTransferReceiver {
     this.resources = resources;
     this.trigger = trigger;
     this.resume = trigger::wake;
+    this.writer = new FetchWriter(groupLog, hardState, resources);
   }
 
   /** Returns whether a transfer may begin. If not, the replica takes a step when one may. */
@@ -200,7 +200,7 @@ public final class StateTransferReceiver {
     if (answer instanceof StateTransferMessage.Tail tail) {
       partial.clear();
       onTail(current, tail);
-      countUntilSynced(tail.weight());
+      writer.countUntilSynced(tail.weight());
     } else if (answer instanceof StateTransferMessage.Chunk chunk) {
       current.hasChunks = chunk.more();
       if (!partial.put(chunk, donor)) {
@@ -208,7 +208,7 @@ public final class StateTransferReceiver {
       } else if (!chunk.more()) {
         GroupSnapshot snapshot = GroupSnapshot.fromBytes(partial.take());
         onSnapshot(current, snapshot);
-        countUntilSynced(snapshot.state().length);
+        writer.countUntilSynced(snapshot.state().length);
       }
     } else {
       Viewstamp delivered = ((StateTransferMessage.Unavailable) answer).delivered();
@@ -221,7 +221,6 @@ public final class StateTransferReceiver {
 
   /**
    * Keeps what it can of a response that outlasted its transfer, as each one may on a slow link.
-   * That only ever adds to the snapshot or to the log, and adds no view beyond the promise.
    */
   private void salvage(GroupPeer donor, StateTransferMessage answer) {
     if (answer instanceof StateTransferMessage.Chunk chunk && chunk.start().equals(partial.end())) {
@@ -229,13 +228,7 @@ public final class StateTransferReceiver {
     } else if (answer instanceof StateTransferMessage.Tail tail
         && transfer != null
         && resources.memory().mayLogFetched()) {
-      for (LogEntry entry : tail.entries()) {
-        if (entry.position() == groupLog.last() + 1
-            && entry.viewNumber() <= hardState.promise()
-            && accept(entry, tail.delivered())) {
-          countUntilSynced(entry.weight());
-        }
-      }
+      writer.extend(tail);
     }
   }
 
@@ -348,18 +341,11 @@ public final class StateTransferReceiver {
             });
   }
 
-  private void countUntilSynced(int bytes) {
-    if (bytes > 0) {
-      resources.memory().addFetched(bytes);
-      resources.log().afterSync(() -> resources.memory().addFetched(-bytes));
-    }
-  }
-
   private void onTail(Transfer current, StateTransferMessage.Tail tail) {
     long position = 0;
     for (LogEntry entry : tail.entries()) {
       position = entry.position();
-      if (position > groupLog.deliveredPosition() && !accept(entry, tail.delivered())) {
+      if (position > groupLog.deliveredPosition() && !writer.accept(entry, tail.delivered())) {
         fail();
         return;
       }
@@ -400,25 +386,6 @@ public final class StateTransferReceiver {
     timeouts = 0;
     lostDonors = 0;
     caughtUpView = current.donorView;
-  }
-
-  /**
-   * Logs a fetched entry. Returns false if the donor's order conflicts with a safe entry, which
-   * means that a later view has superseded it.
-   */
-  private boolean accept(LogEntry entry, long deliveredByDonor) {
-    long safeThrough = Math.min(deliveredByDonor, entry.position());
-    if (groupLog.holds(new Viewstamp(entry.viewNumber(), entry.position()))) {
-      groupLog.markSafe(safeThrough);
-      return true;
-    }
-    if (!groupLog.canAppend(entry)) {
-      return false;
-    }
-    hardState.observeView(entry.viewNumber());
-    groupLog.append(entry, safeThrough);
-    resources.counters().entriesFetched.increment();
-    return true;
   }
 
   private void onSnapshot(Transfer current, GroupSnapshot snapshot) {
@@ -465,39 +432,5 @@ public final class StateTransferReceiver {
       resources.catchUps().release(transfer.bytes);
     }
     transfer = null;
-  }
-
-  /** One transfer attempt, with one incarnation of one donor. */
-  private static final class Transfer {
-    final GroupPeer donor;
-    final long view;
-    final long donorView;
-    final @Nullable Member incarnation;
-    long askedNanos;
-    long bytes;
-    long answerBytes;
-    long after;
-    long patienceNanos;
-    long reminderNanos;
-    int batches = 1;
-    boolean needsSnapshot;
-    boolean awaitsAnswer;
-    boolean awaitsRoom;
-    boolean hasChunks;
-    boolean hasHadSnapshot;
-    boolean hasPermit;
-    boolean isPersistent;
-
-    Transfer(GroupPeer donor, long view) {
-      this.donor = donor;
-      this.view = view;
-      this.donorView = donor.memberStatus().workingView();
-      this.incarnation = donor.incarnation();
-    }
-
-    boolean hasLostDonor() {
-      return (isPersistent ? donor.isGone() : donor.isSuspected())
-          || !Objects.equals(donor.incarnation(), incarnation);
-    }
   }
 }

@@ -1,0 +1,40 @@
+package tessera.group.state;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.group.peer.GroupPeer;
+
+/** One attempt of a {@link StateTransferReceiver}, with one incarnation of one donor. */
+final class Transfer {
+  final GroupPeer donor;
+  final long view;
+  final long donorView;
+  final @Nullable Member incarnation;
+  long askedNanos;
+  long bytes;
+  long answerBytes;
+  long after;
+  long patienceNanos;
+  long reminderNanos;
+  int batches = 1;
+  boolean needsSnapshot;
+  boolean awaitsAnswer;
+  boolean awaitsRoom;
+  boolean hasChunks;
+  boolean hasHadSnapshot;
+  boolean hasPermit;
+  boolean isPersistent;
+
+  Transfer(GroupPeer donor, long view) {
+    this.donor = donor;
+    this.view = view;
+    this.donorView = donor.memberStatus().workingView();
+    this.incarnation = donor.incarnation();
+  }
+
+  boolean hasLostDonor() {
+    return (isPersistent ? donor.isGone() : donor.isSuspected())
+        || !Objects.equals(donor.incarnation(), incarnation);
+  }
+}
