@@ -182,9 +182,32 @@ class QuorumLossRecoveryTest extends FleetScenario {
   }
 
   @Test
+  void aLoneSurvivorWithdrawsTheRosterOfANewcomerThatDiesHalfWay() {
+    begin(7, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    loseTheNewcomerOfALoneSurvivor(board);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(fleet.server(D).metric("rosters_withdrawn_total")).isPositive();
+    confirm(board, D);
+  }
+
+  @Test
   void aLoneSurvivorWhoseNewcomerDiesHalfWayIsRescuedAgain() {
     begin(7, 7);
     var board = fleet.createBoard("north", D, E, F);
+    ServerId newcomer = loseTheNewcomerOfALoneSurvivor(board);
+    fleet.restart(D); // Otherwise it would withdraw the roster, and need no rescue.
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(status(D).troubles())
+        .containsExactly(
+            new Report.Trouble("north", "no_majority", List.of(D), List.of(newcomer.name())));
+    order(new Command.AcceptLoss(List.of(newcomer), "north", true), D);
+    confirm(board, D);
+  }
+
+  private ServerId loseTheNewcomerOfALoneSurvivor(SimulatedBoard board) {
     confirm(board, D);
     fleet.crash(E, F);
     fleet.runFor(Duration.ofSeconds(3));
@@ -197,14 +220,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
     fleet.server(newcomer).stallDisk(true);
     fleet.runFor(Duration.ofMillis(50));
     fleet.crash(newcomer);
-    fleet.restart(D); // Otherwise it would withdraw the roster, and need no rescue.
-    fleet.runFor(Duration.ofSeconds(3));
-
-    assertThat(status(D).troubles())
-        .containsExactly(
-            new Report.Trouble("north", "no_majority", List.of(D), List.of(newcomer.name())));
-    order(new Command.AcceptLoss(List.of(newcomer), "north", true), D);
-    confirm(board, D);
+    return newcomer;
   }
 
   @Test

@@ -57,6 +57,17 @@ final class HistoryCopyTest extends GroupScenario {
   }
 
   @Test
+  void aReplicaThatIsStillCopyingHasAPeerAnswerItsClient() {
+    beginWithAHistory();
+    refillSlowly(F);
+
+    var request = fleet.planner("ines").via(F).withAttempts(1).history(board, 38, 1);
+
+    assertThat(answerTo(request)).isInstanceOf(Answer.Edits.class);
+    recover();
+  }
+
+  @Test
   void aRestartedServerIsReadyOnlyWithTheHistoryThatItsSnapshotLacked() {
     beginWithAHistory();
     fallBehind(F);
