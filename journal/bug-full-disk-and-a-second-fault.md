@@ -26,3 +26,7 @@ No quorum rule has changed.
 ## Cost
 
 A board that is to shrink waits for room to be made, if it would otherwise stop.
+
+## The attempt to break it
+
+The three rules were read for a drain or a repair that they could hold up for good, with a full or a dead server in either roster. None was found. No new scenario was written.

@@ -34,3 +34,11 @@ A snapshot is followed by all of the board's history, for four boards at a time 
 The copies count against that budget, and push out the server's oldest history. While the only members with the history are down, the others stay unready, until those are back or have been replaced.
 
 The ledger of copies has a state. A member's status has one more flag, and there is a new request between servers.
+
+## The attempt to break it
+
+On real servers, a server with 201 boards and 360 MB of history was drained under load in 9 s, and no edit failed or took over 0.14 s. Two more disks were then wiped in turn, and each was ready after 7 s.
+All three servers still answered for the first, the middle and the last edit. A wiped server with a disk of 150 MB was ready after 24 s, in which it reported a full disk about once a second.
+
+In the simulator a copy was interrupted by the board's deletion, a member that stayed down, an accepted loss, full disks at both peers, and a second wipe together with a drain. The server was ready within 4 s each time.
+A copy [outran a slow disk](bug-history-copy-outruns-its-disk.md), which is fixed. Damaged history, and folders of older formats, were only considered by reading.

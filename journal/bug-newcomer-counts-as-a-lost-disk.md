@@ -23,3 +23,7 @@ A newcomer that has caught up once more, which includes a sync of its disk, has 
 A newcomer that takes over 150 ms to log its view costs its board two more view changes.
 
 The assumption that a newcomer counts as lost until its first flush is still needed, for one that is late and then fails, or that fails together with the proposer. `aLostDiskBesideANewcomerThatNeverLoggedItsViewWaitsForTheOperator` shows the first.
+
+## The attempt to break it
+
+It was attacked together with [the withdrawal](bug-stalled-newcomer.md#the-attempt-to-break-it). No newcomer was late in that drain.

@@ -35,3 +35,10 @@ A receiver stays with a slow donor for as long as that sends anything, even if a
 is left only when the wait for it ends, or after 15 s. A receiver that is cut off keeps the parts of its snapshots in memory. A fetch and a chunk have more fields.
 
 A snapshot still begins again if the receiver restarts, or if the donor has taken a new checkpoint. A board that logs enough for that is working without the receiver.
+
+## The attempt to break it
+
+The use of late responses was checked by reading. An entry is appended only after the entry that it names, and replaces none. A wedged replica has no transfer, so it appends nothing after its report, and a server of another chain is not heard.
+
+The parts of snapshots are in no account of memory. Twelve boards were left behind a link that kept breaking, both with and without a view that waited for them, and with clients waiting for different boards.
+The receiver never held more than about two snapshots' worth, since a donor sends it one large snapshot at a time and mostly in the same order. A limit was tried, and was left out because it saved little and cost progress on some seeds.

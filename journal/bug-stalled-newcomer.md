@@ -39,3 +39,15 @@ Once the coordinator has installed the roster of four, two servers are no majori
 ## Cost
 
 The first edit in a view that changes the roster may take one more network hop. No format has changed.
+
+## The attempt to break it
+
+The argument was checked against the code for restarts, two processes of one name, removals, leavers that have erased their logs, and accepted losses. No way was found to cut a safe entry.
+The model covers the cut, and leaves out the token. That is where the first rule [stalled a board](bug-token-passed-in-an-unheard-view.md), which is fixed.
+
+2,000 seeds, with rival sides and replaced servers among their faults, ran on a build that withdraws most proposals at once. It withdrew 8,985 rosters, and no seed lost an edit or broke the order.
+Twelve failed to recover. Seven never ended a move, as that build can withdraw one roster for ever. The other five followed an accepted loss. In the two that were traced, the build had withdrawn the view that ratifies a forced roster.
+The code cannot do that, because that view has the same servers and so the same majority. It must stay so, since that view is the one at which `seq` jumps. With both flaws of the build mended, those five passed, as did 300 of the seeds, which withdrew 750 rosters.
+
+The withdrawal of a removal, and that by a lone survivor, worked and have tests now. A drain of 201 boards under load, on real servers, withdrew none of its 404 rosters.
+A coordinator that dies just after its change costs one view change, which took 0.4 s in the simulator.

@@ -156,3 +156,15 @@ the capacity that it needs. On 60 seeds the edit took up to 1.0 s, and mostly un
 
 The planted bug `forget-without-trace` follows the split of the check that it disables (`ff5092b9`). It is still caught first on seed 125, and by the same checker.
 `bench/undefended/no-admission.patch` only follows a renamed call (`4e2f2e5f`), and gives the same code as before.
+
+## Tests that changed with the withdrawal of rosters and the copying of history
+
+The tests were judged by reading, and the planted bugs were hunted again.
+
+| test | verdict |
+| --- | --- |
+| `HistoryTest` (`49e59350`) | It is stricter. The former assertion remains, and before it the replica must refuse the page while it is copying. |
+| `RoutingTest.historyThatOneMemberLacksComesFromAnother` (`6b3c7cce`) | Its assertions are unchanged, and one shows that the request was forwarded. The old setup relied on the bug. `HistoryCopyTest` now covers a member that is still copying. |
+| `QuorumLossRecoveryTest` (`33f7cf9a`) | The behaviour rightly changed, and the assertions did not. The former scenario is back as a test of its own, which demands that the board goes on with no second rescue. |
+| `RosterChangeTest` (`7f76f258`) | It reaches the same state by a second proposal, and asserts the same. Another test covers the first proposal. |
+| The planted bugs `second-change-early` and `forget-without-trace` | Both were rewritten, and are still caught by the same checks, on seeds 42 and 271. |
