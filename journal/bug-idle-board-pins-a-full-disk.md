@@ -18,6 +18,8 @@ If no peer can confirm the state, the log is copied with its damage. A piece tha
 the ledger ends there, and the replica is not intact. It keeps its latest promise and roster. Only a full disk does this, since a failed read may succeed later. A replica that has met damage makes a checkpoint as soon as its state is confirmed.
 Writing the unconfirmed state instead would give a wrong state a second vote.
 
+A copy or a checkpoint frees nothing until it is complete, so one of over 40 MiB did not fit the reserve. The reserve now grows with the largest ledger, and shrinks again with it (`SegmentAllocator`).
+
 ## Test
 
 `PinnedLogTest`, `DamagedCopyTest`.
@@ -25,10 +27,18 @@ Writing the unconfirmed state instead would give a wrong state a second vote.
 ## Cost
 
 One lazy report for each group when a server's disk fills, and eight bytes for each member of a view. A new kind of frame in disk format 9.
+Availability: once a ledger has over 32 MiB, the server refuses edits earlier on a disk that fills, by about that ledger's size, and keeps that much less history.
+
+## The attempt to break it
+
+A copy with a lost piece has an earlier log with a later state, which `LogModelTest` was changed to allow. It does so only for a ledger that is reported as damaged, and only with a state that the ledger really had at that time or later.
+`HardState` calls such a replica not intact, and a later promise is the safer one. The mirror and the copies that are set aside erase a ledger that cannot be read, so they never write a lost piece.
+With `endAtLostPiece` left out of recovery, `LogModelTest` and two tests in `DamagedCopyTest` fail. With a lost piece that outlives the next base, `aCheckpointMendsTheCopy` fails.
 
 ## What is left
 
-A copy or a checkpoint frees nothing until it is complete, so one of over 40 MiB does not fit the reserve. The server then refuses edits until room is made, or until the board's state is confirmed and its checkpoint is smaller than that.
-`DamagedCopyTest.aLedgerThatIsLargerThanTheReserveIsMoved` shows it.
-Two fixes were considered, and neither was built. A reserve that grows with the largest ledger would make every server with large boards refuse edits earlier, and would still fail where several large ledgers overlap.
-Moving only the frames in the oldest segment needs a base that mixes copied frames with frames in place, whereas the index, the reader and recovery all rely on a ledger's frames being in order.
+The reserve holds one ledger, and a segment is freed only when all ledgers that need it have moved. Several large ones can therefore still pin a full disk, until room is made or their states are confirmed and their checkpoints are small enough.
+`DamagedCopyTest.largeLedgersThatShareTheOldestSegmentAreMoved` shows it. The same holds for one ledger of more than a quarter of the log's budget, which is 1 GiB unless it was changed.
+
+A reserve without that limit was tried. It took the log to five times the size of its boards in `LargeCheckpointTest`, where the guide to sizing promises four. A reserve for all ledgers together would cost at least as much.
+Moving only the frames in the oldest segment was not built. It needs a base that mixes copied frames with frames in place, and a recovery that can tell whether those are sound without having seen the base that they belonged to.

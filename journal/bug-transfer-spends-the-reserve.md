@@ -26,6 +26,10 @@ and `aCheckpointInOneTurnDoesNotBlockALogWhoseDiskHasJustFilled`.
 
 A response whose segments are not there in time is fetched again, and such a checkpoint is serialized again. A large snapshot has up to half as many segments again created ahead, which the log then fills.
 
+## The attempt to break it
+
+A member whose snapshot did not fit still said that it had room, and [its board waited for it](bug-flush-that-does-not-fit-the-disk.md).
+
 ## What is left
 
 Nothing of this bug. A checkpoint that does not fit a full disk is [not written](bug-idle-board-pins-a-full-disk.md#what-is-left), and so frees nothing.

@@ -35,6 +35,7 @@ final class LedgerContents {
   private boolean damaged;
   private long basePosition = LogOffset.NONE;
   private long baseBytes;
+  private long bytesAfterBase;
   private boolean inBase;
 
   void apply(LedgerOperation part, long changePosition) {
@@ -83,6 +84,8 @@ final class LedgerContents {
     }
     if (inBase) {
       countInBase(part.places());
+    } else if (part.kind() == LedgerOperation.Kind.RECORD) {
+      bytesAfterBase += FrameLocation.bytes(part.places());
     }
   }
 
@@ -167,6 +170,7 @@ final class LedgerContents {
     damaged = false;
     basePosition = position;
     baseBytes = BASE_OVERHEAD_BYTES + LogFrame.HEADER_BYTES;
+    bytesAfterBase = 0;
     inBase = true;
   }
 
@@ -201,5 +205,10 @@ final class LedgerContents {
   /** Returns the size of the latest base, which is the best estimate of the size of the next. */
   long baseBytes() {
     return baseBytes;
+  }
+
+  /** Returns the size of the records that were appended since the latest base. */
+  long bytesAfterBase() {
+    return bytesAfterBase;
   }
 }

@@ -2,6 +2,7 @@ package tessera.log;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;
@@ -9,20 +10,26 @@ import tessera.runtime.Disk;
 
 /**
  * Creates and deletes the log's consecutive segments. Some are always preallocated, so that a full
- * disk is detected while there is still a reserve for view changes and checkpoints.
+ * disk is detected while there is still a reserve for view changes and checkpoints. A ledger frees
+ * nothing until all of it has moved, so the reserve grows with the largest one.
  */
 final class SegmentAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
 
+  /** The reserve counts against the log's budget, and grows to at most this fraction of it. */
+  private static final int BUDGET_PER_RESERVE = 4;
+
   private final Disk disk;
   private final int segmentBytes;
   private final LogSettings settings;
+  private final LongSupplier largestLedgerBytes;
   private final Runnable onCreationEnded;
   private final Clock clock;
   private final Clock.Timer retry;
   private long oldest;
   private long reached;
   private long end;
+  private long spareSegments;
 
   /** The segments before this one are wanted for a write that the reserve cannot take. */
   private long wantedEnd;
@@ -39,10 +46,17 @@ final class SegmentAllocator {
    * require reclamation.
    */
   SegmentAllocator(
-      Disk disk, LogTail tail, LogSettings settings, Runnable onCreationEnded, Clock clock) {
+      Disk disk,
+      LogTail tail,
+      LogSettings settings,
+      LongSupplier largestLedgerBytes,
+      Runnable onCreationEnded,
+      Clock clock) {
     this.disk = disk;
     this.segmentBytes = tail.segmentBytes();
     this.settings = settings;
+    this.spareSegments = settings.spareSegments();
+    this.largestLedgerBytes = largestLedgerBytes;
     this.onCreationEnded = onCreationEnded;
     this.clock = clock;
     this.retry = clock.timer(this::onRetry);
@@ -58,8 +72,26 @@ final class SegmentAllocator {
     if (!isOutrun()) {
       waitingSinceNanos = clock.nanos();
     }
-    reached = segment;
+    if (segment != reached) {
+      reached = segment;
+      resizeReserve();
+    }
     createSpare();
+  }
+
+  private void resizeReserve() {
+    // Rounding takes one segment, and half of another is left for view changes.
+    long wanted = largestLedgerBytes.getAsLong() / segmentBytes + 2;
+    long most = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
+    spareSegments = Math.max(settings.spareSegments(), Math.min(wanted, most));
+    checkForRoom();
+  }
+
+  private void checkForRoom() {
+    if (full && !lacksSpare()) {
+      full = false;
+      LOG.info("The disk has room again");
+    }
   }
 
   /**
@@ -84,6 +116,7 @@ final class SegmentAllocator {
 
   private void onRetry() {
     wantedEnd = 0;
+    resizeReserve();
     createSpare();
   }
 
@@ -96,7 +129,7 @@ final class SegmentAllocator {
   }
 
   private boolean lacksSpare() {
-    return end <= reached + settings.spareSegments();
+    return end <= reached + spareSegments;
   }
 
   private void onCreated(boolean made) {
@@ -106,10 +139,7 @@ final class SegmentAllocator {
     if (made) {
       end++;
       deletingHelps = true;
-      if (full && !lacksSpare()) {
-        full = false;
-        LOG.info("The disk has room again");
-      }
+      checkForRoom();
       createSpare();
     } else {
       if (!full && lacksSpare()) {

@@ -52,6 +52,10 @@ final class SegmentPins {
     return ledgers;
   }
 
+  long largestBytes() {
+    return pins.keySet().stream().mapToLong(StoredLedger::bytesToCopy).max().orElse(0);
+  }
+
   /** Returns roughly how many bytes it would take to rewrite every ledger. */
   long baseBytes() {
     return baseBytes;

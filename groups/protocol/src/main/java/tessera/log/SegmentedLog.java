@@ -31,7 +31,8 @@ public final class SegmentedLog implements Log {
   private SegmentedLog(
       Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
     this.settings = settings;
-    segments = new SegmentAllocator(disk, tail, settings, this::wakeReclaimer, clock);
+    segments =
+        new SegmentAllocator(disk, tail, settings, pins::largestBytes, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
             disk,

@@ -370,6 +370,11 @@ final class StoredLedger implements Ledger {
     return frames * FrameReferences.USUAL_BYTES;
   }
 
+  /** Works like {@link #bytesToMove}, for an owner that can make no checkpoint. */
+  long bytesToCopy() {
+    return bytesToMove() + (isHistory() ? 0 : contents.bytesAfterBase());
+  }
+
   private boolean isHistory() {
     return LedgerKey.isOn(key, Namespace.HISTORY);
   }

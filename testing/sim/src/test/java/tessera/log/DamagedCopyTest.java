@@ -56,12 +56,63 @@ final class DamagedCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy frees nothing until it is complete, so all of it must fit the reserve",
-      withExceptions = AssertionError.class)
   void aLedgerThatIsLargerThanTheReserveIsMoved() {
     String record = "x".repeat(SEGMENT_BYTES);
     write("base", record, record, record, record, record);
+
+    fillTheDisk();
+
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+  }
+
+  @Test
+  void aLargeCheckpointIsMovedAsOftenAsTheDiskFills() {
+    String state = "x".repeat(5 * SEGMENT_BYTES);
+    write(state);
+    rig.group(1).onCheckpointWanted(() -> rig.group(1).checkpoint(1, bytes(state), List.of()));
+    rig.disk.setCapacity(rig.disk.usedBytes() + 20L * SEGMENT_BYTES);
+
+    for (int index = 1; index < 2_000; index++) {
+      rig.history(1).append(index, new byte[1_000]);
+      rig.sync();
+      if (!rig.log.hasRoom()) {
+        rig.runFor(SECONDS.toNanos(5));
+        assertThat(rig.log.hasRoom()).isTrue();
+      }
+    }
+
+    assertThat(rig.disk.segments().get(0)).isGreaterThan(100);
+  }
+
+  @Test
+  void theReserveShrinksWithTheLargestLedger() {
+    write("x".repeat(8 * SEGMENT_BYTES));
+    rig.disk.setFull(true);
+    for (int index = 1; !rig.log.isDiskFull(); index++) {
+      rig.history(1).append(index, new byte[1_000]);
+      rig.sync();
+    }
+
+    rig.group(1).erase();
+    rig.runFor(SECONDS.toNanos(2));
+
+    assertThat(rig.log.hasRoom()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the reserve holds one large ledger, and a segment is freed only once all have moved",
+      withExceptions = AssertionError.class)
+  void largeLedgersThatShareTheOldestSegmentAreMoved() {
+    List<Ledger> ledgers = List.of(rig.group(1), rig.group(2), rig.group(3));
+    for (Ledger ledger : ledgers) {
+      ledger.checkpoint(1, bytes("base"), List.of());
+      ledger.onCheckpointWanted(ledger::carryForward);
+    }
+    for (int i = 0; i < 5; i++) {
+      ledgers.forEach(ledger -> ledger.append(ledger.lastIndex() + 1, new byte[SEGMENT_BYTES]));
+      rig.settle();
+    }
 
     fillTheDisk();
 
