@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Random logs were run through the state machines of formats 6 to 9, with checkpoints at different positions. In about one of 1,500 that began in format 6, the replicas ended with two different ticks in their `DedupTable`.
+Random logs were run through the state machines of formats 6 to 9, with checkpoints at different positions. In about one of 500 that began in format 6, the replicas ended with two different ticks in their `DedupTable`.
 Nothing showed that for ten minutes. Then an edit from a replica with the higher tick made the others forget all outcomes at once.
 
 ## Cause
