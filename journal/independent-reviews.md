@@ -168,3 +168,7 @@ The tests were judged by reading, and the planted bugs were hunted again.
 | `QuorumLossRecoveryTest` (`33f7cf9a`) | The behaviour rightly changed, and the assertions did not. The former scenario is back as a test of its own, which demands that the board goes on with no second rescue. |
 | `RosterChangeTest` (`7f76f258`) | It reaches the same state by a second proposal, and asserts the same. Another test covers the first proposal. |
 | The planted bugs `second-change-early` and `forget-without-trace` | Both were rewritten, and are still caught by the same checks, on seeds 42 and 271. |
+
+`HostileClientsTest` (`7611452b`) was judged by reading too. It now sends a watch again if the server refused it for having waited past its timeout, which a starved server must do.
+The server must still hold all 15,000 watches at once, and no other refusal passes. **It is looser in one way:** it would not notice that refusal if it were false, and a watch that was sent again may get the edit in its snapshot.
+The test cannot know whether the server was starved. `ArrivalClockTest` checks the estimate of the wait.
