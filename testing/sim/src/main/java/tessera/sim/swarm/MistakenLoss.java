@@ -45,7 +45,20 @@ final class MistakenLoss {
     long waitNanos = context.random.below(LONGEST_WAIT_NANOS);
     context.runExclusively(waitNanos + ORDER_NANOS);
     unreached.forEach(server -> context.network().cut(via, server));
-    context.later(waitNanos, () -> ask(context, board, named, via));
+    context.later(
+        waitNanos,
+        () -> {
+          if (knowsARelay(context.fleet.server(via), unreached)) {
+            ask(context, board, named, via);
+          }
+        });
+  }
+
+  /** A server that was cut off before the others had registered cannot know that they exist. */
+  private static boolean knowsARelay(SimulatedServer via, List<ServerId> unreached) {
+    return via.isUp()
+        && via.directory().positions().stream()
+            .anyMatch(other -> !other.id().equals(via.id()) && !unreached.contains(other.id()));
   }
 
   private static void ask(
