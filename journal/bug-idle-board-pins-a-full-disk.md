@@ -27,13 +27,16 @@ A copy or a checkpoint frees nothing until it is complete, so one of over 40 MiB
 ## Cost
 
 One lazy report for each group when a server's disk fills, and eight bytes for each member of a view. A new kind of frame in disk format 9.
-Availability: once a ledger has over 32 MiB, the server refuses edits earlier on a disk that fills, by about that ledger's size, and keeps that much less history.
+Availability: once a ledger has over 24 MiB, the server refuses edits earlier on a disk that fills, by about that ledger's size, and keeps that much less history.
 
 ## The attempt to break it
 
 A copy with a lost piece has an earlier log with a later state, which `LogModelTest` was changed to allow. It does so only for a ledger that is reported as damaged, and only with a state that the ledger really had at that time or later.
 `HardState` calls such a replica not intact, and a later promise is the safer one. The mirror and the copies that are set aside erase a ledger that cannot be read, so they never write a lost piece.
 With `endAtLostPiece` left out of recovery, `LogModelTest` and two tests in `DamagedCopyTest` fail. With a lost piece that outlives the next base, `aCheckpointMendsTheCopy` fails.
+
+The growing reserve stalled at first: `DamagedCopyTest.aLargeCheckpointIsMovedAsOftenAsTheDiskFills` failed on three of eight seeds. A burst could use up a segment before a creation failed, and neither the reserve nor the check before a move
+counted the batches' padding. The move then began, did not fit, and held up every later write. Both now count the padding, and the reserve allows for that segment.
 
 ## What is left
 
@@ -42,3 +45,6 @@ The reserve holds one ledger, and a segment is freed only when all ledgers that 
 
 A reserve without that limit was tried. It took the log to five times the size of its boards in `LargeCheckpointTest`, where the guide to sizing promises four. A reserve for all ledgers together would cost at least as much.
 Moving only the frames in the oldest segment was not built. It needs a base that mixes copied frames with frames in place, and a recovery that can tell whether those are sound without having seen the base that they belonged to.
+
+Each move also takes a little more than it frees, by the padding of its batches. A long run of segments without garbage therefore wears the reserve away, until no move fits (`DamagedCopyTest.aLongRunOfSegmentsWithoutGarbageIsMoved`).
+`SetAsideCopiesTest.aLargeCopyGoesRoundAFullDiskInSmallSteps` meets that on about one seed in a hundred, such as 17. No fix has been tried.

@@ -80,8 +80,9 @@ final class SegmentAllocator {
   }
 
   private void resizeReserve() {
-    // Rounding takes one segment, and half of another is left for view changes.
-    long wanted = largestLedgerBytes.getAsLong() / segmentBytes + 2;
+    // Rounding takes one segment, and another may be used up before a creation fails. Half of one
+    // is left for view changes.
+    long wanted = (largestLedgerBytes.getAsLong() + segmentBytes / 2) / segmentBytes + 2;
     long most = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
     spareSegments = Math.max(settings.spareSegments(), Math.min(wanted, most));
     checkForRoom();
@@ -203,7 +204,7 @@ final class SegmentAllocator {
    */
   boolean isOutrun() {
     boolean hasHadReserve = end > settings.spareSegments();
-    return hasHadReserve && end < reached + settings.spareSegments();
+    return hasHadReserve && end < reached + spareSegments;
   }
 
   /** Returns how long the creation in flight has kept the log outrun, or 0 if it has not. */

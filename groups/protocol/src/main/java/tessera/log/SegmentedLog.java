@@ -32,7 +32,8 @@ public final class SegmentedLog implements Log {
       Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
     this.settings = settings;
     segments =
-        new SegmentAllocator(disk, tail, settings, pins::largestBytes, this::wakeReclaimer, clock);
+        new SegmentAllocator(
+            disk, tail, settings, this::largestMoveBytes, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
             disk,
@@ -161,6 +162,10 @@ public final class SegmentedLog implements Log {
   /** Returns whether {@link #flush} has work to do now. */
   public boolean wantsFlush() {
     return reader.wantsFlush() || writer.wantsFlush() || hasDueRoomWaiters();
+  }
+
+  private long largestMoveBytes() {
+    return writer.padded(pins.largestBytes());
   }
 
   private boolean hasDueRoomWaiters() {

@@ -119,6 +119,22 @@ final class DamagedCopyTest {
     assertThat(rig.disk.segments()).doesNotContain(0L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "each move takes a little more than it frees, and that wears the reserve away",
+      withExceptions = AssertionError.class)
+  void aLongRunOfSegmentsWithoutGarbageIsMoved() {
+    for (int number = 1; number <= 100; number++) {
+      rig.group(number).checkpoint(1, new byte[SEGMENT_BYTES / 4], List.of());
+      rig.group(number).onCheckpointWanted(rig.group(number)::carryForward);
+    }
+    rig.settle();
+
+    fillTheDisk(60);
+
+    assertThat(rig.log.hasRoom()).isTrue();
+  }
+
   private void write(String checkpoint, String... records) {
     Ledger ledger = rig.group(1);
     ledger.putState(bytes("promise"));
@@ -131,7 +147,11 @@ final class DamagedCopyTest {
   }
 
   private void fillTheDisk() {
-    rig.disk.setCapacity(rig.disk.usedBytes() + 20L * SEGMENT_BYTES);
+    fillTheDisk(20);
+  }
+
+  private void fillTheDisk(long freeSegments) {
+    rig.disk.setCapacity(rig.disk.usedBytes() + freeSegments * SEGMENT_BYTES);
     for (int index = 1; !rig.log.isDiskFull(); index++) {
       rig.history(1).append(index, new byte[1_000]);
       rig.sync();
