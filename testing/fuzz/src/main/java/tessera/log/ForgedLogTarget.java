@@ -35,7 +35,9 @@ public final class ForgedLogTarget implements Target {
     for (Consumer<Log> change : DamagedLogTarget.changes()) {
       disk.open(change);
       var image = new ByteArrayOutputStream();
-      disk.files.headMap(disk.files.lastKey()).values().forEach(image::writeBytes);
+      disk.files.values().stream()
+          .filter(file -> !Arrays.equals(file, new byte[file.length])) // It is not a spare.
+          .forEach(image::writeBytes);
       seeds.add(image.toByteArray());
     }
     magic = ByteBuffer.wrap(seeds.get(0)).getInt();
