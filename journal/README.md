@@ -268,42 +268,32 @@ which test shows it, and what the fix cost.
 
 ### Open
 
-- [Some corruption of a replica's memory is never noticed](bug-corruption-that-is-not-compared.md)
-- [After wrong clocks, a board may call new edits `expired`](bug-expired-after-wrong-clocks.md)
-- [A board with one full disk can stall although a majority could work](bug-full-disk-and-a-second-fault.md)
-- [Two different JSON arrays can be made to have one hash](bug-json-array-collisions.md)
-- [A server whose keepers are out of reach waits 8 to 16 s](bug-keepers-out-of-reach.md)
-- [A server that is far behind refuses boards that have their majority](bug-slow-server-refuses.md)
-- [A newcomer's stalled disk stops a board that has one member down](bug-stalled-newcomer.md)
-- [A request's timeout starts only when the gateway reads it](bug-timeout-starts-late.md)
+- [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
 
 ### Fixed, except for a case that the README lists as a known issue
 
-- [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
-- [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [Boards outgrew the heap, at once or at the next restart](bug-boards-outgrow-the-heap.md)
-- [A flood of small but expensive edits froze a board's servers](bug-expensive-edits-freeze-servers.md)
-- [Replacing disks one at a time loses a board's history](bug-history-lost-with-disks.md)
+- [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
+- [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
-- [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
+- [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
+- [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
-- [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [One name meant two boards after a loss of the directory](bug-one-name-means-two-boards.md)
+- [The timeouts of pipelined HTTP requests added up](bug-pipelined-timeouts-add-up.md)
 - [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
-- [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
-- [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
+- [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
+- [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
-- [A transfer under way could spend the reserve of a full disk](bug-transfer-spends-the-reserve.md)
-- [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
-- [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
-- [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
 
 ### Fixed
 
 - [A board was 404 in the first moment of a restore](bug-404-as-a-restore-begins.md)
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
+- [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
+- [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
@@ -312,6 +302,7 @@ which test shows it, and what the fix cost.
 - [A backup that had succeeded could not be restored](bug-backup-too-large-to-restore.md)
 - [A `--backup` token copied boards without an audit record](bug-backup-without-audit-record.md)
 - [A board named `recovered-1.north` took no edits](bug-board-named-recovered.md)
+- [Requests were refused for a wait that they never had](bug-busy-socket-is-refused.md)
 - [Copies of a ledger that was carried forward piled up](bug-carried-logs-pile-up.md)
 - [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
 - [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
@@ -319,25 +310,39 @@ which test shows it, and what the fix cost.
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
+- [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
+- [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
 - [An erased replica's state stayed on the heap](bug-erased-replicas-stay-on-the-heap.md)
+- [A directory that had lost every keeper could not be rescued](bug-every-keeper-lost.md)
+- [A flood of small but expensive edits froze a board's servers](bug-expensive-edits-freeze-servers.md)
 - [An expired multi-board edit was judged by its first board alone](bug-expired-edit-on-some-boards.md)
 - [The TypeScript client's promises hung once a fixed token had expired](bug-expired-fixed-token.md)
+- [A server that heard no other clock still called a new edit `expired`](bug-expired-without-other-clocks.md)
 - [The watcher of a failed application was told `live`](bug-failed-app-told-live.md)
+- [A server stopped for a namesake that did not exist](bug-false-namesake-on-another-side.md)
 - [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
+- [A board waited for ever for a flush that did not fit a member's disk](bug-flush-that-does-not-fit-the-disk.md)
 - [The check of the data folder could stop a healthy server](bug-folder-check-stops-a-healthy-server.md)
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
 - [Foreign pages got past the origin check](bug-foreign-pages.md)
 - [Forgetting many clients froze every replica](bug-forgetting-many-clients.md)
+- [A board with one full disk stalled although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
 - [The gateway's other buffers](bug-gateway-buffers.md)
+- [The side that was chosen last lost its edits to an old status](bug-grown-survivor-overruled.md)
+- [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
 - [Held `json` patches crashed servers at every restart](bug-held-json-patches.md)
 - [A server that changed its advertised address caused a storm of hellos](bug-hello-storm-at-a-former-address.md)
+- [A copy of the history outran its disk](bug-history-copy-outruns-its-disk.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
+- [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
 - [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
+- [A new server that listed its seeds by host names could not join](bug-host-names-keep-a-server-out.md)
+- [`init` founded a second cluster although a running one claimed its seeds](bug-init-passes-a-seeds-objection.md)
 - [`init` through a server with other seeds recorded a wrong roster for the directory](bug-init-records-a-wrong-directory.md)
 - [The TypeScript client resent an invalid edit for ever](bug-invalid-edit-resent.md)
 - [The Java client took another user's edit for its own](bug-java-another-users-edit.md)
@@ -350,26 +355,39 @@ which test shows it, and what the fix cost.
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
 - [The library's recipe for changing a roster killed members, and three smaller faults](bug-library-recipe-and-calls.md)
 - [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
+- [Replicas could have different logical clocks after an upgrade from disk format 6](bug-logical-clocks-differ-after-format-6.md)
 - [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
+- [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
+- [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
+- [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
+- [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
+- [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)
+- [One lost disk stalled a growing board whose newcomer had failed too](bug-newcomer-counts-as-a-lost-disk.md)
 - [A flood of connections could take the descriptors that the log needs](bug-no-descriptor-for-the-log.md)
+- [Under a faked clock, the log's first segment was never created](bug-no-segment-under-a-faked-clock.md)
 - [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
 - [One writer's outcomes filled every replica's heap](bug-outcomes-fill-the-heap.md)
 - [Another use of the former seeds' machines stopped a healthy fleet](bug-outdated-seeds-stop-a-healthy-fleet.md)
 - [Commands exited with 0 although their output was not written](bug-output-not-written.md)
+- [Members that had met a later choice refused clients for good, and `vouch` was refused](bug-outranked-members-wait-for-good.md)
+- [A replica that had overruled a survivor in vain stayed out for good](bug-overruling-in-vain.md)
 - [The TypeScript client hid its own confirmed edit](bug-own-confirmed-edit-hidden.md)
 - [Padded tokens ran a server out of memory](bug-padded-tokens.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
 - [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
-- [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
+- [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
+- [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
+- [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
+- [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
 - [A server with a full disk kept a retired secret valid](bug-retired-secret-on-a-full-disk.md)
 - [A server that came back to a roster did not discount its first process](bug-returning-learner-is-not-admitted.md)
 - [Two sides of a cluster went on for good on a whole network](bug-rival-sides-never-meet.md)
@@ -379,15 +397,25 @@ which test shows it, and what the fix cost.
 - [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
+- [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
 - [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
+- [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
+- [A proposal from a stale member made a good log count as lost](bug-stale-proposal-discounts-a-log.md)
+- [A subject's stalled boards delayed its healthy ones](bug-stalled-boards-delay-their-subject.md)
+- [A newcomer's stalled disk stopped a board that had one member down](bug-stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
 - [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
+- [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
 - [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
+- [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
+- [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
 - [A link with a token replaced the signed-in planner](bug-token-in-a-link.md)
+- [A board stalled when its sequencer died just after it had changed the roster](bug-token-passed-in-an-unheard-view.md)
+- [A transfer under way could spend the reserve of a full disk](bug-transfer-spends-the-reserve.md)
 - [Two seeds failed through faults of their checks](bug-two-checks-at-fault.md)
 - [Two members that differed stopped their board while the third was down](bug-two-members-that-differ.md)
 - [The TypeScript copy and the server named different cranes](bug-two-removed-cranes.md)
@@ -398,6 +426,11 @@ which test shows it, and what the fix cost.
 - [Unread downloads of the page hung the gateway, without a token](bug-unread-downloads.md)
 - [Unread error answers killed a server, without a token](bug-unread-error-answers.md)
 - [One unreadable journal of the audit log refused every later action](bug-unreadable-audit-journal.md)
+- [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
+- [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
+- [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
+- [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
+- [The reclaiming of seeds stopped the wrong cluster](bug-wrong-cluster-reclaims-the-seeds.md)
 - [A wrong state was not compared while edits kept coming](bug-wrong-state-under-steady-load.md)

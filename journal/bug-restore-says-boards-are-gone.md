@@ -23,10 +23,6 @@ If `init` has founded the cluster, `restore` sets the flag as its first step (`S
 
 An optional field in the directory, and two more kinds of edit. After a restore has stopped, no board can be made until it has been run again to its end, or the servers have been wiped.
 
-## What is left
-
-Nothing.
-
 ## The attempt to break it
 
 On real servers, a restore gave up waiting, all servers were killed, two more attempts were killed, and it was then run to its end twice. It also ran after `init`. Each time boards could be made afterwards.
