@@ -42,7 +42,7 @@ for (const [device, viewport, colorScheme] of [
     await expectAccessible(page, "a large fleet");
 
     await page.getByLabel("Sign out").click();
-    await expect(page.getByRole("heading")).toHaveText("Sign in to Tessera");
+    await expect(page.getByRole("heading")).toHaveText(["Sign in to Tessera"]);
     await expectAccessible(page, "the sign-in page");
   });
 }

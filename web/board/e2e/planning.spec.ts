@@ -291,7 +291,7 @@ test("a board is found among 20,000 by typing", async ({ open }) => {
 test("the page may not reach beyond its cluster even if it tries", async ({ browser }) => {
   const page = await browser.newPage();
   await page.goto(urlOf("s1"));
-  await expect(page.getByRole("heading")).toHaveText("Sign in to Tessera");
+  await expect(page.getByRole("heading")).toHaveText(["Sign in to Tessera"]);
   const blocked = await page.evaluate(
     () =>
       new Promise((resolve) => {

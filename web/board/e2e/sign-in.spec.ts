@@ -72,7 +72,7 @@ test("planners sign in, see each other's names, and cannot use another's", async
   await second.getByLabel("Sign out").click();
   await second.getByRole("button", { name: "Log out" }).click();
   for (const page of [second, ines.page]) {
-    await expect(page.getByRole("heading")).toHaveText("Sign in to Tessera");
+    await expect(page.getByRole("heading")).toHaveText(["Sign in to Tessera"]);
   }
   const { refresh_token = "" } = answers.at(-1) ?? {};
   expect((await toProvider("/token", { grant_type: "refresh_token", refresh_token })).status).toBe(
