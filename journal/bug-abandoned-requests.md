@@ -4,6 +4,8 @@
 
 A client sent 250 KB HTTP requests with a long timeout, and hung up after each. The server died after about 1,500.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 HTTP requests in flight were charged to no budget. Nor were `cluster` and `presence` requests, or a cancelled watch that the service still held. On a WebSocket, every new connection brought a fresh allowance.

@@ -4,6 +4,8 @@
 
 A board's three servers were cut off from the directory, and the operator named them as lost. They confirmed five more edits. After the heal the board was 404 everywhere.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 Cut off and dead look alike, and a board must work without the directory, so the command cannot be refused. But it recorded an ordinary deletion, which every server obeys by erasing its replica.

@@ -4,6 +4,8 @@
 
 The disks were full, a board was deleted, and the servers restarted. No disk was lost, but the audit log had no row.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 After a second any action went ahead with its record in memory. The log of edits is allocated in advance, so the action itself could be written.

@@ -4,6 +4,8 @@
 
 A board listed as `pending` an edit that it had applied, rejected others as `held`, and fell into doubt while the decider was out of reach.
 
+Found by the outside check of the promises, in the review of `c04ea8f6`.
+
 ## Cause
 
 A voter forgot an edit once the decider had its `seq`, so a late request for a vote made a new hold.

@@ -4,6 +4,8 @@
 
 A `DELETE` timed out, took effect, and was sent again. The log's only row said `no_such_board`.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Retries share one entry, which got the outcome of the last of them.

@@ -4,6 +4,8 @@
 
 282,200 malformed requests to make a board left 415 MiB of records on each of three servers in 30 s. Nothing deletes them.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Every administrative request wrote two entries, with no limit.

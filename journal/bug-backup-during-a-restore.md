@@ -4,6 +4,8 @@
 
 A backup that ran while `restore` was waiting for its servers succeeded, with no board. A scheduled backup could so replace the very file that was being restored, and an interrupted restore could then never be completed.
 
+Found by a reviewer who tried to break [an earlier fix](bug-restore-says-boards-are-gone.md#the-attempt-to-break-it).
+
 ## Cause
 
 The list of boards did not say that more were to come.

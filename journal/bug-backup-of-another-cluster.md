@@ -4,6 +4,8 @@
 
 A drained server's machine went to a second cluster with the same secret. `backup` asked it for the list of boards, exited with 0, and replaced the last good file with an empty one.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Nothing in a request or an answer named the cluster. A foreign 404 would likewise have been taken for a deletion.

@@ -4,6 +4,8 @@
 
 With twelve unreachable servers and `--wait 12`, it failed although `--url` answered and every board worked.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `--url` came after all other servers, at two seconds each.

@@ -4,6 +4,8 @@
 
 One writer sent 330,000 edits under fresh `client`s. `backup` exited with 0 and replaced the last good file, and `restore` refused the whole file as too large.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A board's image held an entry for each client of the last ten minutes, and only `restore` checked its size.

@@ -4,6 +4,8 @@
 
 A client listed the boards from `"!"` on, and copied them. The audit log had no row.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Only a listing from the empty name was recorded.

@@ -4,6 +4,8 @@
 
 Its creation got 201, its edits were refused, and backups left it out. Another board with such a name made a backup impossible to restore.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A board counts as displaced if its name holds its own group's number, and a user's board could get that number by chance.

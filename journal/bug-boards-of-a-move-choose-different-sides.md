@@ -5,6 +5,8 @@
 Two of the three servers of east and north were cut off, and declared lost. They confirmed a move between the two boards, while the survivor confirmed an edit of north alone.
 When [the sides met](bug-lost-server-rolls-the-cluster-back.md), east went on from the old side, which alone had edits, and north from the survivor. The move was on east only.
 
+Found by a reviewer who tried to break [an earlier fix](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it).
+
 ## Cause
 
 Each board chooses between its own two sides.

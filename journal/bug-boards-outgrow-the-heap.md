@@ -6,6 +6,8 @@ A planner filled 30 boards, and their servers died. `json` boards that were grow
 
 Once growth was limited, boards could still outgrow the heap of a member that was down, which then ran out of memory on its return, and at each restart.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Each board was limited, and their sum was not. A copy shares its original's memory until the document is parsed again. A server that is down reports no room, and a replica applied whatever its group had accepted.

@@ -4,6 +4,8 @@
 
 A replica that had spilled its entries pinned the oldest segment and kept growing. After a minute, reading one record took 128 s, and the board never recovered.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The log asks again every second. Each time `carryForward` read the whole ledger into memory, although the last read was still queued, and dropped the result if a record had been appended.

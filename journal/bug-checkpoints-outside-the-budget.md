@@ -4,6 +4,8 @@
 
 By reading: when the log went round, every large board in the oldest segment copied its state at once, and kept the copy until its last piece was written.
 
+Found by [the independent review of the data path](independent-reviews.md#a-review-of-the-data-path-the-log-the-links-routing-and-the-event-loop).
+
 ## Cause
 
 Nothing counted those copies, nor the drafts that wait for a comparison of hashes.

@@ -4,6 +4,8 @@
 
 Ada typed in one field of a call while Ben changed two others. Her Save was rejected, the form still showed the old values, and her second Save overwrote Ben's.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 After any outcome but a confirmation the form moved on to the call's new version, but kept the whole map of fields, and the whole list of cranes, from the old

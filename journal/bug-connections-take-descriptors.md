@@ -4,6 +4,8 @@
 
 With a limit of 4,096 open files, a flood made `accept` fail with `Too many open files`, although 1,024 are kept back.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A connection was counted only once its own event loop had got to it, and any number could wait for a busy loop.

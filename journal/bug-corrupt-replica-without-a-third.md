@@ -4,6 +4,8 @@
 
 With one of three members down, a follower found that its state did not match its own hash. It stayed `diverged`, and kept every later entry in memory: 50 MB after 12,000 edits.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A diverged replica neither delivers nor votes, so nobody could confirm the sequencer's state, and the sequencer had no snapshot to give. A diverged replica also never spilled its entries.

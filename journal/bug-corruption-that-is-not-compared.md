@@ -5,6 +5,8 @@
 A replica whose state was corrupted in memory showed that state to readers until the board was next edited. Corrupt holds or remembered outcomes were not noticed at
 all. It needs a flipped bit, or a bug in an application.
 
+Who found it was not recorded: it was already a known limit at `c04ea8f6`.
+
 ## Cause
 
 Hashes travelled only with acknowledgements, so an idle board compared none, and sometimes not even that of its last edit. The hash covered a board's state and `seq`, and nothing else.

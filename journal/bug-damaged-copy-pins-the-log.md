@@ -4,6 +4,8 @@
 
 After one bit of a set-aside copy had flipped, the server reclaimed no segment any more, and its disk stayed full.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `carryForward` did nothing if a frame failed its checksum, and told nobody. It is the only way to move a copy or a piece of the mirror, and segments are freed strictly oldest first.

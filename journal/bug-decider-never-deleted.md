@@ -4,6 +4,8 @@
 
 After `accept-loss` on a voter, the deletion of its decider never finished. Backups and drains then waited for that board for ever.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A decider kept its record of a commit until the voter sent its `seq`, and a voter that had lost its part never did.

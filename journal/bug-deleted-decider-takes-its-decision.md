@@ -5,6 +5,8 @@
 A move of three boards was committed. One voter's servers went down before they heard of that, `accept-loss` wrote the voter off, and the decider was deleted.
 When the voter's servers returned, it dropped its hold. The move was applied on the other voter alone.
 
+Found by a reviewer who tried to break [an earlier fix](bug-accept-loss-deletes-a-working-board.md#the-attempt-to-break-it).
+
 ## Cause
 
 A decider that was being deleted stopped waiting for a voter that was written off, and a voter takes a deleted decider for an abort.

@@ -5,6 +5,8 @@
 Three of five servers were cut off while 3,000 boards each took an edit of 240 KB. When they returned, both healthy servers ended with `OutOfMemoryError`.
 With less to send, or with one snapshot of over 30 MiB on a slow link, the donors lived but refused every board as `overloaded` until the transfer ended.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A donor read the response to every fetch at once, and exempted those of flushes and gap repairs from its limit. The queued responses also counted in the

@@ -4,6 +4,8 @@
 
 A torture on a starved machine broke CALM_DRAIN (P102). The moves that we looked at were `aborted` after 0.4 to 0.7 s, although no server had failed.
 
+Found by a run of the torture.
+
 ## Cause
 
 A decider that was reminded of an undecided edit aborted it if its view had changed since it asked, on the guess that the coordinator had failed. A drain changes the view of every board that it moves.

@@ -5,6 +5,8 @@
 The guide says to wait for `/readyz` before touching the next disk. An empty server was ready without a board that it was being drained of.
 After `accept-loss`, the emptied servers were ready while a sole survivor had the only copy of every board. The next wipe lost confirmed edits.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Readiness counted only the boards whose recorded roster named the server, and left out those that it was leaving. A leaver still counts in its

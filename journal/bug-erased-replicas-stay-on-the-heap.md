@@ -4,6 +4,8 @@
 
 One document of 8 MB at a time was made and deleted. At the 45th, all three servers ran out of memory.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The log keeps every ledger, and the ledger kept the callback that asks its replica for a checkpoint. The queues of a link to a dead peer held the replica too, and so did `RateReporter` until its next window.

@@ -5,6 +5,8 @@
 In a fleet of over 64 servers, the directory's members and all 64 keepers lost their disks. At most a member was left that had died while the cluster was being founded, and so had no copy.
 The other servers' boards went on, and lost nothing. But `accept-loss`, every other command and `backup` were refused for good.
 
+Who found it was not recorded: it was already a known limit at `c04ea8f6`.
+
 ## Cause
 
 Commands ran only on a whole copy of the directory, and the directory was [rebuilt](../docs/fleet.md#when-the-directory-has-lost-edits) only from one. The other servers have excerpts.

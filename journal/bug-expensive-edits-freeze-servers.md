@@ -5,6 +5,8 @@
 A writer booked calls with 1,000 cranes each, and sent 4,000 edits of 900 bytes that each moved 20 of them. Another subject's board confirmed nothing for 30 s.
 A single edit of thousands of such calls took 2 to 4 s, and a restart after a flood took 29 s.
 
+Found by a reviewer who tried to break [an earlier fix](bug-holds-of-large-parts.md#the-attempt-to-break-it).
+
 ## Cause
 
 A replica applied all of its safe entries in one turn. The limits on edits in flight count bytes, but the work of an edit depends on the state.

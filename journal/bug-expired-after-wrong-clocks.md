@@ -5,6 +5,8 @@
 If the clocks ran ahead for over ten minutes while more than 1,024 clients of a board came and went, the board later called new edits `expired`, while real time
 passed through the times that those clients had used (P49). No edit was applied twice.
 
+Who found it was not recorded: it was already a known limit at `c04ea8f6`.
+
 ## Cause
 
 A board kept 1,024 named tombstones, and merged older ones into intervals of time, within which it cannot tell a new edit from a forgotten one

@@ -5,6 +5,8 @@
 In the clients' simulated tests. An accepted loss can leave a multi-board edit on only some of its boards. If such an edit expired and its first board lacked
 it, both clients said that it was not applied. The TypeScript client then sent it under a new name, and the board that had it applied it twice.
 
+Found by a reviewer who tried to break [an earlier fix](bug-pending-edits-dropped.md#the-attempt-to-break-it).
+
 ## Cause
 
 The search of the history stopped at the first board that lacked the edit, and saw neither the edit nor a jump of `seq` on the others.

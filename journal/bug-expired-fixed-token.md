@@ -4,6 +4,8 @@
 
 With a string as its token, neither an unanswered edit's outcome nor `ready()` settled after the token had expired.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A hello that was turned down became a refusal, which is retried in the hope of a new token, also where none can come.

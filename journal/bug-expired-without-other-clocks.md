@@ -4,6 +4,8 @@
 
 After [weeks of wrong clocks](bug-expired-after-wrong-clocks.md), a new edit at a time without names was `expired` if its server heard too few clocks, as a sole survivor does. Otherwise it was refused.
 
+Found by a reviewer who tried to break [an earlier fix](bug-expired-after-wrong-clocks.md#the-attempt-to-break-it).
+
 ## Cause
 
 Such an edit carries no floor, and the refusal applied only to edits that have one.

@@ -4,6 +4,8 @@
 
 While an application could not write its state, a new watcher was told `stalled` and `live` in turn, twice a second, and got no snapshot.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A stalled subscription looks for another feed, and reported `live` whenever a working replica opened one.

@@ -4,6 +4,8 @@
 
 A server of 6,000 boards rejoined them in 10 s after a restart. After a minute in which its link went up and down, it took 116 s.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 View changes that are not urgent book dated slots in a `BurstLimiter`. A group forgot its slot whenever the joiner was suspected, and booked another when it was back,

@@ -5,6 +5,8 @@
 In the simulator, one member of five lagged by more than its log's reserve while its disk filled. The sequencer then crashed, and that member coordinated the view change.
 The three healthy members stayed wedged, and refused edits until room was made. With three members, the same disk kept a drain from ending.
 
+Found by a reviewer who tried to break [an earlier fix](bug-transfer-spends-the-reserve.md#the-attempt-to-break-it).
+
 ## Cause
 
 The member [did not log the snapshot](bug-transfer-spends-the-reserve.md), because its log could not create the segments. But it wrote nothing else either, so its reserve stayed complete, and its server went on saying that it had room.

@@ -5,6 +5,8 @@
 Servers started a moment before their volumes were mounted, and took the bare mount points for new disks. The volumes then hid those folders, and the
 servers went on writing to the hidden files. Every check was healthy. After the next restart, confirmed edits were gone.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `SegmentFiles` writes through channels that it opened earlier, while creation, deletion and the next start go by path. Nothing checked that both still meant the same files.

@@ -4,6 +4,8 @@
 
 A site that pointed its own name at a server got 200, and any site could call the controls of `tessera dev`. Both still needed a token.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `OriginPolicy` trusted any origin that matched the `Host` header, and `DevControls` checked none.

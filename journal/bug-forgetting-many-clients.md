@@ -4,6 +4,8 @@
 
 Ten minutes after a million clients had each made one edit, the board's next edit stopped all three servers for 41 s.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 One delivery dropped all old clients, and inserted each tombstone into the middle of a list. Likewise, a client that counted downwards moved all its rows at each edit.

@@ -4,6 +4,8 @@
 
 Two of 100,000 fresh seeds failed the check that a board with a working majority makes progress. Neither lost an edit. Both had a roster of four with one full disk, so that a majority needed every other member.
 
+Found by the random simulator.
+
 ## Cause
 
 - In seed 20039029 the full member won the race to coordinate a view change. It had no room for the entries up to the cut, and waited for room without a limit. The others stayed wedged behind it.

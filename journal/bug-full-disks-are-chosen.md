@@ -4,6 +4,8 @@
 
 A dead server's replicas stayed bound for a server whose disk was full, although another had room. With two full servers among five, no board could be made.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The directory knew only whether a server was down. A full server is up, and is usually the lightest, so it was chosen again and again.

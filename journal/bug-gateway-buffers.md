@@ -4,6 +4,8 @@
 
 They were found by listing every buffer, queue and cache in the server that a client can grow, after the other bugs of the gateway's memory. None was seen to kill a server.
 
+Found by the developer who fixed the other bugs of the gateway's memory.
+
 ## Cause
 
 Encoding an HTTP answer took over three times its size of the heap, none of it charged, and a read of eight boards may be 128 MiB. Lists of servers, pages of a backup's listing and pages of the audit log crossed to the event loop without a charge. Scrapes of `/metrics` queued without a bound once their clients had hung up.

@@ -5,6 +5,8 @@
 A board went on from one server by `accept-loss`, grew again and confirmed edits, while the servers that were only cut off replaced the survivor. When the partition healed, the earlier side prevailed, and the chosen side's edits were set aside.
 Two of 3,500 [random runs with rival sides](../docs/testing.md#rival-sides) showed it.
 
+Found by the random simulator, in its runs with rival sides.
+
 ## Cause
 
 A working group overrules a sole survivor that it has replaced, if the survivor itself says that it is alone. But a link delivers a status however long it has waited, and this one was from the moment of the command.

@@ -5,6 +5,8 @@
 A voter's sequencer was paused with a request for a vote in its socket. The decider rejected the move, and the client was told. The sequencer woke and held the part, and the next edit of that window was `held` (P11, P43).
 A release that arrived after the client's next edit could do the same.
 
+Found by the developer who fixed [a confirmed edit that was held again](bug-applied-move-held-again.md).
+
 ## Cause
 
 A voter cannot tell a late request from a new one, and recorded `held` as final without asking the decider.

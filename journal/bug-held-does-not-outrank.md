@@ -5,6 +5,8 @@
 An edit of a berth plan that wanted a held window was rejected for another reason, if that operation or an earlier one failed first. The reason was true, but
 the API says that `held` outranks it.
 
+Found by the outside check of the promises, in the review of `c04ea8f6`.
+
 ## Cause
 
 An edit's footprint had the ids of the operations that never ran, but only the windows of those that did.

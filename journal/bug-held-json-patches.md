@@ -4,6 +4,8 @@
 
 120 two-board edits of 250 KB put servers with 512 MiB into a crash loop.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A hold kept its parsed operations, which took up to a hundred times their text. The limit on holds counts text, and for each board.

@@ -4,6 +4,8 @@
 
 Some seeds with the random fault `REPLACEMENT` never ended. A server had come back under a new address, and datagrams for its former address still reached it.
 
+Found by the random simulator, in an attempt to break [an earlier fix](bug-replaced-server-is-never-told.md#the-attempt-to-break-it).
+
 ## Cause
 
 For each hello from a rival for a name, a server asked the incumbent whether it still ran. That question reached the rival, whose answer was another hello from a rival.

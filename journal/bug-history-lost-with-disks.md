@@ -6,6 +6,8 @@ After 21,000 small edits, each of three disks was wiped and awaited with `/ready
 
 A first fix copied the latest 32 MiB. It gave up after five refusals and at a restart, and neither a move nor a restarted server waited for it.
 
+Found by the outside check of the promises, in the review of `c04ea8f6`.
+
 ## Cause
 
 A replica that is far behind gets a snapshot. The history consists of records that point into the replica's own log, so a snapshot has none. Installing one also drops the history that the replica had.

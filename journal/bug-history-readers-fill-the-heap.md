@@ -4,6 +4,8 @@
 
 One frame of 8,000 `history` requests killed a server, and so did 1,500 watchers that resumed together.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Every read began at once, and gathered a page of over 1 MiB that nothing counted, even after its request had timed out or its watch was cancelled.

@@ -4,6 +4,8 @@
 
 Two lawful multi-board edits of 5,000 calls each stopped three servers for 35 s, and again at each restart.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `Holds` scanned a list of held windows for each call and crane, and removed them in the same way. `Draft` recounted a call's cranes at each amendment, and kept several objects for each crane of each call.

@@ -4,6 +4,8 @@
 
 The cluster knew its seeds by their numeric addresses, and a new server listed them by name. With half of them down or retired, the one that answered refused it for good.
 
+Found by a reviewer who tried to break [an earlier fix](bug-wrong-cluster-joined.md#the-attempt-to-break-it).
+
 ## Cause
 
 A seed [must know most of the newcomer's seeds](bug-wrong-cluster-joined.md), and compared the addresses as text.

@@ -5,6 +5,8 @@
 In the simulator, after a restart of all three servers, a bit of an idle board's log flipped on a follower whose disk then filled.
 That server never freed a segment again, although both of its peers were up. By reading, a board whose log is larger than the reserve does the same without any damage.
 
+Found by a reviewer who tried to break [an earlier fix](bug-damaged-copy-pins-the-log.md#the-attempt-to-break-it).
+
 ## Cause
 
 The last hash that the follower had been sent was from before the last delivery, so its state was not confirmed, and it could make no checkpoint.

@@ -7,6 +7,8 @@ The seeds were wiped while other servers ran and reached them, so `init` should 
 1. One seed had a new name.
 2. One seed had died during the first founding, and returned beside the two that were wiped.
 
+Who found it was not recorded.
+
 ## Cause
 
 A seed's objection was an ordinary refusal, so the request went on to the next seed, and neither of those two was claimed. In the second case the three also formed the directory's group by themselves, and a seed that had the group made no check at all.

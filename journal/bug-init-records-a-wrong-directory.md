@@ -4,6 +4,8 @@
 
 `init` went to a server that listed only one of the three seeds. The directory recorded itself on that one. Draining the other two did nothing, and stopping them cost it its majority.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The asked server wrote its own seeds into the first edit, while a seed founded the group on its list. Both rosters had epoch 0, so no report corrected it.

@@ -4,6 +4,8 @@
 
 An edit with half a surrogate pair in a name, or of 9 MB, stayed pending, and so did every later edit of its board.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `ref` was the last field of a request, so the answer to a syntax error had none. A very large frame closes the connection. Both count as `unknown`, which is

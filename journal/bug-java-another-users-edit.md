@@ -5,6 +5,8 @@
 After an outage of over five minutes an edit was reported as confirmed that had never been applied. Another writer of the board had used the same `client` and
 `n`.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The search of the history for an expired edit did not compare the subject, although a `client` is private to its subject.

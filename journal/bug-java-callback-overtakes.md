@@ -4,6 +4,8 @@
 
 A lock ordered the calls of a program's main thread and of its watcher. With no fault, 42 of 1,000 edits were applied before an earlier one.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A call on the session's own thread ran at once, ahead of those that other threads had queued.

@@ -4,6 +4,8 @@
 
 A board of 5 MB could be neither read nor watched at 20 Mbit/s. With a round trip of 800 ms an edit had no outcome in 20 s.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Only whole messages counted as a sign of life, and the answer to a ping waits behind a snapshot. The wait for that answer was a fixed 200 ms, and no retry had

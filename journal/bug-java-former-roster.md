@@ -4,6 +4,8 @@
 
 A board had moved, and its former servers were cut off. The client's edits failed after 30 s each and its watch stayed stalled, while its own seeds took edits.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Retries went round the cached roster only, which was refreshed only if all of it was suspected.

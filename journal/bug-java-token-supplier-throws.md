@@ -4,6 +4,8 @@
 
 The supplier threw once, at a renewal. 2,998 edits never got an outcome, not even from `close()`.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The exception passed through the loop that starts queued edits, and left its flag set for good. The timer of a link and the scheduler of retries had the same

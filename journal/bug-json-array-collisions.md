@@ -5,6 +5,8 @@
 Two arrays of 4,096 zeros and ones with the same 128-bit hash were found in milliseconds, although the API says that different states have different hashes. No
 collision by chance is known, and no harm to data: the hash only detects faulty copies, and a patch's `test` compares the values themselves.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 An array's hash was a pair of polynomials with the same public base and the same 61-bit prime, so a difference that cancelled in one half cancelled in the other.

@@ -4,6 +4,8 @@
 
 "is patched as fast-json-patch does it" failed about once in a thousand runs, with a `TypeError` inside that library.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The test was wrong, and not the client. The library looks at a move's destination before it removes the source, where RFC 6902 says the opposite.

@@ -4,6 +4,8 @@
 
 In a fleet of over 64 servers, a server that reached none of its keepers could not join, make a board or find a new one for that long.
 
+Who found it was not recorded: it was already a known limit at `c04ea8f6`.
+
 ## Cause
 
 `LastResortDelay` made it wait before it turned to the seeds, because a whole fleet that did so at once would swamp them.

@@ -4,6 +4,8 @@
 
 It was found by reading. Such a watcher would be closed as `too_slow` after 64 MiB.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `WebSocketWriteBuffer.flush` released the charge for written frames only if the channel was still writable after it had written more.

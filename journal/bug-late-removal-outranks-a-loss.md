@@ -4,6 +4,8 @@
 
 A server was removed while most of its board's servers were paused. The operator then accepted their loss, and the survivor confirmed an edit. The others woke and carried out the removal, and when the sides met, that edit was gone.
 
+Found by a reviewer who tried to break [an earlier fix](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it).
+
 ## Cause
 
 A removal counts as a choice of one side, but its time was the moment at which a replica first saw it.

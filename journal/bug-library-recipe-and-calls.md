@@ -5,6 +5,8 @@
 A member that called `intend(roster(), roster().with(server))` just after the sequencer had installed that change died of a broken invariant.
 Also, a reused array changed messages that had been multicast, `afterBarrier` on a removed replica ran neither callback, and a group with a negative number never formed.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `Roster.with` and `without` asserted what the recipe cannot ensure. `multicast` kept the caller's array, an erased replica took no more steps, and nothing checked the number.

@@ -4,6 +4,8 @@
 
 With 240 MiB of large boards and 20 MB/s of other edits, a data folder passed 1,700 MiB, where 960 should do.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A large checkpoint wrote 64 KiB for each sync, while edits added up to 1 MiB, and the log could free nothing until that checkpoint was complete.

@@ -5,6 +5,8 @@
 Random logs were run through the state machines of formats 6 to 9, with checkpoints at different positions. In about one of 500 that began in format 6, the replicas ended with two different ticks in their `DedupTable`.
 Nothing showed that for ten minutes. Then an edit from a replica with the higher tick made the others forget all outcomes at once.
 
+Found by a reviewer who tried to break [an earlier fix](bug-corruption-that-is-not-compared.md#the-attempt-to-break-it).
+
 ## Cause
 
 Format 6 could record an outcome before the board had a floor, as when no clocks were known yet. A later checkpoint of that format keeps the outcome's expiry, whereas a replay by a later build gives it none.

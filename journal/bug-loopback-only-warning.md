@@ -4,6 +4,8 @@
 
 Every start logged `Failed to find a usable hardware address`, and three tests in `TlsTest` and `StartupTest`, which allow no warning, failed on such a machine.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Netty puts a hardware address into its channels' ids, and warns when it must use random bytes instead. Tessera does not use those ids.

@@ -5,6 +5,8 @@
 A move of three boards was committed, and one voter applied it. The decider then lost its latest entries. The other voter's reminder made it record an abort, and a resend was `rejected`, which invites the client to send the move again under a new name.
 Two boards sufficed if the voter was out of reach during the resend.
 
+Found by a reviewer who tried to break [an earlier fix](bug-vote-reused-after-a-loss.md#the-attempt-to-break-it).
+
 ## Cause
 
 A decider took the lack of a decision as proof that nothing was applied.

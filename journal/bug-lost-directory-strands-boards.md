@@ -4,6 +4,8 @@
 
 All three disks of the directory were lost. The other boards went on working, but `accept-loss` said that the directory had no copy left, and `backup` failed. The only way out was the last backup.
 
+Found by the review of `c04ea8f6`, as the general form of a known limit.
+
 ## Cause
 
 `accept-loss` counted only replicas as copies, although every keeper holds a whole mirror of the directory.

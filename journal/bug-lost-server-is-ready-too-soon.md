@@ -4,6 +4,8 @@
 
 After `accept-loss`, a server came back with a disk that was not empty, as after damage or from an old image. `/readyz` was 200 at once, though the board had one copy, so a roll of the disks could take that one.
 
+Found by a reviewer who tried to break [an earlier fix](bug-empty-server-is-ready.md#the-attempt-to-break-it).
+
 ## Cause
 
 [Readiness](bug-empty-server-is-ready.md) waited for boards with too few copies only on a new disk.

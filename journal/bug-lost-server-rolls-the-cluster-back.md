@@ -5,6 +5,8 @@
 s3 went on alone by `accept-loss`, and died. s1 and s2 came back and went on, by `accept-loss` or by `vouch`. s3 was removed, and edits were confirmed.
 When s3 started again, every other server set its copies aside and took s3's, the directory's too.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Of two chains of rosters, the one with the higher era prevailed. An era follows from the first survivor's rank, and a `vouch` begins none, so it says nothing about which came later.

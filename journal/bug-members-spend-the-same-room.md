@@ -4,6 +4,8 @@
 
 A writer sent three small patches of `copy` operations to each of 30 `json` boards, one through each member. All were confirmed, and the boards counted 956 MB in heaps of 400 MiB. A member then ran out of memory at its restart.
 
+Found by a reviewer who tried to break [an earlier fix](bug-boards-outgrow-the-heap.md#the-attempt-to-break-it).
+
 ## Cause
 
 Each member gave all of the free room to its own edits in flight. And each bounded a copy by the size that it knew, though the other members' copies came first and multiplied it.

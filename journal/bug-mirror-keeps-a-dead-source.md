@@ -5,6 +5,8 @@
 After the directory had left every server that a mirror listed for it, that mirror never advanced again. Its server was not ready, or was listed as down, and boards that needed it did not grow.
 The [random runs with rival sides](../docs/testing.md#rival-sides) showed two ways to that, and neither needs a rival.
 
+Found by the random simulator, in its runs with rival sides.
+
 ## Cause
 
 1. A watch that stalls says so once. If all other sources were being avoided just then, it was kept, and a second later it counted as the best source again.

@@ -4,6 +4,8 @@
 
 Within 5 s of any fetch of the identity provider's keys, which anybody could cause, a token with a newly published key got a final 401.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `PublicKeys.verify` said "for now" only while a fetch was running, and not while the next had to wait or after one had failed.

@@ -4,6 +4,8 @@
 
 A board of three grew to four, and the newcomer crashed just as it was admitted. One of the other three then lost its disk. The board waited for an operator, even with every server up.
 
+Found by the random simulator, [when roster changes were built](roster-changes.md).
+
 ## Cause
 
 The view that adds a server waited 200 ms for it, and was then installed without it. The newcomer was on the roster but had never been flushed, so it looked like a second lost disk, and two of four are no minority.

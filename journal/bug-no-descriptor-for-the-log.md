@@ -4,6 +4,8 @@
 
 A flood of connections used up the process's descriptors. Had the log created or deleted a segment just then, the server would have stopped.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `SegmentFiles` took `Too many open files` for a failed disk.

@@ -4,6 +4,8 @@
 
 A server that ran under libfaketime, as in the tests of wrong clocks, never got its first segment.
 
+Who found it was not recorded.
+
 ## Cause
 
 The periodic check of the data folder's identity shared the thread that creates segments. That thread therefore waited with a timeout, and under libfaketime such a wait never ended.

@@ -5,6 +5,8 @@
 A board went on from one server, and grew to three again. That server then started from a copy of its disk from the time when it was alone, and heard no peer for a moment.
 It confirmed an edit that the board never had, and afterwards never rejoined.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A roster of one meets the rule `WHOLE_ROSTER`, or `FORCED_RECONFIGURATION`, with a single report. Every other quorum has a second disk to contradict an old one.

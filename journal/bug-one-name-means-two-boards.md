@@ -4,6 +4,8 @@
 
 The directory's survivor had never heard of the board north, whose servers were cut off. After `accept-loss`, north was 404 and could be made again, and both boards confirmed the same berth and window.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 The recovery ended after 5 s, whichever servers had yet to offer their boards.

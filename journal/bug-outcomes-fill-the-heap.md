@@ -4,6 +4,8 @@
 
 A client sent rejected edits without `settled`, or used a new client name for each. All of the board's servers ran out of memory, and again at each restart. With 4 GiB they hung instead.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `DedupTable` allowed eight million entries for each board, whatever their size or the heap. Only a later edit dropped any, and `ClientOutcomes.trim` stopped at the first young row. Past 1 GiB, doubling a buffer overflowed in `Encoder` and `BatchBuilder`, so every write copied it.

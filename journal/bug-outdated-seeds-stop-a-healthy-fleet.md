@@ -12,6 +12,8 @@ The [check for survivors of a restore](bug-survivors-after-a-restore.md) stopped
 
 Conversely, survivors that listed their seeds by host name did not stop after the restore of an older backup.
 
+Found by a reviewer who tried to break [an earlier fix](bug-survivors-after-a-restore.md#the-attempt-to-break-it).
+
 ## Cause
 
 The check looked for the seed's address in the server's own mirror. An excerpt lacks most servers, and no mirror has an alias. Any restore from this cluster counted as its successor, and an older identity as one that had never seen its seeds.

@@ -4,6 +4,8 @@
 
 Onto a full disk, `salvage --copy` and `audit --json` wrote nothing and reported success.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `System.out` swallows errors, and nobody asked it.

@@ -5,6 +5,8 @@
 One disk of [a later choice](bug-lost-server-rolls-the-cluster-back.md) stopped a board, and was then wiped. The board grew onto that server, whose new replica served clients.
 The old member stayed stalled. `status` showed no trouble, and `vouch` was refused because a replica worked. A member that restarted after the disk was gone did the same.
 
+Found by a reviewer who tried to break [an earlier fix](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it).
+
 ## Cause
 
 Only the later copy told the members that they were outranked, and they kept that in memory. One that came later was never told, so it also confirmed the edits that the stop is meant to prevent.

@@ -4,6 +4,8 @@
 
 While the watch was behind, a colleague freed a berth and the user's booking there was confirmed through another server. The booking was not in `state`.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A confirmed edit that the watch has yet to bring is applied on top of the stale copy, and was left out if it conflicted there.

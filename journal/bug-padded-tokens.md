@@ -4,6 +4,8 @@
 
 About 7,650 idle WebSockets, each with a good token padded to 32,000 characters, killed a server with 512 MiB.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Nimbus skips stray characters in a signature, and a socket kept its token's text without a charge.

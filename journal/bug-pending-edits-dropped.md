@@ -5,6 +5,8 @@
 In an outage of 45 s the banner said that one pending edit was kept. The edit failed after 30 s, its notice vanished 9 s later, and it was never applied. An
 edit that may have been sent was dropped if the outage lasted over five minutes.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The client's patience ran during an outage too. An expired edit that the history lacked was sent under a new name only if an earlier page had named it.

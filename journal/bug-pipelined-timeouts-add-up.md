@@ -4,6 +4,8 @@
 
 A request that had waited 100 s for the answer before it on its connection was still given its whole timeout (P50).
 
+Who found it was not recorded.
+
 ## Cause
 
 A connection serves one request at a time, and a timeout began when its request was served.

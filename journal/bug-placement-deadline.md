@@ -4,6 +4,8 @@
 
 Thousands of such requests at once took up to 26 s to be answered, though every request is to be answered within 5 s.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Each slice of the list had a deadline of its own, and all requests gathered their lists at once, in memory that was not charged.

@@ -5,6 +5,8 @@
 A server with 256 MB of heap and no replicas was sent 16 reads at once, each of the same eight documents of 15 MB. It ended with `OutOfMemoryError`. Such a read needs only the right to read.
 After the first fix, the same flood still killed a member of those boards that had 512 MB.
 
+Found by a reviewer who tried to break [an earlier fix](bug-gateway-buffers.md#the-attempt-to-break-it).
+
 ## Cause
 
 A read keeps each board's copy until the last one arrives, and the gateway charges only the whole answer. Even a read that had been refused went on collecting copies.

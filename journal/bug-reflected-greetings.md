@@ -4,6 +4,8 @@
 
 The network sent a wiped seed's datagrams back to it for a few seconds. It then never rejoined. If `init` ran meanwhile, it founded a cluster of one, and answered 404 for boards that exist.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A server took its own greeting as proof that the greeted address was its own, and never greeted that seed again. Its list of seeds collapsed to one server.

@@ -4,6 +4,8 @@
 
 `faults.test.ts` failed in about 4% of its runs. After a reload an applied edit was resent for 30 s, and ended as `unknown` with the reason `settled`.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `Outbox` called a name settled as soon as it had its outcome, which is before the store has forgotten the name. An edit of another board then carried that

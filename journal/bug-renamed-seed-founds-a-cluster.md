@@ -5,6 +5,8 @@
 The directory had been drained off the seeds, all three were wiped, and one was started under a new name. `init` through that one founded a second directory, and the seed then stopped, since its folder belonged to another cluster than its seeds.
 The scenario showed it on about one seed in three.
 
+Found by a reviewer who tried to break [an earlier fix](bug-init-passes-a-seeds-objection.md#the-attempt-to-break-it).
+
 ## Cause
 
 The running cluster claimed the two seeds that it knew by name, so they refused `init`. But they still took part in a founding that another seed had begun, and nobody claimed that one.

@@ -5,6 +5,8 @@
 A machine froze or was cut off, and its server was started elsewhere with an empty disk. When the first process woke, it made a majority with a peer
 that had restarted since, or with a second such process. Both sides confirmed different edits as one `seq`, and one side's were lost.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A process stayed *proven* for life, even after the group had flushed its successor, so one name voted in two disjoint majorities.

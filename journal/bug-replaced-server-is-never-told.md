@@ -4,6 +4,8 @@
 
 A process whose name had gone to another machine ran on for ever, and answered `/readyz` with 200. After a mistaken `accept-loss` whose names were used again, both sides still confirmed edits 45 s after the partition had healed.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Peers dropped a retired incarnation's hellos in silence. It thus had no session through which its mirror could show it the later registration.

@@ -7,6 +7,8 @@ One server is replaced while it is frozen, a second is cut off, and the roster c
 and hear of the latest roster from the directory or from a tombstone. They are a majority of it, form a view, and log other entries than the rest of the group.
 That takes one lost disk, and the same holds for the directory's own group.
 
+Found by the random simulator, in an attempt to break [an earlier fix](bug-replaced-server-forks-the-board.md#the-attempt-to-break-it).
+
 ## Cause
 
 The argument for admissions goes from each roster to the next, and assumes that a flush carries them along. But a replica accepts an installed roster from any source, however many it has missed.

@@ -4,6 +4,8 @@
 
 s3 went on alone and died. s1 and s2 went on by `vouch`, and confirmed edits. Then all three restarted. The board waited for s3 alone: `vouch` for s1 or s2 was refused, and `vouch` for s3 rolled the board back.
 
+Found by a reviewer who tried to break [an earlier fix](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it).
+
 ## Cause
 
 The replicas go by the operator's latest choice, but a survey took the roster with the highest epoch for the latest.

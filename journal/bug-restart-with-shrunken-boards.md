@@ -5,6 +5,8 @@
 On three servers with 400 MB of heap, twelve `json` boards in turn were grown to 53 MB and emptied again. The servers then held 3 MB, or 56 MB if the first board was kept.
 After a restart with the same heap, all three ended with `OutOfMemoryError` while they read their logs.
 
+Found by a reviewer who tried to break [an earlier fix](bug-boards-outgrow-the-heap.md#the-attempt-to-break-it).
+
 ## Cause
 
 A board's checkpoint still held its large state, because only the bytes that are logged made the next one due, and a removal is short. A restart restored all of those checkpoints.

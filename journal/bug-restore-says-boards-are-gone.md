@@ -4,6 +4,8 @@
 
 Watchers of the old cluster got `no_such_board` during a restore, and ended for good.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `restore` founded an ordinary empty cluster, and entered the boards seconds later. Meanwhile the directory rightly said that it had no such board.

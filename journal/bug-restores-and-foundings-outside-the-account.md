@@ -4,6 +4,8 @@
 
 It was found by reading, and shown by the tests below. A restore loaded boards whatever the heap. And each `PUT` of a board that had to wait for room left its replicas open, without a limit.
 
+Found by a reviewer who tried to break [an earlier fix](bug-boards-outgrow-the-heap.md#the-attempt-to-break-it).
+
 ## Cause
 
 A restore never asked `BoardMemory`. The limit on foundings counted requests, which end after 5 s, while their foundings stay.

@@ -4,6 +4,8 @@
 
 A process was frozen and replaced, and its successor restarted over 64 times. When it woke, a peer began a second session with it, with the first one's keys, and so used each nonce again.
 
+Found by a reviewer who tried to break [an earlier fix](bug-replaced-server-is-never-told.md#the-attempt-to-break-it).
+
 ## Cause
 
 A link remembered only the last 64 incarnations whose sessions had ended.

@@ -4,6 +4,8 @@
 
 After all three steps of a rotation, a server whose disk was full still confirmed edits for the old secret's tokens. It then could not start.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `SecretRotation` rewrote the file `owner` before it updated the tokens, so a failed or stalled write stopped every later step. An unusable `F.next` or `F.previous` did the same, and so did a stuck protocol thread.

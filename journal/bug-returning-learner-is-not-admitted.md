@@ -6,6 +6,8 @@ This was found in the attempt to break [the fix for replaced servers](bug-replac
 A server freezes, is drained, and is started again on an empty machine. Later it is added to the board again, and the first attempt at that fails half way.
 When the first process wakes, it makes a majority with one peer, and its successor makes one with the other. The two sides log different entries at one position.
 
+Found by a reviewer who tried to break [an earlier fix](bug-replaced-server-forks-the-board.md#the-attempt-to-break-it).
+
 ## Cause
 
 The successor was flushed into the view of the failed attempt, and so called itself proven. The members passed that view over, and forgot the successor's admission,

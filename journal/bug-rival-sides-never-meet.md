@@ -5,6 +5,8 @@
 One side of a cluster went on by `accept-loss` and grew, and so did the other. With every server up and connected again, the same board answered with two states, and both confirmed edits.
 If the two sides of the directory had reached the same era, a server also stopped with "another server has taken the name".
 
+Found by a reviewer who tried to break [an earlier fix](bug-lost-server-rolls-the-cluster-back.md#the-attempt-to-break-it).
+
 ## Cause
 
 Two chains of rosters are compared only when their replicas speak. Once no server is on a roster of both, they have no reason to, and each directory lists the other's servers as down.

@@ -5,6 +5,8 @@
 With no `LANG`, `salvage` printed the berths `Kaj Å` and `Kaj Ö` both as `Kaj ?`, and `board create --init` made a board with other names than asked. Both
 exited with 0.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The JVM encodes its output, and decodes its arguments, by the locale.

@@ -5,6 +5,8 @@
 By reading, and then in the tests below. A script that salvaged a copy with a bad bit got the state from before the damage, and success.
 If the bit had flipped before the replica was set aside, as on a server that returns after a long time, there was not even a warning.
 
+Found by a reviewer who tried to break [an earlier fix](bug-setting-aside-runs-out-of-memory.md#the-attempt-to-break-it).
+
 ## Cause
 
 `SetAsideReader` only logged a warning. A replica clears its ledger's mark of damage as soon as it has recorded that it is not intact, so its copy looked whole.

@@ -4,6 +4,8 @@
 
 A second `s4`, with an empty disk, reached only a seed that had never met the first. It registered, and the first, which had the data, stopped.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 Only a peer with a session to the first could object, and a registration replaced whatever incarnation was on record.

@@ -4,6 +4,8 @@
 
 A watcher went on without a snapshot and kept the lost edits. A stale `ifVersion` overwrote a confirmed edit. A client searched the history from a `seq` that it had seen, missed its expired edit, and sent it again.
 
+Found by the review of `c04ea8f6`, although the edit that was sent again was already a known limit.
+
 ## Cause
 
 Only the directory's `seq` jumped in a new era. Every other board continued from the survivor's.

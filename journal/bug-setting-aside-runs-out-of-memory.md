@@ -5,6 +5,8 @@
 Deleting one board of 14 MB ended all three of its servers with `OutOfMemoryError`, and again at every start. So did deleting many boards at once, and
 the return of a server that had been replaced or removed. On a nearly full disk the same deletion spent the reserve, and no board could be read any more.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `SetAsideCopies.add` read a replica's checkpoint and all later records, about five times the board, into one array and logged it again.

@@ -4,6 +4,8 @@
 
 A writer put 800 names that collide in Jackson's hash into a board of a deterministic app. Another user's edit was then confirmed by one replica, rejected as `app_failed` by the others, and lost.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The guard checks a state's JSON inside `apply`, with a static `JsonFactory`. Its table of names throws when too many collide, and that depends on a random seed and on what else the server has parsed.

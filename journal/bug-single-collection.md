@@ -4,6 +4,8 @@
 
 `TokensTest` failed about once in 22 runs, finding that an old token was still in memory.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The test was at fault. Java 17 ignores `System.gc()` while another thread is in a JNI critical section, as when a test beside it inflates a jar.

@@ -5,6 +5,8 @@
 A seed stood still for a second between the founding and its registration. The directory then moved to a server that was no seed,
 although the guide says that it starts on the seeds. No data was lost, but tests that rely on its place failed now and then.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `RebalancePlanner.mayStay` takes a server without a cell for drained. A seed that has not registered has no cell either.

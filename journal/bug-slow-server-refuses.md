@@ -5,6 +5,8 @@
 On starved machines a server refused a working board's edits for up to 14 s, which breaks P52 and the torture's REFUSALS_END. If another server was told to stop or was drained
 meanwhile, edits failed, which breaks P114 and P102. After a power loss on slow machines, edits are refused for tens of seconds. Nothing was lost.
 
+Found by runs of the torture, before `c04ea8f6`.
+
 ## Cause
 
 A server that its peers found far behind sent its clients elsewhere for as long as that lasted, since whatever it forwards waits in the same backlog ([why](slow-servers.md)).

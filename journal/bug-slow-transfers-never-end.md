@@ -6,6 +6,8 @@ A lagging member returned just as its boards' sequencer died. At a round trip of
 A wiped server behind a link of 4 Mbit/s received four times the size of its boards, and joined 9 of 64.
 With one member down, a board stayed unavailable while the link between the others broke more often than a snapshot took.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A response had 5 s. All responses share the donor's disk and the link, so once they took longer together, every one was late, was dropped, and was asked for again.

@@ -4,6 +4,8 @@
 
 A member with a link of 40 times its board's rate installed over 40 snapshots, and never rejoined.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 A transfer ended only with the entries after its snapshot. Other boards made the donor's log go round while each snapshot was on its way, so those entries were always gone.

@@ -4,6 +4,8 @@
 
 A server with `--listen 0.0.0.0:7400 --advertise HOST:7400 --seeds localhost:7400` answered `init` with "is a sole seed, and must be listed as", until the command gave up.
 
+Found by a reviewer who tried to break [an earlier fix](bug-reflected-greetings.md#the-attempt-to-break-it).
+
 ## Cause
 
 The fix for [reflected greetings](bug-reflected-greetings.md) accepted only an alias that resolves to the advertised address.

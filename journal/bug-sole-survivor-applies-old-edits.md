@@ -4,6 +4,8 @@
 
 After `accept-loss` with one survivor, an edit that was first sent hours ago was applied, where the contract allows five minutes.
 
+Found by [an independent review](independent-reviews.md#changes-to-the-protocols) of `0f7672c9`.
+
 ## Cause
 
 An edit expires only by the clocks of at least two servers, so that one wrong clock expires nothing. With too few clocks a replica refuses an edit that is too old by its own, but a roster of one was exempt.

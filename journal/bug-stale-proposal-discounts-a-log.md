@@ -6,6 +6,8 @@ A member was frozen just as it saw a server come back with an empty disk. That s
 The good log on that server then counted as lost until its next flush. If the board lost its permitted number of other disks first, it waited for `accept-loss`, although no edit was missing.
 Random seed 21756000 showed it, with a replaced process as the stale member, and a learner that had erased itself.
 
+Found by the random simulator.
+
 ## Cause
 
 A proposal admits each empty log that it invites, and the admission discounts every other log of that name. The coordinator left out a process whose promise was below a rival's admission, but only if it knew of that admission.

@@ -5,6 +5,8 @@
 When thousands of stalled boards held a subject's share of the admission window, each of its healthy boards took one edit at a time, and the rest were refused after half of their timeouts (P9).
 A lone edit that had found the window full also went on waiting for a slow multi-board edit of its board, after the window had emptied.
 
+Who found it was not recorded: it was already a known limit at `c04ea8f6`.
+
 ## Cause
 
 Beyond a subject's share, only an idle board had room. A waiting edit looked for room again only when its own board answered, or was sent another edit.

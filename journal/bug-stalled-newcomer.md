@@ -4,6 +4,8 @@
 
 A board of three, with one member down, was admitting a fourth server when that server's disk stalled. Two minutes later the two healthy members still refused edits.
 
+Found by the developer who fixed [a similar stall in a random seed](three-permanent-stalls.md), and reproduced by the review of `c04ea8f6`.
+
 ## Cause
 
 A view change had to carry on a roster change that it found in the cut, because some member might have installed it. The roster of four needs three servers.

@@ -5,6 +5,8 @@
 After four seconds without a network the TypeScript client stayed read-only, although the board had its majority and took edits. The Java client's watch had the
 same flaw.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A stalled watch looks for the majority with a default read, which a board in doubt refuses until its other board is back.

@@ -4,6 +4,8 @@
 
 In a test, 40 subjects flooded a board one after another. Every other subject was then refused, even one that settles each edit, until the outcomes were ten minutes old.
 
+Found by a reviewer who tried to break [an earlier fix](bug-outcomes-fill-the-heap.md#the-attempt-to-break-it).
+
 ## Cause
 
 Each subject may take half of the room that is left, so the room halves with each.

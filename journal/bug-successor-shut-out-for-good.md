@@ -6,6 +6,8 @@ A server was started on another machine while its first process still ran. That 
 The successor and that peer never spoke again, on a whole network, until one of them restarted. Their boards ran one member short, or stalled.
 About one in 500 random seeds with `REPLACEMENT` showed it, once that fault no longer restarted the successor as soon as the first process had ended. Nothing was lost.
 
+Found by the random simulator.
+
 ## Cause
 
 A peer retires a process whose session it gives to a namesake. That process could begin a new session, but only on two conditions, and each could fail for good.

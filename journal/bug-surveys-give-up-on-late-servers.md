@@ -5,6 +5,8 @@
 With the other servers paused for 0.8 s, `status` listed all of them as silent, and their boards as `no_majority`. On a starved core the same made `AcceptLossTest` fail now and then.
 An `accept-loss` that was sent just after a partition had healed was accepted for a working board, and 5 of its 6 confirmed edits were gone.
 
+Found by `AcceptLossTest`, which failed now and then, and traced to its cause by the review of `c04ea8f6`.
+
 ## Cause
 
 A survey asked each server once, and the router gives up at once on a server that it suspects. A server is also suspected while it is only late,

@@ -4,6 +4,8 @@
 
 The seeds were lost while other servers were cut off, and a backup was restored at the seeds' addresses. After the network had healed, both clusters confirmed edits of one board, and all servers were ready.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A server compared its cluster with its seeds' only until it had joined.

@@ -5,6 +5,8 @@
 A sequencer was cut off and paused just after it had logged an edit. The others confirmed another edit of that call at the same `seq`. Its client sent an `ifVersion` from that edit to the former sequencer,
 which logged it when it woke. After the loss of the others was accepted, the survivor applied both of its entries, and the version matched an edit that the client had never seen.
 
+Found by a reviewer who tried to break [an earlier fix](bug-version-means-two-things.md#the-attempt-to-break-it).
+
 ## Cause
 
 [Versions are renewed at the jump](bug-version-means-two-things.md), which comes after the survivor's last entries. Those entries may have been confirmed, so they must keep their outcomes.

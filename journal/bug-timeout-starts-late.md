@@ -4,6 +4,8 @@
 
 On a machine that was short of processor time, and in a surge, answers came up to 0.6 s after their timeouts, which breaks P50 and the torture's ANSWER_TIME. No answer was wrong.
 
+Found by runs of the torture, before `c04ea8f6`.
+
 ## Cause
 
 A request waits in its socket while the gateway's thread waits for the processor, or reads the requests before it. That time was not counted

@@ -5,6 +5,8 @@
 A planner who was signed in at the identity provider opened a link with someone else's token in it. All her later tabs edited under that name, and "Sign out"
 did not end her own sign-in.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A link's token was stored for the whole browser, and was preferred to the provider's. Signing out forgot only the kind of token that was in use.

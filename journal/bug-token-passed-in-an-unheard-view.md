@@ -5,6 +5,8 @@
 The sequencer of a board that had grown to four was being stopped. It installed the roster, passed its token on and died, and its notices of the installation were lost.
 The other three were all up, and refused edits until it came back.
 
+Found by the random simulator, in an attempt to break [an earlier fix](bug-stalled-newcomer.md#the-attempt-to-break-it).
+
 ## Cause
 
 Since [a roster can be withdrawn](bug-stalled-newcomer.md), only its coordinator concludes that a view which changes the roster is installed. The member that took the token waited to hear that.

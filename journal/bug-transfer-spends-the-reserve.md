@@ -6,6 +6,8 @@ A server's disk filled while it was catching up. It went on logging what it fetc
 
 One snapshot or checkpoint of more than the reserve, 48 MiB, did the same if the disk had filled just before.
 
+Found by the review of `c04ea8f6`, which argued it from the code.
+
 ## Cause
 
 Only the start of a transfer checked for room. And the log learns that its disk is full only when it next creates a segment, which it did after it had accepted a write.

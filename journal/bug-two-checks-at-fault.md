@@ -4,6 +4,8 @@
 
 Simulator seed 9961905 failed with "erased itself, though on the roster", and both scenarios of `DivergedDirectoryTest` failed on seed 35.
 
+Found by the long runs of fresh seeds, and traced to the checks by the review of `c04ea8f6`.
+
 ## Cause
 
 In the first, a replica learned that it was declared lost and retired in one turn, lost power, and rightly finished the erasure after its restart.

@@ -4,6 +4,8 @@
 
 With one of three members down and one copy of the state wrong, both of the others refused every request until the third returned.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 A vote of one against one has no majority, and nothing else could end the doubt.

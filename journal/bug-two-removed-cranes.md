@@ -5,6 +5,8 @@
 `servers.test.ts` failed on about 1% of its seeds. For an edit that removes two berths or cranes that are in use, `board.check` named one of them and the server
 the other.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 The server checks the removals in the order of the edit, and the TypeScript model checked the calls in the order of their starts.

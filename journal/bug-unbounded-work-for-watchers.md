@@ -4,6 +4,8 @@
 
 One frame of watches that named two large boards in turn stopped the protocol thread for over 10 s.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Each watch serialized its board in a timer of its own, and the cache held one board. Beside that, adding or cancelling a watch copied or scanned all of the board's watchers, each snapshot had its own list of the pending edits, and a snapshot for a peer was copied before the link's queue refused it.

@@ -5,6 +5,8 @@
 In the TypeScript client's simulated tests. Omar set a title, Ines set hers just after, and she undid that before her watch had brought either edit. The undo put
 back the title from before Omar's. Undoing a `cancel` without `ifVersion` lost a colleague's note in the same way.
 
+Found by a reviewer who tried to break [an earlier fix](bug-undo-of-a-rejected-edit.md#the-attempt-to-break-it).
+
 ## Cause
 
 Until an edit's event arrives, its inverse is worked out on the state that is shown, which may lack edits that were ordered before it.

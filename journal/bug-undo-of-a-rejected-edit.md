@@ -5,6 +5,8 @@
 A planner cancelled a ship and undid that at once, while a colleague moved the ship to another board. The cancellation was rejected, the undo booked the ship
 again, and it was on both boards.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 An undo depended on its pending original only through a provisional `ifVersion`. The inverse of a cancellation, of an `equip` and of a JSON patch has none.

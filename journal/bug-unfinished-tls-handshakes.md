@@ -4,6 +4,8 @@
 
 About 16,000 connections each sent most of a 32 KiB ClientHello, and a server with 512 MiB ran out of memory.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Nothing was charged for input that had not become plaintext.

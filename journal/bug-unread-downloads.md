@@ -4,6 +4,8 @@
 
 8,000 connections asked for the page's script and did not read it. `/healthz` was silent for minutes, as both event loops slept waiting for direct memory.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Each response is copied to direct memory, and was charged without asking whether there was room.

@@ -4,6 +4,8 @@
 
 Three WebSockets sent malformed requests with long `ref`s and read slowly. A server with 512 MiB ran out of memory within 30 s.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `WebSocketSender` charged 256 bytes for an answer of any size. Also, a connection's allowance depended only on the number of connections when it was taken, so that the allowances could add up to over three budgets.

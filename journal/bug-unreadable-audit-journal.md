@@ -5,6 +5,8 @@
 By reading, and then in the test below. If each server had a journal that it could not read, as after a power loss that left its last sector bad,
 no board could be made or deleted any more, and the audit log could not be read.
 
+Found by a reviewer who tried to break [an earlier fix](bug-action-without-audit-record.md#the-attempt-to-break-it).
+
 ## Cause
 
 `JournalFiles` checks every file before its first operation, and began again after any error. Actions are now refused unless their record is durable.

@@ -4,6 +4,8 @@
 
 After a power loss, the sector after the last batch gave `Input/output error` on all three servers. None of them started, although that sector held nothing.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 Recovery reads whole segments, and gave up at the first error. So did `salvage` and `verify`.

@@ -4,6 +4,8 @@
 
 A sequencer was cut off just after it had logged an edit. The others confirmed another edit at the same `seq`, and then lost their disks. An `ifVersion` from that lost edit overwrote the survivor's.
 
+Found by a reviewer who tried to break [an earlier fix](bug-seq-reused-after-a-loss.md#the-attempt-to-break-it).
+
 ## Cause
 
 A survivor applies the rest of its log before [`seq` jumps](bug-seq-reused-after-a-loss.md). It cannot drop those entries, which may have been confirmed, nor renumber them, since later ones may name their versions.

@@ -4,6 +4,8 @@
 
 A voter lost its latest entries. Resends of the lost moves then committed the holds of new edits, which their decider rejected.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 `Commit` and `Release` named a hold by its vote alone, and the loss took the voter's logical clock back.

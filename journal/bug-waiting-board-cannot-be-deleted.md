@@ -5,6 +5,8 @@
 Eight servers each accepted a large edit at the same moment, for boards whose other two members had small heaps. Both of those [waited for memory](bug-boards-outgrow-the-heap.md#fix) on some of the boards. `board delete` of such a board never ended,
 although deleting boards is how an operator makes room.
 
+Found by a reviewer who tried to break [an earlier fix](bug-boards-outgrow-the-heap.md#the-attempt-to-break-it).
+
 ## Cause
 
 A deletion seals the board through its own log, behind the message that did not fit.

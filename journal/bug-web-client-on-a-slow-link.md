@@ -5,6 +5,8 @@
 With a round trip of 400 ms no board opened, and a snapshot that took 14 s to arrive never loaded. After an outage Chromium delays new WebSockets, and the page
 stayed read-only for three more minutes.
 
+Found by the review of `c04ea8f6`.
+
 ## Cause
 
 A connection that had not opened after 0.7 s was closed, and the next had no more time. A WebSocket shows only whole messages, so a large answer looked like

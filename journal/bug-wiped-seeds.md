@@ -5,6 +5,8 @@
 The seeds were drained and wiped, while the cluster ran on elsewhere. They stayed unready. `init` founded a new cluster on them, in which existing boards were 404,
 and each real server stopped at its next start. A wiped server that reached no seed stayed out too, as did a server whose mirror named nobody who knew where the directory had gone.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 A server learned its cluster only from its seeds, and found the directory only through its seeds and its mirror. The cluster never looked for its servers.

@@ -4,6 +4,8 @@
 
 Two clusters shared a secret. One of a new server's three seeds belonged to the other cluster, and its right seeds were silent. It joined the wrong cluster, and stayed there, ready and answering 404, after the right seeds were back.
 
+Who found it was not recorded: it was already a known limit when the review of `c04ea8f6` reproduced it.
+
 ## Cause
 
 One seed must be enough to join, and the seeds were not consulted again afterwards.

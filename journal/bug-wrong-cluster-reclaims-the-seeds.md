@@ -9,6 +9,8 @@ A cluster [reclaims](bug-wiped-seeds.md) seeds on which `init` has founded a sec
 3. Those servers then reclaimed the seeds from the real cluster, which stopped each time that they had gone back to it.
 4. A reclaimed seed ended with status 1, so systemd started it again, and it served until it was found once more.
 
+Found by a reviewer who tried to break [an earlier fix](bug-wiped-seeds.md#the-attempt-to-break-it).
+
 ## Cause
 
 Any running server reclaimed any seed that it listed, and only that seed heard of it.

@@ -4,6 +4,8 @@
 
 With members 10 to 30 ms apart and 400 edits a second through the far follower, that follower's corrupt state answered 8,480 edits over 21 s.
 
+Found by the review of `c04ea8f6`, although a shorter delay of the comparison was already a known limit.
+
 ## Cause
 
 Hashes are compared only at equal positions. A follower that sends the edits delivers them before the sequencer's hash arrives, and its own hash is outdated on arrival too.
