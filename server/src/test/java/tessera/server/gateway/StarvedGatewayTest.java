@@ -1,0 +1,49 @@
+package tessera.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.server.gateway.EmbeddedGateway.Client;
+
+/** Tests an edit that lies in its socket while the gateway's thread waits for the processor. */
+final class StarvedGatewayTest {
+  private static final long STARVED_MILLIS = 200;
+
+  @AutoClose private final EmbeddedGateway gateway = new EmbeddedGateway();
+
+  StarvedGatewayTest() {
+    gateway.service.behaviour =
+        (request, reply) ->
+            reply.accept(new Reply(new Answer.Confirmed(Map.of("north", 1L)), null));
+  }
+
+  @Test
+  void anEditWithALongTimeoutIsConfirmed() {
+    assertThat(answerToAnEditWithin(300_000)).contains("confirmed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an edit whose timeout has passed before the server could read it is refused",
+      withExceptions = AssertionError.class)
+  void anEditWithAVeryShortTimeoutIsNotRefused() {
+    assertThat(answerToAnEditWithin(106)).isNotEmpty().doesNotContain("refused");
+  }
+
+  private String answerToAnEditWithin(long timeoutMillis) {
+    Client client = gateway.connect();
+    gateway.loop.advanceTimeBy(STARVED_MILLIS, MILLISECONDS);
+    client.request(
+        "POST /v1/edits",
+        gateway.tokenOf("ines"),
+        "{'client':'c','n':1,'boards':{'north':[]},'timeoutMs':" + timeoutMillis + "}");
+    gateway.turn();
+    return client.heard.toString();
+  }
+}
