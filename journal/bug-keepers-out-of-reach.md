@@ -22,7 +22,12 @@ An older test demanded the delay even of a single server. `manyNewServersThatRea
 
 ## Cost
 
-One more question to a seed from each server whose keepers all fail. If many servers lose their keepers together, all but a few still wait 8 to 16 s, which is what protects the seeds.
+One more question to a seed from each server whose keepers all fail.
+
+## What is left
+
+If many servers lose their keepers together, all but a few still wait 8 to 16 s, which is what protects the seeds. Noticing the loss and trying each keeper take some seconds more:
+of twelve running servers in the simulator, three waited under 2 s, and the others 11 to 19 s. `LostKeepersTest.manyServersFindBoardsWithinFiveSeconds` is expected to fail.
 
 ## The attempt to break it
 
@@ -30,3 +35,5 @@ Letting the seeds excuse every server was tried. All twenty newcomers of the rep
 
 The wait of a crowd cannot simply go. In its first seconds, a fleet whose keepers are still starting shows each server and each seed the same as one whose keepers are gone, and in the first case all of it would fall on the seeds.
 Any rate of exceptions that a large fleet cannot abuse leaves a large crowd waiting. It costs only time, and boards that a server already holds do not wait.
+
+A server that had turned to the seeds [refused again whenever it retried its keepers](bug-retried-keepers-interrupt-lookups.md); that is fixed.

@@ -70,6 +70,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   private Service.@Nullable Watch watch;
   private @Nullable Route watched;
+
+  /** The latest source that accepted a watch, unless it has failed since. */
+  private @Nullable Route working;
+
   private boolean isStalled;
   private int replicaFailures;
 
@@ -193,10 +197,11 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     chooser.setWithin(RETRY_NANOS);
   }
 
-  /** The keeper that feeds this server's excerpt, if one does. */
+  /** The keeper that feeds this server's excerpt, or that did until a better one was tried. */
   List<ServerId> feeders() {
-    return watched != null && watched.group().equals(ServerRequestHandler.EXCERPT)
-        ? watched.roster().servers()
+    Route source = working != null ? working : watched;
+    return source != null && source.group().equals(ServerRequestHandler.EXCERPT)
+        ? source.roster().servers()
         : List.of();
   }
 
@@ -465,6 +470,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
                 }
                 avoid(source);
               } else {
+                working = source.equals(watched) ? source : working;
                 backoff.reset();
               }
             },
@@ -478,6 +484,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private void avoid(Route source) {
+    working = source.equals(working) ? null : working;
     lastResortDelay.onFailure(clock.nanos());
     if (introduced.remove(source) && introduced.isEmpty()) {
       lastResortDelay.onAllKeepersFailed();
@@ -493,10 +500,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private void stop() {
+    watched = null; // A watch that is cancelled early answers as if it had been accepted.
     if (watch != null) {
       watch.cancel();
     }
     watch = null;
-    watched = null;
   }
 }
