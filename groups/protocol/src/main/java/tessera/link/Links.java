@@ -18,7 +18,8 @@ public interface Links {
     PRESENCE,
     PROGRESS,
     MEMBERSHIP_BATCH,
-    AUDIT
+    AUDIT,
+    CREATION
   }
 
   /**

@@ -174,8 +174,11 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       if (status != HttpURLConnection.HTTP_OK) {
         http.disconnect();
         String why = url + " answered with HTTP status " + status;
-        return status == HttpURLConnection.HTTP_UNAUTHORIZED
-                || status == HttpURLConnection.HTTP_FORBIDDEN
+        boolean isDenied =
+            status == HttpURLConnection.HTTP_UNAUTHORIZED
+                || status == HttpURLConnection.HTTP_FORBIDDEN;
+        // Any other address may have gone to a server with another secret.
+        return isDenied && url.equals(entrance)
             ? new Answer.Invalid(
                 Answer.Invalid.Reason.FORBIDDEN,
                 why + ": a backup takes a token made with --backup, and a restore an admin's")

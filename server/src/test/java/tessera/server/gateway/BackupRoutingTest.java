@@ -2,8 +2,10 @@ package tessera.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
@@ -43,6 +45,26 @@ final class BackupRoutingTest {
     ask("c1", dead, new BackupRequest.Copy("north"));
 
     assertThat(server.requests).hasSize(2);
+  }
+
+  @Test
+  void aListedAddressThatRefusesTheTokenIsPassedOver() throws Exception {
+    var stranger = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    stranger.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(401, -1);
+          exchange.close();
+        });
+    stranger.start();
+    try {
+      var url = URI.create("http://127.0.0.1:" + stranger.getAddress().getPort());
+      ask("c1", Map.of(new ServerId("a"), url), new BackupRequest.Copy("north"));
+    } finally {
+      stranger.stop(0);
+    }
+
+    assertThat(server.requests).hasSize(1);
   }
 
   private Answer ask(String id, Map<ServerId, URI> urls, BackupRequest request) throws Exception {

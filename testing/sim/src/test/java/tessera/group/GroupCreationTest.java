@@ -1,0 +1,180 @@
+package tessera.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.group.api.Application;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.GroupSettings;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+import tessera.log.LogSettings;
+import tessera.sim.world.ScenarioSeed;
+import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.World;
+
+/** A program that uses the group library creates its group, on server a alone, at every start. */
+final class GroupCreationTest {
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+  private static final List<ServerId> ALL = Stream.of("a", "b", "c").map(ServerId::new).toList();
+
+  private final World world = new World(ScenarioSeed.replacing(1), null);
+  private final Map<String, Program> running = new HashMap<>();
+  private String cutOff = "";
+
+  @Test
+  void aWipedFounderThatIsCutOffDoesNotFoundItsGrownGroupAgain() {
+    var founder = start("a");
+    List<Program> all = List.of(founder, start("b"), start("c"));
+    runSeconds(5);
+    for (int size = 1; size < all.size(); size++) {
+      for (Program member : all.subList(0, size)) {
+        Roster roster = member.group().roster();
+        member.group().intend(roster, roster.with(ALL.get(size)));
+      }
+      runSeconds(10);
+    }
+    assertThat(founder.group().roster().size()).isEqualTo(3);
+    founder.group().multicast("old".getBytes(UTF_8));
+    runSeconds(2);
+
+    cutOff = "a";
+    var wiped = start("a");
+    runSeconds(20);
+    assertThat(wiped.views).as("views of a second group").isZero();
+
+    cutOff = "";
+    runSeconds(20);
+    assertThat(wiped.text).isEqualTo("old");
+  }
+
+  @Test
+  void aNewGroupIsFoundedOnceEveryServerHasAnswered() {
+    var founder = start("a");
+    start("b");
+    runSeconds(10);
+    assertThat(founder.views).isZero();
+
+    start("c");
+    runSeconds(5);
+    assertThat(founder.views).isEqualTo(1);
+  }
+
+  @Test
+  void anOldAnswerDoesNotCount() {
+    var founder = start("a");
+    start("b");
+    runSeconds(5);
+    cutOff = "b";
+    runSeconds(10);
+
+    start("c");
+    runSeconds(10);
+    assertThat(founder.views).isZero();
+  }
+
+  /** Starts a program on an empty disk, in place of any of the same name. */
+  private Program start(String name) {
+    var program = new Program(name);
+    running.put(name, program);
+    world.after(0, program::turn);
+    return program;
+  }
+
+  private void runSeconds(int seconds) {
+    long limitNanos = world.nanos() + SECONDS.toNanos(seconds);
+    while (world.timeline().step(limitNanos)) {
+      // Each program schedules its own next turn.
+    }
+  }
+
+  private static Address address(ServerId server) {
+    return new Address(server.name(), 7400);
+  }
+
+  private final class Program implements Application {
+    private final String name;
+    private final GroupNode node;
+    private final long startNanos = world.nanos();
+    private @Nullable Group group;
+    private String text = "";
+    private int views;
+
+    Program(String name) {
+      var id = new ServerId(name);
+      var config =
+          new GroupNodeConfig(
+              id, address(id), new byte[32], LogSettings.small(), GroupSettings.DEFAULT);
+      var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+      this.name = name;
+      this.node = new GroupNode(config, this::send, disk, world.newRandom(), 0, Program::fail);
+      node.links().useAddressBook(peer -> peer.equals(id) ? null : address(peer));
+      node.groups().start(this::open);
+      new GroupCreator(node).create(new GroupId(1), new Roster(ALL.subList(0, 1)), ALL);
+    }
+
+    Group group() {
+      return requireNonNull(group);
+    }
+
+    private Application open(Group opened) {
+      group = opened;
+      return this;
+    }
+
+    private static void fail(String why) {
+      throw new AssertionError(why);
+    }
+
+    private void send(Address to, byte[] datagram) {
+      world.after(
+          TURN_NANOS,
+          () -> {
+            Program peer = running.get(to.host());
+            if (peer != null && !cutOff.equals(name) && !cutOff.equals(peer.name)) {
+              peer.node.onDatagram(address(node.self().server()), datagram);
+            }
+          });
+    }
+
+    private void turn() {
+      if (equals(running.get(name))) {
+        node.advance(world.nanos() - startNanos, 0);
+        node.endTurn();
+        world.after(TURN_NANOS, this::turn);
+      }
+    }
+
+    @Override
+    public void onMessage(long position, byte[] message, long ticket) {
+      text += new String(message, UTF_8);
+    }
+
+    @Override
+    public void onView(long position, View view) {
+      views++;
+    }
+
+    @Override
+    public byte[] snapshot() {
+      return text.getBytes(UTF_8);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+      text = new String(snapshot, UTF_8);
+    }
+  }
+}
