@@ -19,6 +19,7 @@ import tessera.api.BackupRequest;
 import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 import tessera.server.backup.HttpCluster;
+import tessera.server.testing.Await;
 
 /** Tests which servers a backup asks, and which it believes. */
 final class BackupRoutingTest {
@@ -65,6 +66,17 @@ final class BackupRoutingTest {
     }
 
     assertThat(server.requests).hasSize(1);
+  }
+
+  @Test
+  void anAnsweredRequestIsNoLongerChargedToTheGateway() throws Exception {
+    ask("c1", Map.of(), new BackupRequest.ListBoards(""));
+    ask("c1", Map.of(), new BackupRequest.Copy("north"));
+    ask("c2", Map.of(), new BackupRequest.Copy("north"));
+
+    Await.until(
+        "nothing is in flight",
+        () -> server.admin().metric("tessera_gateway_in_flight_bytes") == 0);
   }
 
   private Answer ask(String id, Map<ServerId, URI> urls, BackupRequest request) throws Exception {

@@ -573,8 +573,15 @@ public final class HttpRoutes {
       charged(work, this::refuse);
     }
 
-    /** Starts work that keeps this request in memory, or refuses it if there is no room. */
+    /**
+     * Starts work that keeps this request in memory, or refuses it if there is no room. A request
+     * that takes several steps is charged once.
+     */
     private void charged(Consumer<RequestCharge> work, Consumer<Reply> refused) {
+      if (heldCharge != null) {
+        work.accept(heldCharge);
+        return;
+      }
       long bytes = call.bytes();
       for (List<String> values : query.values()) {
         bytes += (long) PARAMETER_BYTES * values.size();
