@@ -196,7 +196,12 @@
   </build>
 
   <profiles>
-    <!-- The formatter and the static checks. -Dquick leaves them out, as the launcher does. -->
+    <!--
+      The formatter and the static checks. -Dquick leaves them out, as the launcher does, and so
+      builds sooner. It is off so that an ordinary build finds what they find. Use it between edits.
+      The time that it saves was not measured. No journal entry covers it; journal/launcher.md
+      describes the launcher's build.
+    -->
     <profile>
       <id>lint</id>
       <activation>

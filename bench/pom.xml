@@ -106,7 +106,11 @@
         </plugins>
       </build>
     </profile>
-    <!-- Every build compiles the JMH benchmarks. With -Dquick -Pjmh they can also be run. -->
+    <!--
+      Every build compiles the JMH benchmarks. With -Dquick -Pjmh they can also be run. That is off
+      because it needs an annotation processor that no test does. Turn it on to time the berth plan
+      alone. It has no measured gain of its own. See journal/berth-plan-speed.md.
+    -->
     <profile>
       <id>jmh</id>
       <properties>

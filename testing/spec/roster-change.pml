@@ -9,6 +9,10 @@
  * the further of two logs is the greater number. A set of servers is a set of bits too.
  *
  * README.md gives the bounds, the abstractions and the broken variants.
+ *
+ * Each #ifdef switch is off by default. It either breaks a rule, to show that the search notices,
+ * or adds behaviour at the price of more states. roster-change.searches turns each on where it is
+ * needed, and README.md has the figures that were measured. See journal/roster-model.md.
  */
 
 #ifndef SERVERS

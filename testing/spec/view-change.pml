@@ -10,6 +10,10 @@
  * partitions. Each step is at most one synced write, and a crash may fall between any two.
  *
  * README.md gives the bounds, the abstractions and the broken variants.
+ *
+ * Each #ifdef switch is off by default. It either breaks a rule, to show that the search notices,
+ * or adds behaviour at the price of more states. view-change.searches turns each on where it is
+ * needed, and README.md has the figures that were measured. See journal/view-change-model.md.
  */
 
 #ifndef VIEWS

@@ -15,7 +15,14 @@ export interface Options {
   readonly servers: readonly string[];
   /** A function is called again before the token expires, and when a server turns it down. */
   readonly token: TokenSource;
-  /** Where unanswered edits are kept. Without one they last as long as this client. */
+  /**
+   * Where unanswered edits are kept. Without one they last as long as this client.
+   *
+   * A store lets edits survive a reload or a closed tab. There is none by default, because
+   * `indexedDbStore()` needs a browser, and each edit then waits for a write before it is sent.
+   * Give one in any page. Neither the gain nor that wait was measured. See
+   * journal/optimistic-rebase.md.
+   */
   readonly store?: Store;
   /** Whether to use the cluster's other servers too. Turn it off behind a proxy. Default true. */
   readonly discover?: boolean;

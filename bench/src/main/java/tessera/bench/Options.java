@@ -65,6 +65,9 @@ final class Options {
       description = "Runs the servers by another checkout's ./tessera.")
   @Nullable Path launcher;
 
+  // This shows where one server's time goes. It is off because the recording disturbs that server's
+  // figures. Turn it on to find a hot spot. Its gain and cost were not measured. No journal entry
+  // covers it; see docs/bench.md.
   @Option(
       names = "--profile",
       paramLabel = "NAME",
@@ -77,6 +80,9 @@ final class Options {
       description = "How many to start on this machine; the workload says, by default.")
   @Nullable Integer servers;
 
+  // This lets threads leave a busy core. It is off because pinned servers are quicker on a quiet
+  // machine: a p50 of 2.5 ms against 5.9 at 30,000 edits/s. Turn it on if the machine has other
+  // work. The gain there was not measured. See journal/own-cores.md.
   @Option(names = "--unpinned", description = "Lets them and the generator share all cores.")
   boolean unpinned;
 
@@ -96,6 +102,9 @@ final class Options {
       description = "Their TESSERA_JAVA_OPTS, if not the generator's.")
   @Nullable String serverJavaOptions;
 
+  // This and --pause show how long edits wait through a failover: at most 1,073 and 782 ms in one
+  // run each, at a third of the peak. They are off because a fault spoils the figures of a calm
+  // run. Turn them on after a change to failover. See journal/failures-of-scale.md.
   @Option(
       names = "--kill",
       paramLabel = "SECOND",
@@ -108,6 +117,9 @@ final class Options {
       description = "Pauses one, so long after the warm-up.")
   @Nullable Integer pauseAt;
 
+  // This and --drain show what moving boards costs under load. They are off because they spoil the
+  // figures of a calm run. Turn them on, with the workload sixty, after a change to placement or
+  // rosters. They have no measured gain of their own. See journal/fleet-at-scale.md.
   @Option(
       names = "--add",
       paramLabel = "SECOND",
@@ -132,6 +144,9 @@ final class Options {
       description = "Which; by default the sequencer of the busiest board, or of the next.")
   @Nullable String victim;
 
+  // This measures real machines and networks. It is off because the run leaves its boards in that
+  // cluster. Turn it on for a cluster that is meant for tests. The gain was not measured. See
+  // journal/fleet-runs.md.
   @Option(
       names = "--url",
       split = ",",
@@ -147,6 +162,9 @@ final class Options {
   @Option(names = "--secret-file", paramLabel = "F", description = "To make such a token from.")
   @Nullable Path secretFile;
 
+  // With --part, --run and --start-at, this offers more load than one machine can. It is off
+  // because it needs several machines whose clocks agree. Turn it on for a fleet, with about one
+  // part for 16 servers. The gain was not measured. See journal/fleet-runs.md and docs/bench.md.
   @Option(
       names = "--parts",
       paramLabel = "N",
@@ -168,6 +186,9 @@ final class Options {
       description = "When they all start the load. Without it, their seconds do not line up.")
   @Nullable Long startAt;
 
+  // This lets phases be cut out of one long run afterwards, even if it does not finish. It is off
+  // because a run of one phase needs only its report. Turn it on when faults are injected from
+  // outside. The gain was not measured. See journal/fleet-runs.md.
   @Option(
       names = "--counter-log",
       paramLabel = "FILE.GZ",

@@ -69,6 +69,11 @@ public final class Session implements AutoCloseable {
    * Like {@link #edit}, but many can be in flight on one board, within a window that adapts to the
    * board's answers. It may be applied before or after any of the session's edits that have no
    * outcome yet.
+   *
+   * <p>This lifts the limit of one edit for each round trip on a board. It is not the default,
+   * because a user's edits could overtake each other. Use it where their order does not matter. The
+   * gain was not measured: by reasoning, about 6% of the busiest planners' ordered edits queue
+   * behind another. See journal/client-and-bench.md.
    */
   public CompletableFuture<Outcome> editUnordered(Edit edit) {
     return submit(edit, false);
@@ -186,6 +191,10 @@ public final class Session implements AutoCloseable {
    * Sends everything through one server of the last {@link #placement}, and ignores advice to try
    * another, as a client behind a load balancer must. Other servers are used temporarily while that
    * one is silent, and permanently if it keeps refusing.
+   *
+   * <p>It is off by default, because that server must forward what another would answer itself.
+   * Turn it on to behave like such a client, as the load generator does for its stray planners. No
+   * gain was measured. See journal/ordering.md.
    */
   public void stayWith(String server) {
     owner.run(() -> pool.stayWith(server));

@@ -73,6 +73,11 @@ public final class TesseraClient implements AutoCloseable {
 
     /**
      * Uses the caller's event loops instead of creating its own. The caller must shut them down.
+     *
+     * <p>That spreads sessions over several threads, and lets calls from a session's loop run
+     * without queueing. It is off by default, so that a program needs no Netty of its own. Turn it
+     * on if the client's one thread is not enough, as in the load generator. The gain was not
+     * measured. No journal entry covers it, and no other document does.
      */
     public Builder eventLoops(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
       this.loops = loops;

@@ -45,6 +45,9 @@ final class RatisPeer implements Peer {
       Log.setWriteBufferSize(p, SizeInBytes.valueOf("260KB"));
       Log.setPreallocatedSize(p, SizeInBytes.valueOf(groups <= 200 ? "4MB" : "256KB"));
     }
+    // This sets the election timeout. It is unset so that Ratis runs with its own. The comparison
+    // sets 1,000 with 200 groups, so do that to repeat it. Its gain is not recorded. No journal
+    // entry covers it; see docs/peers.md.
     Integer election = Integer.getInteger("election.ms");
     if (election != null) {
       RaftServerConfigKeys.Rpc.setTimeoutMin(p, millis(election));

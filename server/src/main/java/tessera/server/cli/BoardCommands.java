@@ -30,11 +30,19 @@ public final class BoardCommands {
           String app,
       @Option(names = "--replicas", paramLabel = "N", description = "3 to 9; 3.")
           @Nullable Integer replicas,
+      // This puts related boards in one cell. Of 200 ports on 800 servers, 184 then lay in one
+      // cell. It is off because only the caller knows which boards belong together, and it makes
+      // the load less even: 90 to 131 replicas a server against 109 to 111. Set it for boards that
+      // share multi-board edits. The gain in latency was not measured. See journal/placement.md.
       @Option(
               names = "--affinity",
               paramLabel = "NAME",
               description = "Boards that share one are placed together.")
           @Nullable String affinity,
+      // This decides where the board lives. It is off because a pinned roster is left alone even if
+      // one of its servers dies, and can give its servers more neighbours than a cell would. Set it
+      // for tests, or for a board that must be on certain machines. The gain was not measured. No
+      // journal entry covers it; see docs/fleet.md.
       @Option(
               names = "--servers",
               paramLabel = "SERVER",

@@ -21,6 +21,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
+    // A configuration of your own can send the log elsewhere. There is none by default, because
+    // this one never blocks the protocol thread. Set it if you need another format or destination,
+    // and keep its appenders from blocking. The gain was not measured. No journal entry covers it,
+    // and no other document does.
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
@@ -44,6 +48,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(background);
+    // -Dtessera.log=debug adds the debug lines. It is off to keep the log short. Turn it on while
+    // you trace a fault. Neither its gain nor its cost was measured. No journal entry covers it,
+    // and no other document does.
     root.setLevel(Level.toLevel(System.getProperty("tessera.log"), Level.INFO));
     context.getLogger("io.netty").setLevel(Level.WARN);
     // With only a loopback interface, Netty warns that its channels' ids are random. None is used.

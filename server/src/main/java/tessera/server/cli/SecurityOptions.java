@@ -29,6 +29,10 @@ final class SecurityOptions {
   private static final String SECURE_ORIGIN =
       "(https://[\\w.-]+|http://(localhost|127(\\.\\d+){3}))(:\\d+)?";
 
+  // With --tls-key, this keeps tokens and edits from being read on the network. It is off because
+  // only the operator has a certificate. Turn it on to listen beyond loopback. That gain has no
+  // figure. An edit cost 250 µs of CPU against 234, in one run each at 4,500 edits/s, and the peak
+  // was not measured. See journal/security.md.
   @Option(
       names = "--tls-cert",
       paramLabel = "FILE",
@@ -38,9 +42,16 @@ final class SecurityOptions {
   @Option(names = "--tls-key", paramLabel = "FILE", description = "Its key, in PEM (PKCS #8).")
   @Nullable Path key;
 
+  // This spares a server the certificate, and the CPU of TLS: 234 µs an edit against 250, in one
+  // run each. It is off because anyone on the path could then read the clients' tokens. Turn it on
+  // behind a proxy that terminates TLS, or on a network that you trust. See journal/security.md and
+  // SECURITY.md.
   @Option(names = "--allow-plaintext", description = "Listens beyond loopback without TLS.")
   boolean allowPlaintext;
 
+  // This lets a page of another site call the server. It is off so that a foreign page cannot reach
+  // a server through a planner's browser. Turn it on for your own sites, and for a load balancer's
+  // name. The gain was not measured. See journal/bug-foreign-pages.md.
   @Option(
       names = "--allow-origin",
       split = ",",
@@ -48,6 +59,10 @@ final class SecurityOptions {
       description = "Other sites whose pages may call it, such as https://*.example.com.")
   List<String> origins = new ArrayList<>();
 
+  // With --token-issuer and --token-audience, this lets people use an identity provider's tokens,
+  // so that nobody has to issue them from the cluster's secret. It is off because whoever holds
+  // those keys can grant any right. Turn it on if you have a provider. The gain was not measured.
+  // See journal/security.md.
   @Option(
       names = "--jwks",
       paramLabel = "URL",
@@ -66,6 +81,9 @@ final class SecurityOptions {
       description = "Their claim with roles such as tessera:write:GLOB; roles.")
   String rolesClaim = "roles";
 
+  // This lets planners sign in on the page instead of pasting a token. It is off because it needs
+  // --jwks, and a client that is registered at the provider. Turn it on once you have both. The
+  // gain was not measured. See journal/names.md.
   @Option(
       names = "--sign-in-client",
       paramLabel = "ID",
@@ -78,6 +96,9 @@ final class SecurityOptions {
       description = "What the page asks for; openid profile offline_access.")
   String signInScope = "openid profile offline_access";
 
+  // This lets the page reach a token endpoint outside the issuer's origin. It is off so that the
+  // page may connect to as few origins as possible. Turn it on only if your provider has such an
+  // endpoint. The gain was not measured. No journal entry covers it; see SECURITY.md.
   @Option(
       names = "--sign-in-origin",
       split = ",",

@@ -37,6 +37,9 @@ final class LoadCommand implements Callable<Integer> {
       description = "Every server. Without NAME, the URL must be the one in /v1/cluster.")
   List<String> urls = List.of();
 
+  // This keeps the record of a large fleet small. It is off because the run then sees no other
+  // server, no affinity and no later change of placement. Turn it on above about 100 servers. The
+  // gain was not measured. See journal/independent-reviews.md and docs/torture.md.
   @Option(
       names = "--sample",
       description = "The URLs are only some of the servers. Pins every board to those.")

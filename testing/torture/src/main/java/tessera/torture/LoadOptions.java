@@ -28,6 +28,9 @@ final class LoadOptions {
       description = "Share of edits on several boards, 0 to 1 (${DEFAULT-VALUE}).")
   double moves = DEFAULT_MOVES;
 
+  // This tests deferred delivery: two servers had deferred 9,643 and 4,484 messages with it, and
+  // three had deferred none without. It is off because STALL_NOTICE needs watches that last through
+  // a partition. Turn it on in a second run, beside a default one. See journal/promise-checker.md.
   @Option(
       names = "--brief-watches",
       description = "Leave each replica unwatched most of the time, so that followers defer edits.")

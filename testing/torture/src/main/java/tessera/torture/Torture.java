@@ -38,17 +38,27 @@ public final class Torture implements Callable<Integer> {
       description = "Server processes at the start; one more joins (${DEFAULT-VALUE}).")
   int servers = 5;
 
+  // This guarantees some faults on a slow machine: on two contended cores, a run of 35 s got
+  // through 3 episodes instead of 7. It is off because the run then has no fixed length. Turn it on
+  // in short, automatic runs. See journal/promise-checker.md.
   @Option(
       names = "--episodes",
       description = "Go on until so many episodes of faults were played, however slow the machine.")
   int episodes;
 
+  // This reaches one episode without waiting for the others. It is off because the rest go
+  // untested. Turn it on to reproduce a failure. The time that it saves was not measured. No
+  // journal entry covers it; see docs/torture.md.
   @Option(
       names = "--only",
       paramLabel = "EPISODE",
       description = "Play only this episode, at least once. May be repeated.")
   List<String> only = new ArrayList<>();
 
+  // This adds the faults behind known bugs, and both client libraries. It is off because it takes
+  // about eight minutes, and needs root, Node and npm. Turn it on before a release, and after a
+  // change to recovery, memory or a client. No journal entry covers it; docs/torture.md describes
+  // it, and docs/promises.md has its results. The gain was not measured.
   @Option(
       names = "--harsh",
       description = "Begin with returning servers, full disks, small heaps and narrow links.")
@@ -60,6 +70,9 @@ public final class Torture implements Callable<Integer> {
   @Option(names = "--port", description = "The port that they listen on (any free one).")
   int port;
 
+  // This lets the torture run without root. It is off because MINORITY, CATCH_UP and CUT_OFF would
+  // go untested while the run passes. Turn it on only where nftables cannot be used. The gain was
+  // not measured. No journal entry covers it; see docs/torture.md.
   @Option(
       names = "--network-optional",
       description = "Without nftables or the right to use it, go on with the other faults.")

@@ -8,6 +8,9 @@ import tessera.torture.record.RecordFolder;
 
 /** Checks a record, and writes the report and the timeline into its folder. */
 final class Verdict {
+  // This keeps a starved machine from failing a run that gave no wrong answer. It is off because a
+  // real stall would then pass too. Turn it on if the machine is shared, or if the faults are not
+  // listed. The gain was not measured. See journal/promise-checker.md.
   @Option(
       names = "--report-timing",
       description =

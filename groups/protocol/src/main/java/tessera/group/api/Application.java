@@ -33,6 +33,11 @@ public interface Application {
    * may be delivered here some 50 ms late, which saves datagrams. The replica's own messages and
    * barriers are never delayed. The replica asks again after every delivery, and after {@link
    * Group#onObserved}.
+   *
+   * <p>That saving is off by default, because only the application knows whether anyone waits.
+   * Override this if most replicas have no reader. In a simulated fleet, sending lazily took the
+   * datagrams for each edit from 15.2 to 8.6 without watchers, and to 9.5 with them. That includes
+   * lazy acknowledgements, and this method was not measured alone. See journal/thrifty-ordering.md.
    */
   default boolean isObserved() {
     return true;
@@ -43,6 +48,11 @@ public interface Application {
    * and deliver them in a batch, which takes less CPU time. The replica asks again after every
    * delivery. An application that answers true calls {@link Group#deliverDeferred} before it shows
    * its state without a barrier.
+   *
+   * <p>It is off by default, because an application that forgets that call shows a stale state, and
+   * a wrong state is found up to 2 s later. Turn it on for many groups whose states do not stay in
+   * the CPU cache. At 75,000 edits/s on nine servers, a deferred message cost 4.7 µs and any other
+   * 9. See journal/deferred-delivery.md.
    */
   default boolean mayDefer() {
     return false;
@@ -51,6 +61,10 @@ public interface Application {
   /**
    * Returns about how much memory the state takes. The replica asks at every delivery, and takes a
    * checkpoint when the state has shrunk, so that a restart needs little more than this.
+   *
+   * <p>The default of 0 turns that off, because the library cannot size a state. Override it if a
+   * state can shrink by a large part of the heap. The gain was not measured, beyond a restart that
+   * no longer runs out of memory. See journal/bug-restart-with-shrunken-boards.md.
    */
   default long memoryBytes() {
     return 0;
@@ -60,6 +74,11 @@ public interface Application {
    * Returns the most memory that delivering this message can add, or 0 if it is sure to fit. The
    * replica delivers it only once the application {@link #hasMemoryFor} that much. It does not ask
    * about a message that it {@linkplain #mayDefer defers}.
+   *
+   * <p>The default of 0 turns that wait off, because the library cannot size a message's effect.
+   * Override this, {@link #memoryForSnapshot} and {@link #hasMemoryFor} if the states could outgrow
+   * one member's heap. That member then waits instead of running out of memory. The gain was not
+   * measured. See journal/bug-boards-outgrow-the-heap.md.
    */
   default long memoryForMessage(byte[] message) {
     return 0;
@@ -90,6 +109,11 @@ public interface Application {
    * Whether nothing worth keeping has been delivered since the latest view that {@linkplain
    * View#beginsEra began an era}. The group then gives way if the servers that it took for lost
    * have worked on.
+   *
+   * <p>That keeps the other side's messages after a loss that was accepted by mistake. It is off by
+   * default, because only the application knows what is worth keeping. Override it if operators may
+   * accept losses. The gain was not measured. See
+   * journal/bug-lost-server-rolls-the-cluster-back.md.
    */
   default boolean isUnchangedInEra() {
     return false;

@@ -35,12 +35,17 @@ public final class DevCommand implements Callable<Integer> {
   @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
   List<Path> appJars = new ArrayList<>();
 
+  // This keeps the boards still. It is off so that a newcomer sees others at work. Turn it on for
+  // tests and scripts. The gain was not measured. No journal entry covers it; see docs/board.md.
   @Option(
       names = "--no-colleagues",
       description = "No pretend planners at work while a page is open.")
   boolean noColleagues;
 
   /** The launcher reads this one. */
+  // This starts without npm. It is off because the page would be missing or stale. Turn it on if
+  // you need only the API. The time that it saves was not measured. No journal entry covers it, and
+  // no other document does.
   @Option(names = "--no-page-build", description = "Does not build the page, and so needs no npm.")
   boolean noPageBuild;
 

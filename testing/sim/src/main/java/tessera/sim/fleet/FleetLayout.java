@@ -41,6 +41,9 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
     return new FleetLayout(servers, count, small, fleet);
   }
 
+  // Small settings let a few edits reach checkpoints, reclaiming and the budgets. They are off
+  // because they are not the production ones. Turn them on in a scenario about those limits. The
+  // gain was not measured. No journal entry covers it, and no other document does.
   public FleetLayout withSmallSettings() {
     return new FleetLayout(servers, seeds, true, fleet);
   }

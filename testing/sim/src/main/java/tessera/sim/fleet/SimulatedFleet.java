@@ -92,6 +92,9 @@ public final class SimulatedFleet {
   private static World worldOf(long seed) {
     return new World(
         ScenarioSeed.replacing(seed),
+        // The trace shows how a scenario came to fail. It is off because it prints every event.
+        // Turn it on for one scenario. The gain was not measured. No journal entry covers it; see
+        // docs/testing.md.
         Boolean.getBoolean("tessera.trace") ? System.out::println : null);
   }
 

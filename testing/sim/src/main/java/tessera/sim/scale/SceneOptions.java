@@ -7,6 +7,9 @@ import tessera.control.FleetSettings;
 
 /** The options of {@code ./tessera simulate starved}, which fully determine a run. */
 final class SceneOptions {
+  // Each scene but calm adds one fault or start, to show its feedback loops. Calm is the default
+  // because it is the baseline. Choose another after a change that bears on it. Scenes have no
+  // measured gain; journal/cost-model.md compares them with real machines.
   @Option(
       names = "--scene",
       description = "calm, kill, pause, loss, links, heal, power, surge, join or boards.")
@@ -18,6 +21,10 @@ final class SceneOptions {
   @Option(names = "--load", description = "The share of Harborline's peak load per server.")
   double load = 1;
 
+  // This and --second-rate give a small fleet the heavy boards of a full one. They are off so that
+  // the load keeps its shape at any size. Turn them on to study a hot server. With two boards at
+  // 2,000 on one server, the busy boards' p99 was 160 ms until one was moved, and then 45. See
+  // journal/placement-by-load.md.
   @Option(
       names = "--busiest-rate",
       description = "Raises the busiest board to this many edits/s. In a full fleet it has 2000.")
@@ -26,20 +33,32 @@ final class SceneOptions {
   @Option(names = "--second-rate", description = "Likewise raises the second busiest board.")
   double secondRate;
 
+  // This lets busy boards share a server, which the usual order prevents by accident. It is off so
+  // that runs compare with the recorded ones. Turn it on to test placement by load. Three seeds in
+  // eight then put two heavy boards on one server of 30. See journal/placement-by-load.md.
   @Option(
       names = "--shuffled",
       description = "Creates the boards in random order, not busiest first.")
   boolean shuffled;
 
+  // This lets a backlog reach the servers, as in the runs on real machines. It is off because a
+  // planner's edits are ordered. Turn it on for any scene of overload or recovery. The gain was not
+  // measured. See journal/goodput.md.
   @Option(names = "--pipelined", description = "Planners do not wait for their earlier edits.")
   boolean pipelined;
 
+  // This makes a run lighter, by a time that was not measured. It is off because the real load has
+  // watchers. Turn it on for fleets that are otherwise too slow to simulate. See
+  // journal/cost-model.md.
   @Option(names = "--no-watchers", description = "Leaves out the workload's watches.")
   boolean noWatchers;
 
   @Option(names = "--boards-each", description = "Boards per server. Fewer omits the quietest.")
   int boardsEach = PeakWorkload.BOARDS_PER_SERVER;
 
+  // This shows costs that grow with the boards and not with the edits. It is off because
+  // Harborline's load has no further boards. Turn it on to study restarts and view changes. The
+  // gain was not measured. No journal entry covers it, and no other document does.
   @Option(names = "--idle-boards", description = "Further boards per server, which nobody edits.")
   int idleBoards;
 
@@ -62,6 +81,9 @@ final class SceneOptions {
   @Option(names = "--cost", description = "Multiplies the cost of all work.")
   double cost = 1;
 
+  // This lets a small fleet load its seeds as a large one would: at 4, 200 servers showed a
+  // founding that had not ended after 30 s. It is off, at 1, because that is not the real cost.
+  // Raise it to test a cold start. See journal/directory-load.md.
   @Option(
       names = "--seed-cost",
       description =
@@ -84,6 +106,10 @@ final class SceneOptions {
       description = "The time over which the machines start. A founding is requested 5 s later.")
   int startSeconds = 5;
 
+  // This models paths that are slow to open, on which every leaf suspects its keepers at once. It
+  // is off because most networks have no such delay. Turn it on to test a cold start: at 3,000,
+  // with --seed-cost 4, it showed half of 800 servers unready after 40 s, which is fixed. See
+  // journal/cold-start.md.
   @Option(
       names = "--first-packet-millis",
       description = "In join, the longest delay of the first datagrams between two machines.")
@@ -92,6 +118,9 @@ final class SceneOptions {
   @Option(names = "--seconds", description = "How long to run after the scene's last event.")
   int seconds = 10;
 
+  // This measures a calm fleet whose boards were made as real ones are. It is off because it
+  // lengthens a scene that is about their creation. Turn it on for figures of the whole load. The
+  // gain was not measured. No journal entry covers it; see docs/performance.md.
   @Option(
       names = "--calm-seconds",
       description =
@@ -101,6 +130,8 @@ final class SceneOptions {
   @Option(names = "--every", description = "The seconds that one line of output covers.")
   int every = 5;
 
+  // This shows which mechanism is behind a backlog. It is off to keep the lines short. Turn it on
+  // to trace one. The gain was not measured. See journal/late-boards.md.
   @Option(
       names = "--metrics",
       split = ",",

@@ -11,6 +11,10 @@ public final class ScenarioSeed {
   /**
    * Returns the scenario's own seed, unless the property is set. Then the usual seed, 7, becomes
    * the property's value. Seeds that differed still differ, since some scenarios use several.
+   *
+   * <p>Other seeds find scenarios that pass only by luck. The property is unset so that a build
+   * always runs the same ones. {@code testing/sim/scenarios} sets it; do so yourself to replay a
+   * failure. The gain is no figure: journal/scenarios-on-any-seed.md lists what it found.
    */
   public static long replacing(long own) {
     Long chosen = Long.getLong(PROPERTY);
