@@ -13,10 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -274,46 +274,53 @@ class BerthPlanTest {
     byte[] early = json("[" + many(5_000, i -> amend("" + i, "")) + "]");
     byte[] late = json("[" + many(5_000, i -> amend("" + (5_000 + i), "")) + "]");
     Runnable holdLate = () -> ((Hold) plan.hold(late)).release();
-    long aloneNanos = leastCpuNanos(5, holdLate);
 
+    assertTakesLessThan(
+        12,
+        () -> cpuNanos(holdLate),
+        () -> {
+          var other = (Hold) plan.hold(early);
+          long nanos = cpuNanos(holdLate);
+          other.release();
+          return nanos;
+        });
     var first = (Hold) plan.hold(early);
-
-    assertTakesLessThan(12 * aloneNanos, holdLate);
     var second = (Hold) plan.hold(late);
     first.apply(1);
     assertThat(edit(book("new", "B", 9_999, 10_001))).isEqualTo(Rejection.HELD);
     second.release();
   }
 
-  /** The least of several runs leaves out the compiler's warm-up. */
-  private static long leastCpuNanos(int runs, Runnable work) {
-    return cpuNanos(work).limit(runs).min().orElseThrow();
+  /**
+   * Measures the two in turn and equally often, so that neither the compiler's warm-up nor a busy
+   * machine favours one of them, and compares their least times.
+   */
+  private static void assertTakesLessThan(double times, LongSupplier baseline, LongSupplier work) {
+    long baselineNanos = Long.MAX_VALUE;
+    long workNanos = Long.MAX_VALUE;
+    for (int run = 0; run < 5; run++) {
+      baselineNanos = Math.min(baselineNanos, baseline.getAsLong());
+      workNanos = Math.min(workNanos, work.getAsLong());
+    }
+    assertThat((double) workNanos / baselineNanos).isLessThan(times);
   }
 
-  /** A busy machine can only add to a run's time, so one quick run shows what the work takes. */
-  private static void assertTakesLessThan(long nanos, Runnable work) {
-    assertThat(cpuNanos(work).limit(20).anyMatch(taken -> taken < nanos))
-        .as("some run takes under %d ns", nanos)
-        .isTrue();
-  }
-
-  private static LongStream cpuNanos(Runnable work) {
+  private static long cpuNanos(Runnable work) {
     var threads = ManagementFactory.getThreadMXBean();
-    return LongStream.generate(
-        () -> {
-          long before = threads.getCurrentThreadCpuTime();
-          work.run();
-          return threads.getCurrentThreadCpuTime() - before;
-        });
+    long before = threads.getCurrentThreadCpuTime();
+    work.run();
+    return threads.getCurrentThreadCpuTime() - before;
   }
 
   /** Each of these windows must be hashed, so the edit is measured against reading them once. */
   @Test
   void anEditOfMillionsOfWindowsTakesAboutAsLongAsLoadingThem() {
     byte[] init = planOf(3_000, many(1_000, i -> "'" + Integer.toString(i, 36) + "'"));
-    long loadNanos = leastCpuNanos(2, () -> plan = (BerthPlan) new BerthPlanApp().create(init));
 
-    assertTakesLessThan(5 * loadNanos / 2, () -> moveAll(3_000));
+    assertTakesLessThan(
+        2.5,
+        () -> cpuNanos(() -> plan = (BerthPlan) new BerthPlanApp().create(init)),
+        () -> Math.min(cpuNanos(() -> moveAll(3_000, -10)), cpuNanos(() -> moveAll(3_000, 10))));
   }
 
   @Test
@@ -343,8 +350,7 @@ class BerthPlanTest {
   }
 
   /** Holds and applies a part that reverses the order of the calls. */
-  private void moveAll(int calls) {
-    int step = seq % 2 == 0 ? -10 : 10;
+  private void moveAll(int calls, int step) {
     String window = "'start':%d,'end':%d";
     String ops = many(calls, i -> amend("" + i, window.formatted(step * i, step * i + 1)));
     ((Hold) plan.hold(json("[" + ops + "]"))).apply(++seq);

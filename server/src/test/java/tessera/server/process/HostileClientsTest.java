@@ -9,6 +9,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -109,14 +110,28 @@ final class HostileClientsTest {
                 .getMaxFileDescriptorCount()
             > 17_000,
         "the limit on open files is too low");
-    String watch = "{'type':'watch','ref':1,'board':'small'}";
-    for (int i = 0; i < 15_000; i++) {
-      attacker().greet(http.token()).text(watch);
+    while (attackers.size() < 15_000) {
+      addWatchers(100);
     }
     edit("small", "{'op':'add','path':'/news','value':'extra'}");
     for (RawSocket watcher : attackers) {
-      // A server that is not run for five seconds must refuse a watch. No other refusal will do.
-      while (!watcher.expectAny("extra", "too far behind to answer in time").equals("extra")) {
+      watcher.expect("extra");
+    }
+  }
+
+  /** A starved server must refuse a watch that has waited for five seconds. */
+  private void addWatchers(int count) throws IOException {
+    String watch = "{'type':'watch','ref':1,'board':'small'}";
+    long startNanos = System.nanoTime();
+    var watchers = new ArrayList<RawSocket>();
+    for (int i = 0; i < count; i++) {
+      watchers.add(attacker().greet(http.token()).text(watch));
+    }
+    for (RawSocket watcher : watchers) {
+      while (!watcher.expectAny("snapshot", "too far behind to answer").equals("snapshot")) {
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .as("the longest that a refused watch can have waited")
+            .isBetween(Duration.ofSeconds(5), Await.PATIENCE);
         watcher.text(watch);
       }
     }
