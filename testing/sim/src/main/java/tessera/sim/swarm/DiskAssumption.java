@@ -128,6 +128,8 @@ final class DiskAssumption implements Observer {
 
   private final Map<ServerId, Integer> spoiledInIncarnation = new HashMap<>();
 
+  private final Map<ServerId, Integer> timesAged = new HashMap<>();
+
   /** Servers that an operator has vouched for. */
   private final Set<ServerId> neverOld = new HashSet<>();
 
@@ -251,7 +253,15 @@ final class DiskAssumption implements Observer {
 
   /** If the disk may silently lose synced data now, counts it as old and returns true. */
   boolean allowsAgeing(ServerId server) {
-    return !neverOld.contains(server) && allows(server, true);
+    boolean isAllowed = !neverOld.contains(server) && allows(server, true);
+    if (isAllowed) {
+      timesAged.merge(server, 1, Integer::sum);
+    }
+    return isAllowed;
+  }
+
+  int timesAged(ServerId server) {
+    return timesAged.getOrDefault(server, 0);
   }
 
   /**

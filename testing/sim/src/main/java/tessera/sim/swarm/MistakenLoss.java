@@ -4,11 +4,13 @@ import static tessera.sim.check.Violation.require;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.directory.FleetPosition;
 import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
@@ -48,17 +50,22 @@ final class MistakenLoss {
     context.later(
         waitNanos,
         () -> {
-          if (knowsARelay(context.fleet.server(via), unreached)) {
+          if (!board.equals(context.fleet.directory())
+              || knowsARelay(context.fleet.server(via), unreached)) {
             ask(context, board, named, via);
           }
         });
   }
 
-  /** A server that was cut off before the others had registered cannot know that they exist. */
+  /**
+   * A server that was cut off before the others had registered cannot know that they exist, and may
+   * rebuild the directory. It must still not give up any other board.
+   */
   private static boolean knowsARelay(SimulatedServer via, List<ServerId> unreached) {
     return via.isUp()
-        && via.directory().positions().stream()
-            .anyMatch(other -> !other.id().equals(via.id()) && !unreached.contains(other.id()));
+        && Stream.concat(
+                via.directory().positions().stream().map(FleetPosition::id), via.peers().stream())
+            .anyMatch(other -> !other.equals(via.id()) && !unreached.contains(other));
   }
 
   private static void ask(

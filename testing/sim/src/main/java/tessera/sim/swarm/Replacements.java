@@ -4,7 +4,9 @@ import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.base.ServerId;
@@ -27,6 +29,9 @@ final class Replacements {
 
   /** Frozen machines, whose servers do not count as bad once their successors have caught up. */
   private final List<SimulatedServer> asleep = new ArrayList<>();
+
+  /** How often each frozen machine's server had been given an old disk when it was replaced. */
+  private final Map<SimulatedServer, Integer> timesAged = new HashMap<>();
 
   private final List<SimulatedServer> awake = new ArrayList<>();
 
@@ -82,6 +87,7 @@ final class Replacements {
     } else {
       former.pause();
       asleep.add(former);
+      timesAged.put(former, context.disks.timesAged(former.id()));
     }
     context.later(context.random.scaled(1 * MILLIS, 300 * MILLIS), victim::start);
   }
@@ -91,15 +97,27 @@ final class Replacements {
       return;
     }
     SimulatedServer former = context.random.pick(asleep);
-    if (isEverythingSound() && !context.random.oneIn(4)) {
+    if (isEverythingSound()
+        && asleep.stream().noneMatch(this::mayHaveBeenCopied)
+        && !context.random.oneIn(4)) {
       ambush(victim.id());
     } else if (context.random.oneIn(3)
         && !context.disks.isHeld(former.id())
-        && context.disks.allowsDamaging(former.id())) {
+        && (mayHaveBeenCopied(former)
+            ? context.disks.allowsAgeing(former.id())
+            : context.disks.allowsDamaging(former.id()))) {
       asleep.remove(former);
       count(former);
       letLoose(former);
     }
+  }
+
+  /**
+   * An old disk that its successor was given may be an image of this machine's. The machine then
+   * counts as the one old disk when it wakes, and may not wake together with others.
+   */
+  private boolean mayHaveBeenCopied(SimulatedServer former) {
+    return context.disks.timesAged(former.id()) > timesAged.getOrDefault(former, 0);
   }
 
   /** Puts the machine on one side of a partition and its successor on the other, or heals it. */

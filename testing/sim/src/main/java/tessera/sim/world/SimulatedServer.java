@@ -409,6 +409,11 @@ public final class SimulatedServer {
     }
   }
 
+  /** Returns the servers with which it has a session. */
+  public List<ServerId> peers() {
+    return node().stack().links().peers();
+  }
+
   /** Returns this server's copy of the directory. */
   public Directory directory() {
     return node().directory();
