@@ -35,5 +35,5 @@ An edit of a few calls now passes over their pieces' whole timelines. One edit i
 
 ## The attempt to break it
 
-The timed test had a margin of only two on a busy machine. It keeps its limit, but now takes the best of up to twenty runs, all of which fail on the former code. The test of colliding names now counts collisions.
+The timed test had a margin of only two on a busy machine. It keeps its limit, but now measures the edit and the loading in turn, five times each. The test of colliding names now counts collisions.
 By reading, a replica whose replay was cut short is `CATCHING_UP` until it has delivered its new view, so its server is not ready before that.

@@ -33,7 +33,7 @@ On real servers, 5,000 edits, watches or reads in one write were all served, and
 A connection that was never empty, and a longer pause, [caused false refusals](bug-busy-socket-is-refused.md). `hello` and `ping` have no deadline. TLS was not tried, but its bytes are counted before they are decrypted.
 
 `HostileClientsTest.fifteenThousandIdleWatchersAreAllKept` had timed out once on a very busy machine, and left no log. It waited for ever on a watch that was refused, and a pause of 5.5 s was the only fault tried that refused one.
-It now sends a watch again after that one kind of refusal, and says what it heard if it times out.
+It now sends a watch again after that one kind of refusal, if 5 s have really passed, and says what it heard if it times out.
 
 A JVM's first request is now charged the loading of classes: 0.1 s, or 0.7 s on a quarter of a busy core. With six JVMs on one such core, the first test of `StuckServiceTest`, whose timeout is 1 s, failed in each, and the 102 later ones passed.
 That class now sends one request before each test.

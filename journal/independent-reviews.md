@@ -171,4 +171,25 @@ The tests were judged by reading, and the planted bugs were hunted again.
 
 `HostileClientsTest` (`7611452b`) was judged by reading too. It now sends a watch again if the server refused it for having waited past its timeout, which a starved server must do.
 The server must still hold all 15,000 watches at once, and no other refusal passes. **It is looser in one way:** it would not notice that refusal if it were false, and a watch that was sent again may get the edit in its snapshot.
-The test cannot know whether the server was starved. `ArrivalClockTest` checks the estimate of the wait.
+Both gaps have since been closed, as the next section says.
+
+## The last changes to tests and to the simulator
+
+A second reader judged these. The corrections in bold are that reader's own, and nobody else has checked them.
+
+| change | verdict |
+| --- | --- |
+| `d0828489`, replaced machines | By reading, the checker was wrong in both cases: it did not know a former machine's clock, and took that machine's status for its successor's. Former machines have no clients, so no answer escapes the check. |
+| `a816ee3f`, the counting of disks | The simulator injects fewer faults after a first process has woken, and its checks of order and durability are unchanged. The wait that it now avoids is the system's, and is a known issue. Its sentence in ARCHITECTURE.md counted every waking first process as a lost disk, which would have put two of them outside every promise about content. **It now concerns only progress,** and the one unsafe case that it covered is [an open bug](bug-replaced-servers-and-an-old-disk.md). |
+| Old disks in `Replacements` | The simulator could exceed the assumption. An image from before a replacement makes the successor a copy, and the frozen machine could still wake together with others. A scenario of that kind forks a board, and 1 of 600 seeds woke several machines after such an old disk. **Such a machine now wakes alone, as the one old disk.** |
+| `5705a81c`, `RecoveryCheck` | It asked a server that was down, which throws. It now waits for that server within the same minute, and so is as strict. |
+| `f45257c5`, `MistakenLoss` | The check was wrong on seed 25105308, where a server that knew of no other was told to rebuild the directory. But the change also spared every other board, and relays that only the links know. **It now spares only the directory, and only if neither the mirror nor a session shows a relay.** |
+| `f9192bb1`, `NamesakeTest` | Only the setup changed. Without the fix that it guards, the test still fails. |
+| `ebe8ed9c`, `StuckServiceTest` | By reading, no limit or assertion changed, and the tests are not about a JVM's first request. |
+| `fee0af45`, `BerthPlanTest` | It was looser: the work had twenty tries and its baseline two or five, and the former code's best run missed the limit by only a quarter. **The two are now measured in turn, five times each, under the first limits.** The count of collisions is as strict as the timing that it replaced, since the former hash gives one value. |
+| `9515be42`, `SurvivorsTailTest` | The old setup relied on the bug, and is kept as a test that nothing is held. The new one asserts the same, and fails if a part is held again with its old version. |
+| `8655c75e`, `PartlyLostMoveTest` | It is stricter by one field. |
+| `Machines` (`b9dec0f6`, `be7a1caf`, `7aaecf12` and `d70ee649`) | By reading, it gains namesakes, frozen machines, host names and a wall clock that runs, and no limit changed. Of the three setups that `b9dec0f6` changed, one is back, and two now reach the same state by a restart, because a server no longer joins in the former way. |
+| `2c68ac1f`, `ForgedLogTarget` | By reading, the seeds lose only files of zeros, and the check is unchanged. |
+| `cb03dcc0`, the sign-in page | By reading, a list of one text demands exactly one heading with that text, as before. |
+| `7611452b`, `HostileClientsTest` | It was looser. **A refusal now passes only if 5 s have really gone by, and every watch has its snapshot before the edit.** A planted false refusal of one watch fails it. |

@@ -11,11 +11,15 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.sim.fleet.SimulationFailure;
+import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /** A server is started again on another machine, while its first process is only frozen. */
@@ -73,6 +77,75 @@ class ReplacedServerTest extends GroupScenario {
     wakeBeside(List.of(D), firstE, firstF);
 
     assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
+  void norDoTheyIfASuccessorHasGoneBackToADiskFromBeforeItsReplacement() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(E).disk().image();
+    SimulatedServer firstE = replace(E, false);
+    fleet.server(E).restoreDisk(before);
+    restart(E);
+    SimulatedServer firstF = replace(F, false);
+    restart(D);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
+  void oneFirstProcessMakesNoMajorityWithAnOldDisk() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedServer first = replace(F, false);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), first);
+
+    assertOnlyOneSideWorks(E, D, first);
+  }
+
+  /** Only D and the successor of E had logged that F was replaced. */
+  @Test
+  @ExpectedToFail(
+      value = "two first processes and an old disk pass for the whole roster",
+      withExceptions = SimulationFailure.class)
+  void twoFirstProcessesMakeNoQuorumWithAnOldDisk() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedServer firstE = replace(E, false);
+    SimulatedServer firstF = replace(F, false);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
+  void twoFirstProcessesThatHeedNoticesMakeNoQuorumWithAnOldDisk() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    var firsts = new ArrayList<SimulatedServer>();
+    for (ServerId server : List.of(E, F)) {
+      SimulatedServer first = fleet.server(server).replace(false);
+      first.pause();
+      network.confine(first, List.of());
+      restart(server);
+      firsts.add(first);
+    }
+    restartAloneFrom(D, before);
+
+    firsts.forEach(first -> network.confine(first, List.of(D)));
+    network.join(firsts);
+    firsts.forEach(SimulatedServer::resume);
+
+    assertOnlyOneSideWorks(E, D, firsts.toArray(SimulatedServer[]::new));
   }
 
   @Test
@@ -267,6 +340,12 @@ class ReplacedServerTest extends GroupScenario {
     fleet.runUntil(() -> fleet.server(server).service().isReady());
     confirmVia(server);
     fleet.runFor(ofSeconds(2));
+  }
+
+  private void restartAloneFrom(ServerId server, SimulatedDisk.Image image) {
+    network.partition(List.of(server));
+    fleet.server(server).restoreDisk(image);
+    fleet.restart(server);
   }
 
   private void wakeBeside(List<ServerId> side, SimulatedServer... machines) {
