@@ -17,7 +17,7 @@ The founding asked only the servers of the first roster whether they held a mess
 
 ## Test
 
-`GroupCreationTest`.
+`GrownGroupTest`.
 
 ## Cost
 

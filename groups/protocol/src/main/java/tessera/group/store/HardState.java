@@ -92,8 +92,11 @@ public final class HardState {
    * reconfiguration needs all of its survivors, so each of them learns the forced roster itself. A
    * replica that learns of another chain in any other way was not a survivor. Nor was one that sees
    * the group get past the forced roster without its report: it is a survivor's old disk.
+   *
+   * @param contradictsLog whether the caller has other proof that the group went on without this
+   *     log
    */
-  public boolean learn(Roster installed, ServerId self) {
+  public boolean learn(Roster installed, ServerId self, boolean contradictsLog) {
     if (installed.epoch() <= roster.epoch()) {
       return false;
     }
@@ -101,6 +104,7 @@ public final class HardState {
         owesReport || (!installed.isOfSameChain(roster) && ledger.lastIndex() > 0);
     owesReport = isOfFormerChain && installed.isDecreed() && installed.contains(self);
     isDeclaredLost |= isOfFormerChain && !owesReport;
+    isDeclaredLost |= contradictsLog;
     roster = installed;
     save();
     return true;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
@@ -26,7 +27,7 @@ import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
 
 /** A program that uses the group library creates its group, on server a alone, at every start. */
-final class GroupCreationTest {
+final class GrownGroupTest {
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
   private static final List<ServerId> ALL = Stream.of("a", "b", "c").map(ServerId::new).toList();
 
@@ -36,19 +37,7 @@ final class GroupCreationTest {
 
   @Test
   void aWipedFounderThatIsCutOffDoesNotFoundItsGrownGroupAgain() {
-    var founder = start("a");
-    List<Program> all = List.of(founder, start("b"), start("c"));
-    runSeconds(5);
-    for (int size = 1; size < all.size(); size++) {
-      for (Program member : all.subList(0, size)) {
-        Roster roster = member.group().roster();
-        member.group().intend(roster, roster.with(ALL.get(size)));
-      }
-      runSeconds(10);
-    }
-    assertThat(founder.group().roster().size()).isEqualTo(3);
-    founder.group().multicast("old".getBytes(UTF_8));
-    runSeconds(2);
+    foundAndGrow();
 
     cutOff = "a";
     var wiped = start("a");
@@ -85,9 +74,71 @@ final class GroupCreationTest {
     assertThat(founder.views).isZero();
   }
 
-  /** Starts a program on an empty disk, in place of any of the same name. */
+  @Test
+  void anOldDiskFromWhenItsServerWasAloneIsSetAsideOnceItMeetsTheGroup() {
+    Program founder = startCutOffOn(foundAndGrow());
+    founder.group().multicast("stray".getBytes(UTF_8));
+    runSeconds(2);
+
+    cutOff = "";
+    runSeconds(30);
+
+    assertThat(founder.text).isEqualTo("old");
+    assertThat(founder.group().status()).isEqualTo(Group.Status.MEMBER);
+    assertThat(founder.node.groups().lostCopies()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sole member cannot tell an old copy of its disk from a restart",
+      withExceptions = AssertionError.class)
+  void anOldDiskFromWhenItsServerWasAloneDeliversNothingNew() {
+    Program founder = startCutOffOn(foundAndGrow());
+    founder.group().multicast("stray".getBytes(UTF_8));
+    runSeconds(2);
+
+    assertThat(founder.text).doesNotContain("stray");
+  }
+
+  /** Grows the group to three, and returns a copy of the founder's disk from before that. */
+  private SimulatedDisk.Image foundAndGrow() {
+    var founder = start("a");
+    List<Program> all = List.of(founder, start("b"), start("c"));
+    runSeconds(5);
+    SimulatedDisk.Image alone = founder.disk.image();
+    for (int size = 1; size < all.size(); size++) {
+      for (Program member : all.subList(0, size)) {
+        Roster roster = member.group().roster();
+        member.group().intend(roster, roster.with(ALL.get(size)));
+      }
+      runSeconds(10);
+    }
+    assertThat(founder.group().roster().size()).isEqualTo(3);
+    founder.group().multicast("old".getBytes(UTF_8));
+    runSeconds(2);
+    return alone;
+  }
+
+  private Program startCutOffOn(SimulatedDisk.Image image) {
+    cutOff = "a";
+    SimulatedDisk disk = newDisk();
+    disk.restore(image);
+    Program program = start("a", disk);
+    runSeconds(5);
+    return program;
+  }
+
+  private SimulatedDisk newDisk() {
+    return new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+  }
+
   private Program start(String name) {
-    var program = new Program(name);
+    return start(name, newDisk());
+  }
+
+  /** Starts a program in place of any of the same name. */
+  private Program start(String name, SimulatedDisk disk) {
+    var program = new Program(name, disk);
     running.put(name, program);
     world.after(0, program::turn);
     return program;
@@ -106,18 +157,19 @@ final class GroupCreationTest {
 
   private final class Program implements Application {
     private final String name;
+    private final SimulatedDisk disk;
     private final GroupNode node;
     private final long startNanos = world.nanos();
     private @Nullable Group group;
     private String text = "";
     private int views;
 
-    Program(String name) {
+    Program(String name, SimulatedDisk disk) {
       var id = new ServerId(name);
       var config =
           new GroupNodeConfig(
               id, address(id), new byte[32], LogSettings.small(), GroupSettings.DEFAULT);
-      var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+      this.disk = disk;
       this.name = name;
       this.node = new GroupNode(config, this::send, disk, world.newRandom(), 0, Program::fail);
       node.links().useAddressBook(peer -> peer.equals(id) ? null : address(peer));
@@ -131,6 +183,7 @@ final class GroupCreationTest {
 
     private Application open(Group opened) {
       group = opened;
+      text = "";
       return this;
     }
 
