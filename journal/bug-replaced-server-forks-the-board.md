@@ -50,7 +50,7 @@ There is no further round trip. A server with an empty disk that joins a stalled
 - A first process that is not stopped at once may be proposed again, as when the directory does not list its successor yet. The successor then counts as lost until it is flushed together with the member that logged that proposal.
   If another disk is lost in that time, the board waits for the operator, since nobody can tell what the first process logged.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one. Starting the successor from an old image of the first disk makes such a copy.
-- Two first processes [and an old disk](bug-replaced-servers-and-an-old-disk.md) can pass for the whole roster. Step 5 does not hold for that rule.
+- Two first processes [and an old disk](bug-replaced-servers-and-an-old-disk.md) passed for the whole roster. That is fixed, at the cost of one more wait.
 - If a server's disk is wiped twice within one view change, a proposal from members that missed that change [may still discount](bug-stale-proposal-discounts-a-log.md) the newer log. That log then counts as lost until its next flush, which is safe.
 - After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).
 

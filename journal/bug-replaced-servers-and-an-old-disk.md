@@ -1,6 +1,4 @@
-# Two replaced servers and an old disk pass for the whole roster
-
-This bug is open.
+# Two replaced servers and an old disk passed for the whole roster
 
 ## How it showed
 
@@ -14,21 +12,22 @@ Found by a second reader of the changed tests, in the simulator.
 Only D and the successor of E had logged [the admission](bug-replaced-server-forks-the-board.md) of F's successor. D has forgotten it, and E's first process never knew it, so F's first process counts as proven.
 E's first process rightly counts as not intact, but it completes the whole roster, for which two intact members are enough. That rule bears one lost disk or one old disk of three, and here it meets both.
 
+On real servers it also needs a directory that is down or out of reach during both replacements, since a first process otherwise stops at its first greeting.
+
 ## Fix
 
-There is none yet. One was tried: a process that calls itself proven, but whose log was replaced, no longer counted as present. That stalled one of 1,500 random seeds with replaced servers for good (11810), which passes without it.
-A rightful successor looks just the same once its predecessor has been proposed again, and its board would wait for the operator whenever another member then restarted. That is far more likely than this fork, so the change was not kept.
+A process that calls itself proven, but whose log was replaced, no longer completes the whole roster (`GroupPeers.ruleMetBy`). The other quorum rules never counted it.
 
 ## Test
 
-`ReplacedServerTest.twoFirstProcessesMakeNoQuorumWithAnOldDisk` is expected to fail. Three scenarios beside it show that the board is safe with only one first process, with first processes that heed notices,
+`ReplacedServerTest.twoFirstProcessesMakeNoQuorumWithAnOldDisk`. Three scenarios beside it show that the board is safe with only one first process, with first processes that heed notices,
 and with an old disk on a successor that had caught up.
 
 ## Cost
 
-None.
+A rightful successor looks just the same once its predecessor has been proposed again. If another member restarts before the successor's next flush, the board now waits, and `status` names the successor.
+Restarting that, or `vouch` for the other member, ends the wait. The three members cannot tell this case from the fork, so one of the two had to be accepted, and a wait is the lesser harm.
+`ReplacedServerTest.aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard` is expected to fail.
 
-## What is left
-
-Real servers heed notices. E's first process stops as soon as it greets F's, if the directory had listed E's successor before F was frozen. The fork therefore also needs a directory that was down or out of reach at that time.
-To rule it out, make sure that a replaced machine is off before any server is started from an old disk.
+One of 1,500 random seeds with replaced servers met that wait (11810); most of their first processes ignore the notices that stop real ones.
+The simulated operator now restarts a discounted successor for which a board still waits 20 s after the faults have ended. The limit of a minute for the recovery is unchanged.

@@ -18,7 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
-import tessera.sim.fleet.SimulationFailure;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
@@ -110,9 +109,6 @@ class ReplacedServerTest extends GroupScenario {
 
   /** Only D and the successor of E had logged that F was replaced. */
   @Test
-  @ExpectedToFail(
-      value = "two first processes and an old disk pass for the whole roster",
-      withExceptions = SimulationFailure.class)
   void twoFirstProcessesMakeNoQuorumWithAnOldDisk() {
     begin(THREE);
     confirmVia(D);
@@ -307,6 +303,41 @@ class ReplacedServerTest extends GroupScenario {
     fleet.wipe(F, G);
 
     recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a discounted successor looks like a replaced process",
+      withExceptions = AssertionError.class)
+  void aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard() {
+    discountSuccessorOfFAndRestartD();
+
+    assertThat(answerTo(attemptVia(E))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aBoardThatWaitsForADiscountedSuccessorGoesOnOnceThatRestarts() {
+    discountSuccessorOfFAndRestartD();
+    assertThat(board.on(E).replica().group().waitingFor()).containsExactly(F);
+
+    restart(F);
+
+    recover();
+  }
+
+  private void discountSuccessorOfFAndRestartD() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer first = replace(F, false);
+    restart(D);
+    restart(E);
+
+    wakeBeside(List.of(D, E), first);
+    fleet.runFor(AGES);
+    first.crash();
+    fleet.restart(D);
+    network.heal();
+    fleet.runFor(AGES.multipliedBy(5));
   }
 
   private SimulatedServer beginWithGInPlaceOfFrozenD() {

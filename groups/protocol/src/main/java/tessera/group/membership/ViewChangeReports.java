@@ -138,12 +138,7 @@ final class ViewChangeReports {
   }
 
   private Optional<QuorumRule> ruleMetBy(Collection<GroupPeer> servers) {
-    var voters =
-        servers.stream()
-            .filter(GroupPeer::isOnRoster)
-            .map(peer -> peers.judge(peer, reportOf(peer).voter()))
-            .toList();
-    return QuorumRule.metBy(voters, peers.roster(), founding);
+    return peers.ruleMetBy(servers, peer -> reportOf(peer).voter(), founding);
   }
 
   private ViewChangeMessage.Report reportOf(GroupPeer peer) {
