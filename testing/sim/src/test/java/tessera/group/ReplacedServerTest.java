@@ -305,6 +305,29 @@ class ReplacedServerTest extends GroupScenario {
     recover();
   }
 
+  /** E and the successor of F hold every confirmed edit, but cannot know that. */
+  @Test
+  @ExpectedToFail(
+      value = "the first process may have confirmed edits together with the disk that is lost",
+      withExceptions = AssertionError.class)
+  void aFirstProcessThatWakesAsAnotherDiskIsLostDoesNotStopTheBoard() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer first = replace(F, false);
+    restart(D);
+    restart(E);
+
+    wakeBeside(List.of(D, E), first);
+    fleet.runFor(AGES);
+    first.crash();
+    fleet.wipe(D);
+    network.heal();
+    fleet.restart(D);
+    fleet.runFor(AGES.multipliedBy(5));
+
+    assertThat(answerTo(attemptVia(E))).isInstanceOf(Answer.Confirmed.class);
+  }
+
   @Test
   @ExpectedToFail(
       value = "a discounted successor looks like a replaced process",
