@@ -33,7 +33,7 @@ So a mistaken `accept-loss` loses no edit if only one side was used.
 
 Some 20 bytes in the roster of a board on which an operator has intervened (disk format 8, wire 5), and one more view change after a `vouch`.
 A new message between replicas (wire 6). When two working sides meet, the board refuses clients for a round trip, or for up to 20 s if a server of the forced side is down.
-Each board is judged by itself, so boards may end up on different sides, and a multi-board edit between them half applied.
+Boards may end up on different sides, and a multi-board edit between them [half applied](bug-boards-of-a-move-choose-different-sides.md#what-is-left).
 One disk of a later choice stops a working board until an operator acts. A copy that was declared lost takes its room until its server is wiped.
 
 ## What is left

@@ -28,12 +28,20 @@ After a loss of the directory, a server that is gone for good must be removed be
 ## What is left
 
 If all servers of a forgotten board are forgotten too, and the operator does not name them or removes them, its name can be taken. The board then returns as `recovered-N.NAME`.
-`DirectoryLossTest.aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied` shows that, and is expected to fail. The names are also lost if the server that took the command stops in the moment before the directory has them.
+`DirectoryLossTest.aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied` shows that, and is expected to fail. Names that the operator does give [are kept on disk](bug-named-servers-are-forgotten.md).
 
 The survivor's disk, and all that it hears, are the same whether or not those servers ever joined. P30 forbids a 404 in the first run, and P29 and P112 demand that boards can be made in the second. There are two ways out, and both break more than they mend:
 
 - The recovery could last until the operator says that no other server exists. That was tried: the test above passed, and 20 of the other 23 cases of `DirectoryLossTest` failed, as would every script that makes a board after `accept-loss`.
 - No board could be placed on a new server until every member of the directory knew of it. One member that is down would then stop a fleet from growing, although the directory has its majority. A member that was replaced meanwhile could still be the survivor.
+
+Three narrower ways fail by the same argument, and were not built:
+
+- To wait only if the survivor may have missed edits. It always may have, because the other members are a majority without it.
+- To wait until the directory's lost members are back or removed. They come back empty, so the survivor knows no more than before, and the 404 is only put off.
+- To give each board one replica on a server that every member knows. In the test those servers are the directory's own three, so that would forbid the board, and its replica could be lost with them.
+
+Any fix must put the knowledge of a new server on every disk that may survive alone before a board is made there, or must never again say that a board does not exist. The first breaks P9 for the directory, and the second the contract.
 
 ## The attempt to break it
 

@@ -20,4 +20,4 @@ Until its mirror shows the board's loss, the sequencer sends its roster to the s
 
 ## Cost
 
-Those notices, until the directory has recorded the loss. If each side had been recorded by its own side of the directory, and none of those works, the board's sides still meet only when one does.
+Those notices, until the directory has recorded the loss. Sides that had each been recorded by their own side of the directory [needed a further fix](bug-sides-without-a-directory-never-meet.md).

@@ -22,6 +22,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.directory.LostEntries;
 import tessera.discovery.DirectoryClient;
+import tessera.discovery.NamedStrangers;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -63,8 +64,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /** The servers without a record that the directory has yet to be told to wait for. */
   private final Set<ServerId> strangers = new TreeSet<>();
 
-  /** The servers that an operator has named for a loss whose era has not begun here. */
-  private List<ServerId> named = List.of();
+  private final NamedStrangers named;
 
   /** Whether some replica may yet turn out to hold an edit, once its group has formed a view. */
   private boolean hasUndecidedReplica;
@@ -79,7 +79,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       DirectoryClient directory,
       BoardTable boards,
       FleetSurvey fleetSurvey,
+      NamedStrangers named,
       Clock clock) {
+    this.named = named;
     this.mirror = mirror;
     this.directory = directory;
     this.boards = boards;
@@ -90,16 +92,18 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     fleetSurvey.answerForRecovery(this::hasOfferedAll);
   }
 
-  /** Has the next recovery wait for these servers, of which this one has no record. */
-  void expect(List<ServerId> servers) {
-    named = servers;
+  /**
+   * Has the next recovery wait for these servers, of which this one has no record, and then goes
+   * on.
+   */
+  void expect(List<ServerId> servers, Runnable then) {
+    named.add(servers, mirror.directory().eraNumber(), then);
   }
 
   @Override
   public void onEraBegun(Directory former) {
-    strangers.addAll(named);
+    strangers.addAll(named.awaitedIn(mirror.directory().eraNumber()));
     strangers.addAll(awaitedStrangersIn(former));
-    named = List.of();
     lost.addAll(former);
     recovered.clear();
     boards.all().forEach(this::onReplicaChanged);
@@ -134,9 +138,13 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       call(offer, () -> lost.remove(offer));
     } else if (!strangers.isEmpty()) {
       List<ServerId> told = List.copyOf(strangers);
+      int era = copy.eraNumber();
       call(
-          new DirectoryChange.AwaitStrangers(copy.eraNumber(), told),
-          () -> told.forEach(strangers::remove));
+          new DirectoryChange.AwaitStrangers(era, told),
+          () -> {
+            told.forEach(strangers::remove);
+            named.onRecorded(told, era);
+          });
     } else if (copy.whyIncomplete().isPresent()) {
       Board own = boards.get(DirectoryApp.GROUP);
       timer.setWithin(own != null ? ROLL_CALL_PAUSE_NANOS : MAX_PAUSE_NANOS);

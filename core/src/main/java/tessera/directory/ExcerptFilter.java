@@ -87,6 +87,7 @@ public final class ExcerptFilter {
       if (board != null) {
         boards.add(board);
         board.involved().forEach(this::includeServer);
+        board.roster().lost().forEach(this::includeServer); // They may have another side of it.
       } else if (whole.isOrphan(group)) {
         boolean mayReturn = whole.isWrittenOff(group);
         orphans.add(new DirectoryExcerpt.Orphan(group, whole.wasDeleted(group), mayReturn));

@@ -91,6 +91,8 @@ class CodecsTest {
             new Command.Recall(new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 0, 4)),
             new Command.ListSites(),
             new Command.Bypass(),
+            new Command.CompareSides("north"),
+            new Command.ShowSides(List.of(7)),
             new Command.ListServers(),
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
@@ -136,6 +138,11 @@ class CodecsTest {
             new Answer.Voted(5),
             new Report.Accepted("done"),
             new Report.Sites(SITES),
+            new Report.Sides(
+                List.of(
+                    new Report.Side(
+                        7, 1_799, true, SOME, true, 4L, List.of(new SharedEdit("south", 5, 6))))),
+            new Report.SideChoice(true, false),
             new Report.Roll(SITES, SITES),
             new Report.Location("berth-plan", 4, 2, SOME, true, SITES),
             new Report.Rosters(Map.of("north", SOME), null),

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Event;
+import tessera.api.SharedEdit;
 import tessera.app.Hold;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -74,6 +75,20 @@ public final class PreparedEdit {
 
   public boolean isCommitted() {
     return timestamp != 0;
+  }
+
+  long timestamp() {
+    return timestamp;
+  }
+
+  List<SharedEdit> asPendingShare() {
+    return part.with().stream()
+        .map(
+            other ->
+                isCommitted()
+                    ? new SharedEdit(other, timestamp, Long.MAX_VALUE)
+                    : new SharedEdit(other, Long.MAX_VALUE, 0))
+        .toList();
   }
 
   /** The {@code seq} at which it was applied, or 0. */

@@ -1,8 +1,10 @@
 package tessera.board.machine;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
+import tessera.api.SharedEdit;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -43,6 +46,7 @@ public final class TimestampQueue {
   private final TreeMap<Long, PreparedEdit> byVote = new TreeMap<>();
   private final Map<EditId, PreparedEdit> byId = new HashMap<>();
   private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
+  private final SharedEdits applied = new SharedEdits();
   private long clock;
   private int openBytes;
   private long entriesDigest;
@@ -111,6 +115,21 @@ public final class TimestampQueue {
   /** The edits that hold something here, oldest first. */
   public Stream<PreparedEdit> pending() {
     return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
+  }
+
+  /**
+   * Returns the latest edit that was applied with each other board, and those that still hold
+   * something. One that is committed comes after any {@code seq}. One that is undecided may get any
+   * timestamp, and has no {@code seq} since it may yet be aborted.
+   */
+  public List<SharedEdit> sharedEdits() {
+    var shared = new ArrayList<>(applied.all());
+    pending().forEach(prepared -> shared.addAll(prepared.asPendingShare()));
+    return shared.stream().distinct().toList();
+  }
+
+  public boolean hasSharedEditAfter(long seq) {
+    return sharedEdits().stream().anyMatch(edit -> edit.seq() > seq);
   }
 
   /** The parts that this board has voted for, and whose outcome it has not heard, newest first. */
@@ -214,12 +233,14 @@ public final class TimestampQueue {
 
   void write(Encoder out) {
     out.number(clock).flag(isSealed).list(byVote.values(), PreparedEdit::write);
+    applied.write(out);
   }
 
-  void read(Decoder in) {
+  void read(Decoder in, long format) {
     clock = in.number();
     isSealed = in.flag();
     in.list(from -> PreparedEdit.read(from, content)).forEach(this::add);
+    applied.read(in, format, clock, content.seq());
   }
 
   private Answer vote(PreparedEdit prepared) {
@@ -261,6 +282,7 @@ public final class TimestampQueue {
         return;
       }
       waiting.remove(prepared);
+      applied.onApplied(prepared.part().with(), prepared.timestamp(), prepared.seq());
       // Any other entry stays, to resend its seq until the decider has recorded it.
       if (prepared.decider() == null) {
         forget(prepared);

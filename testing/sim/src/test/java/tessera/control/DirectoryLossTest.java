@@ -319,6 +319,32 @@ class DirectoryLossTest extends FleetScenario {
   }
 
   @Test
+  void serversThatTheOperatorNamedAreAwaitedThoughTheServerThatWasToldStopsAtOnce() {
+    fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
+    fleet.foundCluster();
+    stopC();
+    Stream.generate(fleet::addServer)
+        .limit(3)
+        .toList()
+        .forEach(server -> await(() -> server.service().isReady()));
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.crash(D, E, F);
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    order(new Command.AcceptLoss(List.of(A, B, D, E, F), DirectoryApp.NAME, true), C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    ask(new Command.Vouch(C, DirectoryApp.NAME, true), C);
+    fleet.runFor(RECOVERY);
+
+    assertThat(ask(new Request.Read("rotterdam", OptionalLong.empty()), C))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, refused -> assertThat(refused.message()).contains("[D, E, F]"));
+  }
+
+  @Test
   void aRestoreThatWasTriedWhileBoardsWereAwaitedDoesNotHinderTheCluster() {
     fleet = SimulatedFleet.unchecked(6, FleetLayout.of(6));
     fleet.foundCluster();

@@ -8,8 +8,10 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.group.api.Roster;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
@@ -162,6 +165,42 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertThat(stateVia(D)).contains("second");
+  }
+
+  /** Each side of the directory records its own side of the board, and then stops. */
+  @Test
+  void twoSidesThatShareNoServerMeetWhileBothOfTheirDirectoriesAreDown() {
+    beginUnchecked(FleetLayout.of(7));
+    SimulatedBoard board = fleet.createBoard("north", D, E, F, G);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C, D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, F, G), Command.ALL_BOARDS, true), D);
+    await(() -> Stream.of(D, E).allMatch(id -> hasRecordedLoss(id, board)));
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    order(new Command.AcceptLoss(List.of(C, D, E), "north", true), F);
+    await(() -> Stream.of(F, G).allMatch(id -> hasRecordedLoss(id, board)));
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    fleet.restart(D, E, F, G); // That drops the notices which have waited on the links.
+    fleet.runFor(AGES);
+    assertThat(add("first", D)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(add("second", F)).isInstanceOf(Answer.Confirmed.class);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    Answer answer = add("third", D);
+
+    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+    assertThat(stateVia(F)).contains("second");
+    assertThat(stateVia(F).contains("third")).isEqualTo(answer instanceof Answer.Confirmed);
+  }
+
+  private boolean hasRecordedLoss(ServerId server, SimulatedBoard board) {
+    Roster listed = requireNonNull(fleet.server(server).directory().board(board.name())).roster();
+    return !listed.lost().isEmpty();
   }
 
   /** The board is not pinned, so that it can be moved and can grow. */

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.sim.fleet.FleetLayout;
@@ -74,13 +73,8 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     assertEveryServerShows(answer instanceof Answer.Confirmed ? "racing" : "before");
   }
 
-  /**
-   * Only north is edited on F's side, so the old side of east goes on, and that of north does not.
-   */
+  /** Only north is edited on F's side, so east by itself would go on from its old side. */
   @Test
-  @ExpectedToFail(
-      value = "each board of a move decides by itself which of its sides goes on",
-      withExceptions = AssertionError.class)
   void aMoveOfTheWorkingSideIsWholeIfOnlyOneOfItsBoardsWasEditedOnTheOther() {
     beginUnchecked(FleetLayout.of(6));
     SimulatedBoard east = fleet.createBoard("east", D, E, F);

@@ -119,6 +119,15 @@ public interface Application {
     return false;
   }
 
+  /**
+   * Whether something that was delivered after that {@link #progress} must stand or fall with what
+   * other groups delivered. The group then prevails over a forced chain that lacks it only when it
+   * is {@linkplain Rivalry#decide told to}.
+   */
+  default boolean involvesOthersAfter(long progress) {
+    return false;
+  }
+
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 
@@ -169,7 +178,7 @@ public interface Application {
 
   /**
    * Reports that the result of {@link Group#status}, {@link Group#roster} or {@link
-   * Group#isLeaving} may have changed.
+   * Group#isLeaving} may have changed, or that a {@link Rivalry} awaits its decision.
    */
   default void onStatusChanged() {}
 }

@@ -1,5 +1,6 @@
 package tessera.group.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
+import tessera.group.api.Rivalry;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
 import tessera.group.message.Stance;
@@ -23,10 +25,24 @@ import tessera.group.schedule.StepTrigger;
  *
  * <p>If one insists, or the time runs out, the operator's choice stands. Nothing here is logged, so
  * a restart has the same effect.
+ *
+ * <p>If those edits involve other groups, the application decides whether the concessions are taken
+ * up. That takes time, in which they may have lapsed, so the servers are then asked once more.
  */
-final class Contest {
+final class Contest implements Rivalry {
+  private enum Stage {
+    CLOSED,
+    ASKING,
+    CONCEDED,
+    ASKING_AGAIN,
+    LOST
+  }
+
   private static final long ASKING_NANOS = SECONDS.toNanos(1);
   private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
+
+  /** This outlasts the contests of the other groups, on which the decision may depend. */
+  private static final long DECISION_NANOS = SECONDS.toNanos(20);
 
   /** This leaves the other chain ample time to overtake. */
   private static final long CONCESSION_NANOS = SECONDS.toNanos(10);
@@ -39,7 +55,7 @@ final class Contest {
   /** The latest roster of the chain that this replica contests, or has contested in vain. */
   private @Nullable Roster contested;
 
-  private boolean isOpen;
+  private Stage stage = Stage.CLOSED;
   private long closingNanos;
   private long nextAskingNanos;
 
@@ -61,15 +77,51 @@ final class Contest {
       return false;
     } else if (contested != null && told.isOfSameChain(contested)) {
       contested = contested.orLater(told);
-      return isOpen;
+      return isOpen();
     } else if (!isWorthContesting(told)) {
       return false;
     }
     contested = told;
-    conceders.clear();
-    isOpen = true;
-    closingNanos = trigger.nowNanos() + PATIENCE_NANOS;
+    ask(Stage.ASKING);
     return true;
+  }
+
+  private void ask(Stage asking) {
+    stage = asking;
+    conceders.clear();
+    closingNanos = trigger.nowNanos() + PATIENCE_NANOS;
+    nextAskingNanos = 0;
+  }
+
+  boolean isOpen() {
+    return stage != Stage.CLOSED;
+  }
+
+  @Override
+  public Roster forced() {
+    return requireNonNull(contested);
+  }
+
+  @Override
+  public long keptProgress() {
+    return requireNonNull(requireNonNull(forced().mandate()).keptProgress());
+  }
+
+  @Override
+  public boolean isConceded() {
+    return stage == Stage.CONCEDED;
+  }
+
+  @Override
+  public void decide(boolean shouldPrevail) {
+    if (isConceded()) {
+      if (shouldPrevail) {
+        ask(Stage.ASKING_AGAIN);
+      } else {
+        stage = Stage.LOST;
+      }
+      trigger.wake();
+    }
   }
 
   /**
@@ -90,12 +142,12 @@ final class Contest {
         answer = edits.hasNoneInEra() ? Stance.Kind.CONCEDES : Stance.Kind.INSISTS;
         answerEndsNanos = trigger.nowNanos() + CONCESSION_NANOS;
       }
-    } else if (isOpen && contested != null && stance.later().isOfSameChain(contested)) {
+    } else if (isOpen() && contested != null && stance.later().isOfSameChain(contested)) {
       contested = contested.orLater(stance.later());
       if (stance.kind() == Stance.Kind.CONCEDES) {
         conceders.add(sender);
       } else {
-        closingNanos = trigger.nowNanos();
+        stage = Stage.LOST;
       }
     }
   }
@@ -105,17 +157,29 @@ final class Contest {
 
   /** Returns the result once, when there is one. */
   @Nullable Result takeResult() {
-    if (!isOpen || contested == null) {
+    if (!isOpen() || contested == null) {
       return null;
     }
-    boolean isWon = conceders.containsAll(contested.servers());
-    isOpen = !isWon && !trigger.isPast(closingNanos);
-    return isOpen ? null : new Result(contested, isWon);
+    boolean isWon = stage != Stage.LOST && conceders.containsAll(contested.servers());
+    if (isWon && stage == Stage.ASKING && edits.involveOthersAfter(keptProgress())) {
+      stage = Stage.CONCEDED;
+      closingNanos = trigger.nowNanos() + DECISION_NANOS;
+    }
+    if (isConceded()) {
+      if (trigger.isPast(closingNanos)) {
+        decide(true);
+      }
+      return null;
+    } else if (!isWon && stage != Stage.LOST && !trigger.isPast(closingNanos)) {
+      return null;
+    }
+    stage = Stage.CLOSED;
+    return new Result(contested, isWon);
   }
 
   List<ServerId> takeServersToAsk() {
     List<ServerId> due = List.of();
-    while (isOpen && contested != null && trigger.isPast(nextAskingNanos)) {
+    while (isOpen() && contested != null && trigger.isPast(nextAskingNanos)) {
       nextAskingNanos = trigger.nowNanos() + ASKING_NANOS;
       due =
           contested.servers().stream().filter(id -> !id.equals(peers.identity().server())).toList();
@@ -125,7 +189,7 @@ final class Contest {
 
   /** Returns what this replica has to say to the other chain now, if anything. */
   @Nullable Stance stance() {
-    if (isOpen && contested != null) {
+    if (isOpen() && contested != null) {
       return new Stance(Stance.Kind.CONTESTS, contested);
     }
     Stance.Kind kind = currentAnswer();
@@ -134,7 +198,7 @@ final class Contest {
 
   /** Whether this replica must serve no client for now. */
   boolean stopsService() {
-    return isOpen || currentAnswer() == Stance.Kind.CONCEDES;
+    return isOpen() || currentAnswer() == Stance.Kind.CONCEDES;
   }
 
   private Stance.@Nullable Kind currentAnswer() {

@@ -31,6 +31,10 @@ public record LocalEdits(
     return groupLog.deliveredPosition() == groupLog.last() && pendingMulticasts.isEmpty();
   }
 
+  boolean involveOthersAfter(long progress) {
+    return application.get().involvesOthersAfter(progress);
+  }
+
   boolean hasNoneInEra() {
     return application.get().isUnchangedInEra();
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Rivalry;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.sim.check.ReplicaId;
@@ -59,6 +60,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   @Override
   public void vouch() {
     group.vouch();
+  }
+
+  @Override
+  public @Nullable Rivalry rivalry() {
+    return group.rivalry();
   }
 
   @Override

@@ -1,0 +1,123 @@
+package tessera.control;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Report;
+import tessera.api.SharedEdit;
+
+/**
+ * Makes one choice for all the boards that multi-board edits have tied together on the working side
+ * of a mistaken {@code accept-loss}, and whose forced sides have conceded.
+ *
+ * <p>Each such edit leads to another board. If that board has conceded too, it belongs to the set.
+ * Otherwise it has its own reasons for a side, and that side either has the edit or lacks it. The
+ * set gives up its working side only if that leaves no edit half applied, and keeping it would. A
+ * board that has already chosen is one of those with its own reasons, so the rest follow it.
+ */
+final class SideComparison {
+  /**
+   * What the servers of one board have said.
+   *
+   * @param isComplete whether every server that may hold one of its sides has answered
+   */
+  record Findings(List<Report.Side> sides, boolean isComplete) {}
+
+  private final Function<String, @Nullable Findings> findingsOf;
+  private final Set<String> tied = new HashSet<>();
+  private final Deque<String> unvisited = new ArrayDeque<>();
+  private final Set<String> unexamined = new LinkedHashSet<>();
+  private boolean isKeptElsewhere;
+  private boolean isSurelyKeptElsewhere;
+  private boolean isLostElsewhere;
+  private boolean isInFlux;
+
+  /** The function gives null for a board that has not been examined. */
+  SideComparison(String board, Function<String, @Nullable Findings> findingsOf) {
+    this.findingsOf = findingsOf;
+    tie(board);
+    while (!unvisited.isEmpty()) {
+      visit(unvisited.remove());
+    }
+  }
+
+  /** Returns the boards whose findings could change the choice. */
+  Set<String> unexamined() {
+    return isSurelyKeptElsewhere ? Set.of() : unexamined;
+  }
+
+  /** A board that is not examined may have kept an edit, so nothing is given up for the others. */
+  Report.SideChoice choice() {
+    return new Report.SideChoice(
+        isKeptElsewhere || !isLostElsewhere || !unexamined.isEmpty(),
+        isSurelyKeptElsewhere || !isInFlux);
+  }
+
+  private void tie(String board) {
+    if (tied.add(board)) {
+      unvisited.add(board);
+    }
+  }
+
+  private void visit(String board) {
+    Findings findings = findingsOf.apply(board);
+    if (findings == null) {
+      unexamined.add(board);
+      return;
+    }
+    isInFlux |= findings.sides().stream().allMatch(side -> side.concededSeq() == null);
+    for (Report.Side side : findings.sides()) {
+      Long keptSeq = side.concededSeq();
+      side.shared().stream()
+          .filter(edit -> keptSeq != null && edit.seq() > keptSeq)
+          .forEach(edit -> follow(board, edit));
+    }
+  }
+
+  private void follow(String board, SharedEdit edit) {
+    if (edit.board().equals(SharedEdit.ANY_BOARD)) {
+      onKept(true);
+      return;
+    }
+    Findings other = findingsOf.apply(edit.board());
+    if (other == null) {
+      unexamined.add(edit.board());
+      return;
+    }
+    List<Report.Side> chosen = chosenLast(other.sides());
+    if (chosen.isEmpty()) {
+      // The board was deleted, or the side that it may yield to does not answer.
+      isInFlux |= !other.isComplete() || !other.sides().isEmpty();
+    } else if (!chosen.get(0).isForced()) {
+      onKept(other.isComplete());
+    } else if (chosen.stream()
+        .flatMap(side -> side.shared().stream())
+        .anyMatch(theirs -> theirs.covers(board, edit.timestamp()))) {
+      onKept(true);
+    } else if (other.sides().stream().anyMatch(side -> side.concededSeq() != null)) {
+      tie(edit.board());
+    } else {
+      isLostElsewhere = true;
+      isInFlux |= !other.isComplete() || chosen.size() < other.sides().size();
+    }
+  }
+
+  private void onKept(boolean isCertain) {
+    isKeptElsewhere = true;
+    isSurelyKeptElsewhere |= isCertain;
+    isInFlux |= !isCertain;
+  }
+
+  /** Returns the replicas of the side that goes on unless it is contested with success. */
+  private static List<Report.Side> chosenLast(List<Report.Side> sides) {
+    long latestMillis = sides.stream().mapToLong(Report.Side::affirmedMillis).max().orElse(0);
+    List<Report.Side> latest =
+        sides.stream().filter(side -> side.affirmedMillis() == latestMillis).toList();
+    return latest.stream().anyMatch(Report.Side::isContesting) ? List.of() : latest;
+  }
+}

@@ -1,0 +1,210 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
+
+/**
+ * Tests which side goes on for boards that moves have tied together on the side that was declared
+ * lost. That side is D, E, G and H. The survivors are F for north, and I for east and south.
+ */
+@SuppressWarnings("NullAway.Init") // Every story calls beginWith first.
+class TiedBoardsTest extends TwoSidesScenario {
+  private static final List<ServerId> LOST = List.of(D, E, G, H);
+
+  private SimulatedBoard north;
+  private SimulatedBoard east;
+  private SimulatedBoard south;
+
+  /** This board lies wholly on the side that is declared lost, so it has no other. */
+  private SimulatedBoard west;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void boardsThatAreTiedOnlyThroughAnotherFollowTheOneThatWasEdited(int keepers) {
+    beginWith(keepers);
+    Stream.of(D, E, G, H).forEach(via -> edit("known to " + via, via, north, east, south));
+    part();
+    edit("chosen", F, north);
+    edit("first", D, north, east);
+    edit("second", D, east, south);
+
+    meet();
+
+    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("second")).isEmpty();
+  }
+
+  @Test
+  void allKeepTheirWorkingSideIfNoneWasEditedOnTheOther() {
+    beginWith(64);
+    part();
+    edit("first", D, north, east);
+    edit("second", D, east, south);
+
+    meet();
+
+    assertThat(boardsWith("first")).containsExactly(north, east);
+    assertThat(boardsWith("second")).containsExactly(east, south);
+  }
+
+  @Test
+  void aMoveThatBothSidesHaveTiesNothing() {
+    beginWith(64);
+    edit("early", D, north, east);
+    part();
+    edit("chosen", F, north);
+    edit("late", D, east, south);
+
+    meet();
+
+    assertThat(boardsWith("early")).containsExactly(north, east);
+    assertThat(boardsWith("late")).containsExactly(east, south);
+  }
+
+  @Test
+  void aBoardKeepsItsWorkingSideIfOnlyItsOwnSurvivorMissedTheMove() {
+    beginWith(64);
+    fleet.isolate(I);
+    edit("early", D, north, east);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(LOST);
+    LOST.forEach(server -> fleet.network().cut(server, I));
+    List.of(A, B, C, F).forEach(server -> fleet.network().repair(server, I));
+    part();
+    edit("chosen", F, north);
+
+    meet();
+
+    assertThat(boardsWith("early")).containsExactly(north, east);
+  }
+
+  @Test
+  void aBoardFollowsOneThatChoseLongBefore() {
+    beginWith(64);
+    part();
+    edit("chosen", F, north);
+    edit("first", D, north, east);
+    List.of(D, E).forEach(server -> reconnect(server, A, B, C, F));
+    List.of(A, B, C, D, E, F, I)
+        .forEach(server -> List.of(G, H).forEach(other -> fleet.network().cut(server, other)));
+    fleet.runFor(AGES);
+
+    meet();
+
+    assertThat(boardsWith("first")).isEmpty();
+  }
+
+  @Test
+  void aBoardFollowsOneWhoseSurvivorDoesNotAnswer() {
+    beginWith(64);
+    part();
+    edit("first", D, north, east);
+    fleet.crash(F);
+
+    meet();
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    assertThat(boardsWith("first")).isEmpty();
+  }
+
+  /** Giving up east's working side would make the first move whole, and the second half. */
+  @Test
+  void noEditIsGivenUpIfAMoveWouldBeHalfAppliedAnyway() {
+    beginWith(64);
+    part();
+    edit("chosen", F, north);
+    edit("first", D, north, east);
+    edit("second", D, east, west);
+
+    meet();
+
+    assertThat(boardsWith("second")).containsExactly(east, west);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a board can keep only one side, and the other board of the move has no second",
+      withExceptions = AssertionError.class)
+  void aMoveWithABoardThatHasOneSideIsWhole() {
+    beginWith(64);
+    part();
+    edit("chosen", F, north);
+    edit("first", D, north, west);
+
+    meet();
+
+    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("first").size()).isIn(0, 2);
+  }
+
+  private void beginWith(int keepers) {
+    var settings = new FleetSettings(Duration.ofHours(1).toNanos(), CALM.toNanos(), keepers);
+    beginUnchecked(FleetLayout.of(9).with(settings));
+    north = fleet.createBoard("north", D, E, F);
+    east = fleet.createBoard("east", G, H, I);
+    south = fleet.createBoard("south", G, H, I);
+    west = fleet.createBoard("west", D, E, G);
+    fleet.runFor(NOTICED);
+  }
+
+  private void part() {
+    fleet.runFor(NOTICED);
+    fleet.network().partition(LOST);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(LOST, Command.ALL_BOARDS, true), A);
+    fleet.runFor(AGES);
+  }
+
+  private void reconnect(ServerId server, ServerId... others) {
+    List.of(others).forEach(other -> fleet.network().repair(server, other));
+  }
+
+  private void meet() {
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+  }
+
+  private void edit(String berth, ServerId via, SimulatedBoard... boards) {
+    String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
+    Submission edit =
+        fleet
+            .planner("via " + via)
+            .via(via)
+            .withAttempts(1)
+            .submit(
+                Stream.of(boards).map(board -> board.part(op)).toArray(SimulatedBoard.Part[]::new));
+    fleet.runUntil(edit::isAnswered);
+    assertThat(edit.lastAnswer()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private List<SimulatedBoard> boardsWith(String berth) {
+    return Stream.of(north, east, south, west)
+        .filter(board -> stateOf(board.name(), A).contains('"' + berth + '"'))
+        .toList();
+  }
+}
