@@ -6,8 +6,10 @@ import static tessera.sim.check.Violation.require;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
@@ -17,6 +19,7 @@ import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.OfflineLog;
@@ -26,7 +29,8 @@ import tessera.sim.world.SimulatedServer;
  * Makes the edits of a run with {@link RivalSides}, and checks what {@code docs/fleet.md} promises
  * of them. In the end every server shows one state. That has the edits from before the sides
  * parted, those of the side that was chosen last, and those from after they met. Every other
- * confirmed edit is in that state too, or else in a copy that was set aside.
+ * confirmed edit is in that state too, or else in a copy that was set aside. A move is whole if it
+ * was sent after the sides met, or if one side confirmed it and the other has forced every board.
  */
 final class RivalEdits {
   private static final class Booking {
@@ -60,6 +64,13 @@ final class RivalEdits {
   private final List<Booking> bookings = new ArrayList<>();
   private final Map<String, Choice> latestChoices = new HashMap<>();
   private final Map<String, Choice> openChoices = new HashMap<>();
+  private final Set<String> forced = new HashSet<>();
+
+  /** The moves that were sent after the sides had parted, and those sent after they had met. */
+  private final List<List<Booking>> rivalMoves = new ArrayList<>();
+
+  private final List<List<Booking>> laterMoves = new ArrayList<>();
+  private boolean areApart;
   private boolean demandsNew;
   private int booked;
 
@@ -67,24 +78,52 @@ final class RivalEdits {
     this.fleet = fleet;
   }
 
-  /** Makes one attempt to book a call that collides with no other. */
-  Submission book(SimulatedBoard board, ServerId via) {
+  /** Makes one attempt to book, on each of the boards, a call that collides with no other. */
+  Submission book(List<SimulatedBoard> boards, ServerId via) {
     String call = "call-" + ++booked;
     String op = Ops.book(call, "B1", booked, booked + 1);
-    Submission edit = fleet.planner("via " + via).via(via).withAttempts(1).submit(board, op);
-    var booking = new Booking(board, call, via, edit);
+    SimulatedClient planner = fleet.planner("via " + via).via(via).withAttempts(1);
+    Submission edit =
+        boards.size() == 1
+            ? planner.submit(boards.get(0), op)
+            : planner.submit(
+                boards.stream().map(board -> board.part(op)).toArray(SimulatedBoard.Part[]::new));
+    List<Booking> shares = boards.stream().map(it -> new Booking(it, call, via, edit)).toList();
+    shares.forEach(this::add);
+    if (shares.size() > 1 && (demandsNew || areApart)) {
+      (demandsNew ? laterMoves : rivalMoves).add(shares);
+    }
+    return edit;
+  }
+
+  private void add(Booking booking) {
     booking.isDemanded = demandsNew;
     bookings.add(booking);
-    Choice choice = openChoices.get(board.name());
-    if (choice != null && choice.side.contains(via)) {
-      edit.whenOver(
+    String board = booking.board.name();
+    Choice choice = openChoices.get(board);
+    if (choice != null && choice.side.contains(booking.via)) {
+      booking.edit.whenOver(
           unused -> {
-            if (choice.equals(openChoices.get(board.name()))) {
+            if (choice.equals(openChoices.get(board))) {
               choice.bookings.add(booking);
             }
           });
     }
-    return edit;
+  }
+
+  void onParted() {
+    areApart = true;
+  }
+
+  void onForced(List<String> boards) {
+    forced.addAll(boards);
+  }
+
+  /**
+   * Is called if a board may have three sides, or a sole survivor that gives way with its edits.
+   */
+  void excuseHalfMoves() {
+    forced.clear();
   }
 
   void demandAll() {
@@ -137,6 +176,26 @@ final class RivalEdits {
         require(booking.isIn(setAside), "a side's edits are set aside", "%s is gone", booking);
       }
     }
+    laterMoves.forEach(move -> requireWhole(move, states));
+    if (fleet.boards().stream().allMatch(board -> forced.contains(board.name()))) {
+      rivalMoves.stream()
+          .filter(move -> move.get(0).edit.isConfirmed())
+          .forEach(move -> requireWhole(move, states));
+    }
+  }
+
+  private static void requireWhole(List<Booking> move, Map<SimulatedBoard, String> states) {
+    List<SimulatedBoard> applied =
+        move.stream()
+            .filter(share -> share.isIn(states.getOrDefault(share.board, "")))
+            .map(share -> share.board)
+            .toList();
+    require(
+        applied.isEmpty() || applied.size() == move.size(),
+        "the boards of a move choose the same side",
+        "%s is only on %s",
+        move.get(0).edit,
+        applied);
   }
 
   private String agreedState(SimulatedBoard board) {

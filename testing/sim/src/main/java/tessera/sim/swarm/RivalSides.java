@@ -6,8 +6,10 @@ import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -35,14 +37,30 @@ final class RivalSides {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  private static final long CLOCK_ERROR_MILLIS = Duration.ofMinutes(1).toMillis();
+  private static final long WILD_CLOCK_ERROR_MILLIS = Duration.ofDays(2).toMillis();
+
   private final SimulatedFleet fleet;
   private final RandomChoices random;
   private final RivalEdits edits;
   private final boolean replacesServers;
   private final List<Runnable> oldDisks = new ArrayList<>();
+  private final Set<Extra> extras;
   private boolean isEditing = true;
 
-  RivalSides(World world, RandomChoices random) {
+  /** The boards that nobody edits through the side that was chosen, while the sides are apart. */
+  private List<SimulatedBoard> idleBoards = List.of();
+
+  private List<ServerId> chosenSide = List.of();
+
+  /** What a run may have besides. Without any, it draws no random number for them. */
+  enum Extra {
+    MOVES,
+    WRONG_CLOCKS
+  }
+
+  RivalSides(World world, RandomChoices random, Set<Extra> extras) {
+    this.extras = extras;
     this.random = random;
     this.replacesServers = !random.oneIn(3);
     var layout = new FleetLayout(random.between(3, 7), 3, random.oneIn(2));
@@ -58,20 +76,27 @@ final class RivalSides {
 
   void run() {
     fleet.foundCluster();
-    for (int left = random.between(1, 3); left > 0; left--) {
+    for (int left = random.between(1, 3) + (hasMoves() ? 1 : 0); left > 0; left--) {
       int size = random.oneIn(2) ? 3 : random.between(3, Math.min(5, fleet.servers().size()));
       SimulatedBoard board = fleet.requestBoard("board-" + left, size, List.of());
       fleet.runUntil(board::isCreated);
-      fleet.runUntil(edits.book(board, random.pick(fleet.serverIds()))::isConfirmed);
+      fleet.runUntil(edits.book(List.of(board), random.pick(fleet.serverIds()))::isConfirmed);
     }
     fleet.settle();
     edits.demandAll();
 
     keepEditing();
     List<ServerId> side = List.of();
-    for (int left = random.between(1, 3); left > 0; left--) {
+    int partings = hasMoves() && random.oneIn(2) ? 1 : random.between(1, 3);
+    for (int left = partings; left > 0; left--) {
       side = side.isEmpty() || random.oneIn(2) ? anySide() : othersThan(side);
       goOnWith(side);
+    }
+    if (partings > 1 && extras.contains(Extra.WRONG_CLOCKS)) {
+      edits.onChoiceUnknown(); // Only the clocks order the choices.
+    }
+    if (partings > 1 || replacesServers) {
+      edits.excuseHalfMoves();
     }
     for (SimulatedServer server : random.shuffled(fleet.servers())) {
       server.start();
@@ -80,6 +105,7 @@ final class RivalSides {
     }
     fleet.heal();
     fleet.runFor(MEETING);
+    idleBoards = List.of();
     edits.demandFromNowOn();
     awaitOneSide();
     isEditing = false;
@@ -103,12 +129,39 @@ final class RivalSides {
 
   private void keepEditing() {
     if (isEditing) {
-      edits.book(random.pick(fleet.boards()), random.pick(fleet.serverIds()));
+      List<SimulatedBoard> boards =
+          hasMoves() && random.oneIn(3)
+              ? random.some(2, fleet.boards())
+              : List.of(random.pick(fleet.boards()));
+      ServerId via = random.pick(fleet.serverIds());
+      if (!chosenSide.contains(via) || Collections.disjoint(boards, idleBoards)) {
+        edits.book(boards, via);
+      }
       fleet.world().after(random.gap(EDIT_GAP_NANOS), this::keepEditing);
     }
   }
 
+  private boolean hasMoves() {
+    return extras.contains(Extra.MOVES);
+  }
+
+  private void setClocksWrong() {
+    for (SimulatedServer server : fleet.servers()) {
+      boolean isWild = server.id().equals(SimulatedFleet.C);
+      long errorMillis = random.scaled(100, isWild ? WILD_CLOCK_ERROR_MILLIS : CLOCK_ERROR_MILLIS);
+      server.setClock(random.oneIn(2) ? errorMillis : -errorMillis);
+    }
+  }
+
   private void goOnWith(List<ServerId> side) {
+    if (extras.contains(Extra.WRONG_CLOCKS)) {
+      setClocksWrong();
+    }
+    if (hasMoves()) {
+      chosenSide = side;
+      idleBoards = random.some(random.between(0, fleet.boards().size()), fleet.boards());
+    }
+    edits.onParted();
     List<SimulatedServer> others = othersThan(side).stream().map(fleet::server).toList();
     fleet.network().heal();
     fleet.network().partition(side);
@@ -159,6 +212,9 @@ final class RivalSides {
     Answer answer = order(command, via);
     if (answer instanceof Report.Rescue rescue) {
       rescue.boards().forEach(board -> edits.onChosen(board, side));
+      if (command instanceof Command.AcceptLoss) {
+        edits.onForced(rescue.boards());
+      }
     } else if (answer instanceof Answer.Unknown) {
       edits.onChoiceUnknown();
     }

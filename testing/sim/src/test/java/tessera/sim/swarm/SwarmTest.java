@@ -24,4 +24,14 @@ final class SwarmTest {
       assertThat(RarePath.values()).filteredOn(path -> runner.seedsReaching(path) == 0).isEmpty();
     }
   }
+
+  @Test
+  void rivalSidesMeetWithMovesAndWrongClocks() throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(3, failed -> {});
+    long first = SeedRun.FIRST_WITH_RIVAL_EXTRAS;
+
+    runner.run(first, first + SEEDS / 30, Runtime.getRuntime().availableProcessors());
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
 }
