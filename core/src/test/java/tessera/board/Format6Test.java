@@ -7,7 +7,10 @@ import static tessera.board.Answers.brief;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
 import tessera.api.Request;
+import tessera.app.Format8Hash;
 import tessera.base.Encoder;
 import tessera.group.api.Application;
 
@@ -56,6 +59,18 @@ class Format6Test {
 
     assertThat(twin.tally()).isEqualTo(replica.tally());
     assertThat(outcomesOf(twin)).isEqualTo(outcomesOf(replica));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replay computes the present hash for the edits that no full batch holds",
+      withExceptions = AssertionError.class)
+  void theHistoryOfAReplayedEditHasTheFormerHash() {
+    LOG.forEach(entry -> replica.deliver(HexFormat.of().parseHex(entry), Application.NO_TICKET));
+
+    var page = (Answer.Edits) replica.ask(new Request.History("north", 1, 1));
+
+    assertThat(page.events().get(0).hash()).isEqualTo(Format8Hash.of(replica.board.state()));
   }
 
   private static byte[] outcomesOf(ScriptedReplica holder) {

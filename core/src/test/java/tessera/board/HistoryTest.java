@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.base.Encoder;
 import tessera.board.history.EditHistory;
 import tessera.board.history.HistoryPageReader;
 import tessera.group.api.Group.Status;
@@ -124,6 +125,28 @@ class HistoryTest {
     replica.redeliverAfter(position);
 
     assertThat(history(0)).isEqualTo("gone");
+  }
+
+  @Test
+  void batchesOfFormat8AreKeptAlthoughAReplayComputesOtherHashes() {
+    byte[] checkpoint = replica.board.snapshot();
+    long position = replica.position();
+    replica.applyEdits(SHEET + 3, "1");
+    var former = new Encoder();
+    for (int edit = 1; edit <= SHEET; edit++) {
+      former.number(position + edit).number(65).number(1).fixed64(8).fixed64(edit);
+    }
+    replica.notes.records.put(1L, former.toBytes());
+
+    replica.restart();
+    replica.board.restore(checkpoint);
+    replica.redeliverAfter(position);
+    assertThat(history(0)).isEqualTo("edits 1 to 19");
+
+    checkpoint = replica.board.snapshot();
+    replica.restart();
+    replica.board.restore(checkpoint);
+    assertThat(history(0)).isEqualTo("edits 1 to 19");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Optional;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.app.Format8Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -40,7 +41,7 @@ final class TallyApp implements App {
     }
   }
 
-  private static final class Tally implements State {
+  private static final class Tally implements State, Format8Hash {
     private long total;
 
     Tally(long total) {
@@ -85,6 +86,11 @@ final class TallyApp implements App {
     @Override
     public StateHash hash() {
       return new StateHash(0, total);
+    }
+
+    @Override
+    public StateHash hashInFormat8() {
+      return new StateHash(8, total);
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class EditHistory {
   private void writeBatch(long index, byte[] batch, long checksum) {
     long last = batches.lastIndex();
     if (index > last) {
-      batches.append(index, batch);
+      batches.append(index, HistoryRecord.marked(batch));
     } else if (index == last) {
       verifyLast(checksum);
     }
@@ -154,11 +154,20 @@ public final class EditHistory {
         batches.lastIndex(),
         1,
         records -> {
-          boolean agrees = !records.isEmpty() && checksumOf(records.get(0)) == expected;
+          boolean agrees = !records.isEmpty() && agrees(records.get(0), expected);
           if (asked == generation && !agrees) {
             erase();
           }
         });
+  }
+
+  /**
+   * A batch from before disk format 9 cannot be checked. Its hashes may be {@link
+   * tessera.app.Format8Hash former ones}, which a replay does not compute.
+   */
+  private static boolean agrees(byte[] stored, long expected) {
+    return !HistoryRecord.isMarked(stored)
+        || checksumOf(HistoryRecord.unmarked(stored)) == expected;
   }
 
   /** Erases what is on the disk. */

@@ -1,6 +1,7 @@
 package tessera.board.history;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -21,10 +22,32 @@ public record HistoryRecord(long position, int messageBytes, long view, StateHas
   /** The maximum size of an encoded record. */
   static final int MAX_BYTES = 41;
 
+  /** From disk format 9 on, a batch in the log begins with this, which is no position. */
+  private static final long FORMAT_9 = -1;
+
+  /** Returns a batch as it is written to the log. */
+  static byte[] marked(byte[] batch) {
+    var out = new Encoder().number(FORMAT_9);
+    out.raw(batch, 0, batch.length);
+    return out.toBytes();
+  }
+
+  static boolean isMarked(byte[] batch) {
+    return batch.length > 0 && new Decoder(batch).number() == FORMAT_9;
+  }
+
+  /** Returns the records of a batch, without any mark. */
+  static byte[] unmarked(byte[] batch) {
+    var in = new Decoder(batch);
+    return in.remaining() > 0 && in.number() == FORMAT_9
+        ? Arrays.copyOfRange(batch, batch.length - in.remaining(), batch.length)
+        : batch;
+  }
+
   /** Decodes a batch of records. */
   static List<HistoryRecord> readAll(byte[] batch) {
     var records = new ArrayList<HistoryRecord>();
-    for (var in = new Decoder(batch); in.remaining() > 0; ) {
+    for (var in = new Decoder(unmarked(batch)); in.remaining() > 0; ) {
       records.add(
           new HistoryRecord(
               in.number(), in.int31(), in.number(), new StateHash(in.fixed64(), in.fixed64())));
