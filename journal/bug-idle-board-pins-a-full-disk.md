@@ -42,11 +42,4 @@ counted the batches' padding. The move then began, did not fit, and held up ever
 
 ## What is left
 
-The reserve holds one ledger, and a segment is freed only when all ledgers that need it have moved. Several large ones can therefore still pin a full disk, until room is made or their states are confirmed and their checkpoints are small enough.
-`DamagedCopyTest.largeLedgersThatShareTheOldestSegmentAreMoved` shows it. The same holds for one ledger of more than a quarter of the log's budget, which is 1 GiB unless it was changed.
-
-A reserve without that limit was tried. It took the log to five times the size of its boards in `LargeCheckpointTest`, where the guide to sizing promises four. A reserve for all ledgers together would cost at least as much.
-Moving only the frames in the oldest segment was not built. It needs a base that mixes copied frames with frames in place, and a recovery that can tell whether those are sound without having seen the base that they belonged to.
-
-Each move also takes a little more than it frees, by the padding of its batches. A long run of segments without garbage therefore wears the reserve away, until no move fits (`DamagedCopyTest.aLongRunOfSegmentsWithoutGarbageIsMoved`).
-`SetAsideCopiesTest.aLargeCopyGoesRoundAFullDiskInSmallSteps` meets that on about one seed in a hundred, such as 17. No fix has been tried.
+The reserve held one ledger, and a segment is freed only when all ledgers that need it have moved. Each move also takes a little more than it frees. [A later fix](bug-reserve-too-small-for-its-moves.md) covers both, and says what is left.

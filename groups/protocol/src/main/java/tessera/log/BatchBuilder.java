@@ -79,7 +79,7 @@ final class BatchBuilder {
     int flags = bounds & LogFrame.OPENS;
     for (int from = 0; ; flags = 0) {
       int left = length - from;
-      if (room() < Math.min(left, smallestPiece())) {
+      if (room() < Math.min(left, smallestPiece(maxFramesBytes))) {
         startBatch();
       }
       int piece = Math.min(left, room());
@@ -117,8 +117,8 @@ final class BatchBuilder {
   }
 
   /** Payloads up to this size are never split. */
-  private int smallestPiece() {
-    return maxFramesBytes / 4;
+  static int smallestPiece(int batchBytes) {
+    return batchBytes / 4;
   }
 
   private int room() {
@@ -130,7 +130,7 @@ final class BatchBuilder {
       close();
     }
     int prefix = BatchHeader.BYTES + previousManifest.length;
-    if (LogOffset.offset(position) + prefix + LogFrame.HEADER_BYTES + smallestPiece()
+    if (LogOffset.offset(position) + prefix + LogFrame.HEADER_BYTES + smallestPiece(maxFramesBytes)
         > segmentBytes) {
       position = LogOffset.of(LogOffset.segment(position) + 1, 0);
     }

@@ -7,7 +7,7 @@ import java.util.List;
 /** Walks through a ledger's checkpoint and the records after it, in steps of a bounded size. */
 final class ContentCursor {
   /** Scattered frames take a disk request each, so a step is limited in their number too. */
-  private static final int MAX_FRAMES = 256;
+  static final int MAX_FRAMES = 256;
 
   /**
    * Some frames of the checkpoint as one payload, or else some records.

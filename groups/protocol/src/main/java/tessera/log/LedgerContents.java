@@ -207,6 +207,12 @@ final class LedgerContents {
     return baseBytes;
   }
 
+  /** Counts the frames of the checkpoint, and one for each record after it. */
+  long frames() {
+    long later = records.isEmpty() ? 0 : records.last() - checkpointIndex;
+    return (checkpoint == null ? 0 : checkpoint.length) + later;
+  }
+
   /** Returns the size of the records that were appended since the latest base. */
   long bytesAfterBase() {
     return bytesAfterBase;

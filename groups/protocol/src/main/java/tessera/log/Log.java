@@ -55,7 +55,8 @@ public interface Log {
   /**
    * Returns whether the segments for a write of this size exist. Without them it could meet a full
    * disk, and hold up every later write. If they do not, the log tries to create them, and {@link
-   * #afterRoom} tells when to ask again.
+   * #afterRoom} tells when to ask again. The segments that are kept for moving large ledgers count
+   * only during such a move, or on a full disk.
    */
   boolean reserve(long bytes);
 

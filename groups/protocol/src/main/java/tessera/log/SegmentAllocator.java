@@ -2,7 +2,7 @@ package tessera.log;
 
 import static tessera.base.Invariants.invariant;
 
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;
@@ -10,8 +10,8 @@ import tessera.runtime.Disk;
 
 /**
  * Creates and deletes the log's consecutive segments. Some are always preallocated, so that a full
- * disk is detected while there is still a reserve for view changes and checkpoints. A ledger frees
- * nothing until all of it has moved, so the reserve grows with the largest one.
+ * disk is detected while there is still a reserve for view changes and checkpoints. The reserve
+ * grows to the room that it would take to free every segment in turn ({@link MoveCosts}).
  */
 final class SegmentAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
@@ -22,7 +22,7 @@ final class SegmentAllocator {
   private final Disk disk;
   private final int segmentBytes;
   private final LogSettings settings;
-  private final LongSupplier largestLedgerBytes;
+  private final Supplier<MoveCosts> moveCosts;
   private final Runnable onCreationEnded;
   private final Clock clock;
   private final Clock.Timer retry;
@@ -30,6 +30,13 @@ final class SegmentAllocator {
   private long reached;
   private long end;
   private long spareSegments;
+
+  /** How much of the reserve has ever been complete. The rest has only just come to be wanted. */
+  private long heldSegments;
+
+  private long allMovesBytes;
+  private boolean isReserveStale;
+  private boolean isMoving;
 
   /** The segments before this one are wanted for a write that the reserve cannot take. */
   private long wantedEnd;
@@ -49,14 +56,15 @@ final class SegmentAllocator {
       Disk disk,
       LogTail tail,
       LogSettings settings,
-      LongSupplier largestLedgerBytes,
+      Supplier<MoveCosts> moveCosts,
       Runnable onCreationEnded,
       Clock clock) {
     this.disk = disk;
     this.segmentBytes = tail.segmentBytes();
     this.settings = settings;
     this.spareSegments = settings.spareSegments();
-    this.largestLedgerBytes = largestLedgerBytes;
+    this.heldSegments = spareSegments;
+    this.moveCosts = moveCosts;
     this.onCreationEnded = onCreationEnded;
     this.clock = clock;
     this.retry = clock.timer(this::onRetry);
@@ -74,25 +82,63 @@ final class SegmentAllocator {
     }
     if (segment != reached) {
       reached = segment;
-      resizeReserve();
+      isReserveStale = true;
     }
     createSpare();
   }
 
+  boolean wantsFlush() {
+    return isReserveStale;
+  }
+
+  /** The reserve is worked out here, since a segment can be reached in the middle of a change. */
+  void flush() {
+    if (isReserveStale) {
+      resizeReserve();
+      createSpare();
+    }
+  }
+
   private void resizeReserve() {
+    isReserveStale = false;
+    MoveCosts costs = moveCosts.get();
+    allMovesBytes = costs.totalBytes();
     // Rounding takes one segment, and another may be used up before a creation fails. Half of one
     // is left for view changes.
-    long wanted = (largestLedgerBytes.getAsLong() + segmentBytes / 2) / segmentBytes + 2;
+    long wanted = (costs.neededBytes(oldest) + segmentBytes / 2) / segmentBytes + 2;
     long most = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
     spareSegments = Math.max(settings.spareSegments(), Math.min(wanted, most));
     checkForRoom();
   }
 
   private void checkForRoom() {
+    heldSegments = Math.min(spareSegments, Math.max(heldSegments, end - reached - 1));
     if (full && !lacksSpare()) {
       full = false;
       LOG.info("The disk has room again");
     }
+  }
+
+  /** Returns how large the reserve should be. */
+  long spareSegments() {
+    return spareSegments;
+  }
+
+  /** Returns about how much it takes to move every ledger once. */
+  long allMovesBytes() {
+    return allMovesBytes;
+  }
+
+  /** Runs a ledger's move, which is what the grown reserve is kept for. */
+  void lendReserveTo(Runnable move) {
+    isMoving = true;
+    move.run();
+    isMoving = false;
+  }
+
+  /** Returns how much of the reserve a large write must leave. A full disk has no other room. */
+  long keptBytes() {
+    return isMoving || full ? 0 : (spareSegments - settings.spareSegments()) * segmentBytes;
   }
 
   /**
@@ -155,6 +201,7 @@ final class SegmentAllocator {
   void deleteOldest() {
     starved = false;
     disk.delete(oldest++, this::onDeleted);
+    isReserveStale = true;
   }
 
   /**
@@ -204,7 +251,7 @@ final class SegmentAllocator {
    */
   boolean isOutrun() {
     boolean hasHadReserve = end > settings.spareSegments();
-    return hasHadReserve && end < reached + spareSegments;
+    return hasHadReserve && end < reached + heldSegments;
   }
 
   /** Returns how long the creation in flight has kept the log outrun, or 0 if it has not. */

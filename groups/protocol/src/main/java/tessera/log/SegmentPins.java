@@ -52,8 +52,8 @@ final class SegmentPins {
     return ledgers;
   }
 
-  long largestBytes() {
-    return pins.keySet().stream().mapToLong(StoredLedger::bytesToCopy).max().orElse(0);
+  void addMovesTo(MoveCosts costs) {
+    pins.forEach((ledger, pin) -> ledger.addMoveTo(costs, pin.segment()));
   }
 
   /** Returns roughly how many bytes it would take to rewrite every ledger. */

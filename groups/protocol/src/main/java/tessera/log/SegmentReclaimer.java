@@ -76,7 +76,7 @@ final class SegmentReclaimer {
     long oldest = segments.oldest();
     if (oldest < writer.syncedFloor()) {
       free(oldest);
-    } else if (pins.oldestSegment() <= oldest && isMostlyGarbage()) {
+    } else if (pins.oldestSegment() <= oldest && hasEnoughGarbage()) {
       moveSome(oldest);
     }
   }
@@ -93,12 +93,17 @@ final class SegmentReclaimer {
   }
 
   /**
-   * Returns whether more than half of the log is garbage. Without this check, the log could rewrite
-   * live data forever without freeing space.
+   * Returns whether the log, with its reserve, is over twice the size of its live data. Without
+   * this check, it could rewrite that data forever without freeing space. Where the reserve tips
+   * the balance, moving everything must also be sure to gain some room.
    */
-  private boolean isMostlyGarbage() {
+  private boolean hasEnoughGarbage() {
     long filledSegments = LogOffset.segment(writer.end()) - segments.oldest();
-    return (filledSegments - 1) * segments.segmentBytes() > 2 * pins.baseBytes();
+    long filledBytes = (filledSegments - 1) * segments.segmentBytes();
+    long wholeBytes = (filledSegments + 1 + segments.spareSegments()) * segments.segmentBytes();
+    long limitBytes = 2 * pins.baseBytes();
+    return filledBytes > limitBytes
+        || (wholeBytes > limitBytes && filledBytes > segments.allMovesBytes());
   }
 
   private void moveSome(long oldest) {
@@ -123,7 +128,7 @@ final class SegmentReclaimer {
       bytesLeft -= ledger.baseBytes() - LedgerContents.BASE_OVERHEAD_BYTES;
       if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.bytesToMove())) {
         moves.increment();
-        ledger.moveForward();
+        segments.lendReserveTo(ledger::moveForward);
       }
       if (writer.backlogBytes() >= enough) {
         break;

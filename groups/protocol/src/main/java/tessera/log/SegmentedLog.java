@@ -32,8 +32,7 @@ public final class SegmentedLog implements Log {
       Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
     this.settings = settings;
     segments =
-        new SegmentAllocator(
-            disk, tail, settings, this::largestMoveBytes, this::wakeReclaimer, clock);
+        new SegmentAllocator(disk, tail, settings, this::moveCosts, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
             disk,
@@ -152,6 +151,7 @@ public final class SegmentedLog implements Log {
   public void flush() {
     reader.flush();
     writer.flush();
+    segments.flush();
     if (hasDueRoomWaiters()) {
       List<Runnable> due = List.copyOf(roomWaiters);
       roomWaiters.clear();
@@ -161,11 +161,16 @@ public final class SegmentedLog implements Log {
 
   /** Returns whether {@link #flush} has work to do now. */
   public boolean wantsFlush() {
-    return reader.wantsFlush() || writer.wantsFlush() || hasDueRoomWaiters();
+    return reader.wantsFlush()
+        || writer.wantsFlush()
+        || segments.wantsFlush()
+        || hasDueRoomWaiters();
   }
 
-  private long largestMoveBytes() {
-    return writer.padded(pins.largestBytes());
+  private MoveCosts moveCosts() {
+    var costs = new MoveCosts(segments.segmentBytes(), settings.batchBytes(), writer.sectorBytes());
+    pins.addMovesTo(costs);
+    return costs;
   }
 
   private boolean hasDueRoomWaiters() {

@@ -361,18 +361,18 @@ final class StoredLedger implements Ledger {
 
   /** Returns roughly how much {@link #moveForward} would write. */
   long bytesToMove() {
-    if (!isDivisible) {
-      return baseBytes();
-    }
-    long[] checkpoint = contents.checkpoint();
-    long frames =
-        (checkpoint == null ? 0 : checkpoint.length) + lastIndex() - contents.checkpointIndex();
-    return frames * FrameReferences.USUAL_BYTES;
+    return isDivisible ? contents.frames() * FrameReferences.USUAL_BYTES : baseBytes();
   }
 
-  /** Works like {@link #bytesToMove}, for an owner that can make no checkpoint. */
-  long bytesToCopy() {
-    return bytesToMove() + (isHistory() ? 0 : contents.bytesAfterBase());
+  /** Assumes that the owner can make no checkpoint, so that the later records are copied too. */
+  void addMoveTo(MoveCosts costs, long segment) {
+    if (!needsCheckpointToMove()) {
+      costs.addState(segment, baseBytes());
+    } else if (isDivisible) {
+      costs.addParts(segment, baseBytes(), contents.frames());
+    } else {
+      costs.addWhole(segment, baseBytes() + contents.bytesAfterBase(), contents.frames());
+    }
   }
 
   private boolean isHistory() {

@@ -7,7 +7,6 @@ import static tessera.log.LogFixture.replay;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests a full disk whose oldest segment is pinned by a ledger that can make no checkpoint. */
 final class DamagedCopyTest {
@@ -100,9 +99,6 @@ final class DamagedCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the reserve holds one large ledger, and a segment is freed only once all have moved",
-      withExceptions = AssertionError.class)
   void largeLedgersThatShareTheOldestSegmentAreMoved() {
     List<Ledger> ledgers = List.of(rig.group(1), rig.group(2), rig.group(3));
     for (Ledger ledger : ledgers) {
@@ -120,9 +116,6 @@ final class DamagedCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each move takes a little more than it frees, and that wears the reserve away",
-      withExceptions = AssertionError.class)
   void aLongRunOfSegmentsWithoutGarbageIsMoved() {
     for (int number = 1; number <= 100; number++) {
       rig.group(number).checkpoint(1, new byte[SEGMENT_BYTES / 4], List.of());

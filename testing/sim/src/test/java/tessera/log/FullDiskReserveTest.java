@@ -1,0 +1,138 @@
+package tessera.log;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.log.LogFixture.bytes;
+import static tessera.log.LogFixture.replay;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Tests that the reserve lets a full disk free its segments, whatever lies in them. */
+final class FullDiskReserveTest {
+  private static final LogSettings SETTINGS = LogSettings.small().withBudgetBytes(1 << 30);
+  private static final int SEGMENT_BYTES = SETTINGS.segmentBytes();
+
+  private LogFixture rig = new LogFixture(1, SETTINGS);
+
+  @Test
+  void anyMixOfLedgersGoesRoundADiskOfFourTimesTheirSize() {
+    for (int run = 0; run < Integer.getInteger("log.seeds", 30); run++) {
+      rig = new LogFixture(rig.random.nextLong(), SETTINGS);
+      int ledgers = 1 << rig.random.nextInt(8);
+      int largestRecord = 100 << rig.random.nextInt(9);
+      IntStream.rangeClosed(1, ledgers).forEach(number -> writeLedger(number, 10));
+      for (int total = 0; total < 20 * SEGMENT_BYTES; ) {
+        Ledger ledger = rig.group(rig.random.nextInt(ledgers) + 1);
+        byte[] record = new byte[rig.random.nextInt(largestRecord)];
+        ledger.append(ledger.lastIndex() + 1, record);
+        total += record.length + LogFrame.HEADER_BYTES;
+      }
+      rig.settle();
+      List<String> before = replay(rig.group(1));
+      rig.disk.setCapacity(90L * SEGMENT_BYTES);
+
+      goRound(250);
+
+      rig.restart();
+      assertThat(replay(rig.group(1))).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aDiskThatOnlyTheReserveHasFilledGivesUpItsHistory() {
+    writeLedger(1, 20 * SEGMENT_BYTES);
+    rig.settle();
+    rig.disk.setCapacity(rig.disk.usedBytes() + 12L * SEGMENT_BYTES);
+
+    goRound(200);
+  }
+
+  @Test
+  void anotherLargeWriteLeavesTheReserveForMoves() {
+    writeLedger(1, 10 * SEGMENT_BYTES);
+    rig.settle();
+    rig.disk.setCapacity(rig.disk.usedBytes());
+
+    assertThat(rig.log.reserve(SEGMENT_BYTES)).isTrue();
+    assertThat(rig.log.reserve(8L * SEGMENT_BYTES)).isFalse();
+  }
+
+  @Test
+  void aReserveThatIsStillGrowingHoldsUpNoWrites() {
+    writeLedger(1, 20 * SEGMENT_BYTES);
+    rig.settle();
+    List<Long> segments = rig.disk.segments();
+    for (int i = 0; i < 10; i++) {
+      rig.disk.delete(segments.get(segments.size() - 1 - i), () -> {});
+    }
+    rig.settle();
+
+    rig.restart();
+    rig.disk.stallDirectory(true);
+    rig.runFor(SECONDS.toNanos(1));
+
+    assertThat(rig.log.hasRoom()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what an interrupted move has written is garbage at the far end of the log",
+      withExceptions = AssertionError.class)
+  void crashesInTheMiddleOfAMoveDoNotUseUpTheReserve() {
+    writeLedger(1, 10 * SEGMENT_BYTES);
+    rig.settle();
+    List<String> before = replay(rig.group(1));
+    rig.disk.setCapacity(60L * SEGMENT_BYTES);
+    while (rig.metric("log_ledgers_moved_total") == 0) {
+      writeHistory();
+    }
+
+    for (int crashes = 0; crashes < 3; crashes++) {
+      long enough = rig.metric("log_written_bytes_total") + 3L * SEGMENT_BYTES;
+      rig.runUntil(() -> rig.metric("log_written_bytes_total") > enough);
+      rig.restart();
+      rig.group(1).onCheckpointWanted(rig.group(1)::carryForward);
+    }
+
+    goRound(100);
+    rig.restart();
+    assertThat(replay(rig.group(1))).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the reserve grows only to a quarter of the log's budget",
+      withExceptions = AssertionError.class)
+  void aLedgerOfOverAQuarterOfTheBudgetIsMoved() {
+    rig = new LogFixture(1, SETTINGS.withBudgetBytes(40L * SEGMENT_BYTES));
+    writeLedger(1, 12 * SEGMENT_BYTES);
+    rig.settle();
+    rig.disk.setCapacity(36L * SEGMENT_BYTES);
+
+    goRound(100);
+  }
+
+  private void writeLedger(int number, int checkpointBytes) {
+    Ledger ledger = rig.group(number);
+    ledger.putState(bytes("promise"));
+    byte[] checkpoint = new byte[checkpointBytes];
+    rig.random.nextBytes(checkpoint);
+    ledger.checkpoint(1, checkpoint, List.of());
+    ledger.onCheckpointWanted(ledger::carryForward);
+  }
+
+  private void goRound(long segments) {
+    while (rig.disk.segments().get(0) < segments) {
+      rig.runUntil(rig.log::hasRoom);
+      writeHistory();
+    }
+  }
+
+  private void writeHistory() {
+    rig.history(0).append(rig.history(0).lastIndex() + 1, new byte[1_500]);
+    rig.sync();
+  }
+}
