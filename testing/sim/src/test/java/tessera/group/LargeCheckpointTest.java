@@ -72,6 +72,28 @@ final class LargeCheckpointTest extends GroupScenario {
   }
 
   @Test
+  void aCheckpointCatchesUpAfterASyncThatWasSlow() {
+    createLargeBoard();
+
+    int[] edits = {0};
+    int[] editsMeanwhile = {0};
+    editUntilTheLogHasTurnedOver(
+        () -> {
+          fleet.runFor(ofMillis(5));
+          if (++edits[0] % 16 >= 8) {
+            writeTheBacklogAndStall(fleet.server(F));
+          }
+          if (fleet.server(F).metric("group_checkpoint_bytes") >= BOARD_BYTES) {
+            editsMeanwhile[0]++;
+          }
+        });
+    fleet.server(F).disk().stallWrites(false);
+
+    assertThat(editsMeanwhile[0]).as("edits during checkpoints").isLessThan(edits[0] / 2);
+    recover();
+  }
+
+  @Test
   void manyLargeBoardsAreNotCopiedAtOnce() {
     begin(THREE.withSmallSettings());
     int notes = 8;

@@ -13,7 +13,8 @@ import tessera.log.Log;
  * synced, so a slow disk makes the checkpoint take longer and builds no backlog.
  *
  * <p>The log may be waiting for this checkpoint to free a segment, and grows meanwhile. A piece is
- * therefore larger than what all groups have logged since the one before, up to a limit.
+ * therefore larger than what all groups have logged since the one before, up to a limit. What a
+ * piece could not take, because of that limit or for lack of segments, is added to the next ones.
  */
 final class LargeCheckpoint {
   /** A piece is as large as this many chunks of a state transfer. */
@@ -37,6 +38,7 @@ final class LargeCheckpoint {
   private final StepTrigger trigger;
   private int written;
   private long recordBytes;
+  private long owedBytes;
   private boolean awaitsSync;
 
   LargeCheckpoint(
@@ -69,10 +71,12 @@ final class LargeCheckpoint {
       return false;
     }
     // The first piece is never the last, which must have others to adopt.
-    long paced = written == 0 ? 0 : PIECE_BYTES_PER_RECORD_BYTE * (log.recordBytes() - recordBytes);
-    int size = (int) Math.max(pieceBytes, Math.min(paced, (long) MAX_GROWTH * pieceBytes));
+    owedBytes += PIECE_BYTES_PER_RECORD_BYTE * (log.recordBytes() - recordBytes);
     recordBytes = log.recordBytes();
+    long paced = written == 0 ? 0 : owedBytes;
+    int size = (int) Math.max(pieceBytes, Math.min(paced, (long) MAX_GROWTH * pieceBytes));
     byte[] piece = bytes.read(log.reserve(Math.min(size, bytes.remaining())) ? size : pieceBytes);
+    owedBytes = Math.max(0, owedBytes - piece.length);
     if (bytes.remaining() == 0) {
       groupLog.completeCheckpoint(position, piece);
       return true;
