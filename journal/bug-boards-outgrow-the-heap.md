@@ -34,11 +34,12 @@ If a majority waits, the board refuses edits until then. Followers no longer def
 
 ## What is left
 
-A replica's own checkpoint is restored whatever it takes, so a server must not be restarted with a much smaller heap than its boards have filled. A `PUT` that waits for room is not told why. The size of a user's state is a guess from its JSON, and any edit of it counts as growth.
+A replica's own checkpoint is restored whatever it takes, so a server [refuses to start](bug-restart-with-a-smaller-heap.md) with a much smaller heap than its boards have filled. A `PUT` that waits for room is not told why. The size of a user's state is a guess from its JSON, and any edit of it counts as growth.
 
 ## The attempt to break it
 
 Copies through all members at once [broke it](bug-members-spend-the-same-room.md), and so did [restores and waiting boards](bug-restores-and-foundings-outside-the-account.md). `bench --scale 0.2` with the default heaps met no refusal, and used a third of the room for states.
 
 The wait broke in two ways: [a restart after boards had shrunk](bug-restart-with-shrunken-boards.md), and [the deletion of a board whose majority waits](bug-waiting-board-cannot-be-deleted.md).
+A drain ends while a replica waits, whether it is of that server or of another (`SmallHeapTest.aDrainEndsAlthoughAReplicaWaitsForMemory`), and a user's board waits as the others do (`BoardMemoryTest`).
 Waits were also injected at random into 500 seeds. Six failed because a wait aborted a move while the simulator knew of no fault. In one a group forked, after the simulator had woken two replaced processes of a roster of three, which is beyond what the system assumes.

@@ -44,3 +44,4 @@ The use of late responses was checked by reading. An entry is appended only afte
 
 The parts of snapshots are in no account of memory. Twelve boards were left behind a link that kept breaking, both with and without a view that waited for them, and with clients waiting for different boards.
 The receiver never held more than about two snapshots' worth, since a donor sends it one large snapshot at a time and mostly in the same order. A limit was tried, and was left out because it saved little and cost progress on some seeds.
+With many donors the parts [did fill a heap](bug-partial-snapshots-fill-the-heap.md).

@@ -56,11 +56,14 @@ public final class BoardTable {
             new SnapshotPacer(heapBytes, clock));
   }
 
-  /** Runs the recovery of the server's log, which opens the boards that are in it. */
+  /**
+   * Runs the recovery of the server's log, which opens the boards that are in it.
+   *
+   * @throws HeapTooSmallException if they have filled a larger heap than this one
+   */
   public void recover(Runnable recovery) {
-    resources.memory().setRecovering(true);
-    recovery.run();
-    resources.memory().setRecovering(false);
+    BoardMemory memory = resources.memory();
+    memory.recover(new HeapRecord(resources.log(), memory.heapBytes()), recovery);
   }
 
   /**

@@ -2,6 +2,7 @@ package tessera.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -19,6 +20,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.board.HeapTooSmallException;
 import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -258,6 +260,93 @@ class SmallHeapTest {
     fleet.runFor(Duration.ofSeconds(10));
 
     assertThat(north.on(C).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerRefusesToStartWithAHeapThatItsBoardsHaveOutgrown(boolean isByOutcomes) {
+    fleet = withSnapshots(true);
+    fleet.server(C).setHeap(32 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    for (int i = 0; i < (isByOutcomes ? 2_500 : 0); i++) {
+      fleet.runUntil(fleet.planner("flood" + i).via(A).submit(north, Ops.cancel("none"))::isFinal);
+    }
+    grow(north, isByOutcomes ? 1 : 400);
+    fleet.settle();
+    fleet.crash(C);
+
+    fleet.server(C).setHeap(HEAP_BYTES);
+    assertThatThrownBy(() -> fleet.restart(C))
+        .isInstanceOf(HeapTooSmallException.class)
+        .hasMessageContaining("it has 1 MiB");
+
+    fleet.server(C).setHeap(24 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    assertThat(north.on(C).seq()).isEqualTo(north.seq());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainEndsAlthoughAReplicaWaitsForMemory(boolean isOfTheWaitingServer) {
+    fleet = withSmallHeap(FleetLayout.of(5));
+    SimulatedBoard north = fleet.requestBoard("north", 3, List.of());
+    fleet.settle();
+    List<ServerId> roster = north.roster();
+    ServerId small = roster.get(2);
+    fleet.server(C).setHeap(64 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    fleet.server(small).setHeap(HEAP_BYTES);
+    fleet.crash(small);
+    fleet.runFor(Duration.ofMinutes(1));
+    fleet.runUntil(fleet.planner("p").via(roster.get(0)).submit(north, bookings(0, 60))::isFinal);
+    fleet.restart(small);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(waitsAt(north, small)).isTrue();
+    ServerId drained = isOfTheWaitingServer ? small : roster.get(0);
+
+    fleet.order(new Command.Drain(drained), roster.get(1), 10);
+
+    fleet.runUntil(() -> !north.isOn(drained));
+    fleet.runUntil(fleet.planner("ines").submit(north, Ops.cancel("c0"))::isConfirmed);
+  }
+
+  @Test
+  void interruptedSnapshotsFromManyDonorsDoNotFillTheHeap() {
+    fleet = withSmallHeap(FleetLayout.of(9).withSmallSettings());
+    List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(C)).toList();
+    List<SimulatedBoard> boards =
+        IntStream.range(0, 16)
+            .mapToObj(i -> fleet.createBoard("b" + i, others.get(i % 8), others.get(i % 8 ^ 1), C))
+            .toList();
+    fleet.crash(C);
+    fleet.runFor(Duration.ofMinutes(1));
+    for (SimulatedBoard board : boards) {
+      for (int i = 0; i < 50; i++) {
+        confirmAtOnce(board, bookings(i, i + 1));
+      }
+    }
+    fleet.restart(C);
+
+    long mostKept = 0;
+    for (int i = 0; i < 30; i++) {
+      fleet.network().heal();
+      fleet.network().narrow(C, 100_000);
+      fleet.runFor(Duration.ofSeconds(3));
+      fleet.network().partition(List.of(C));
+      fleet.runFor(Duration.ofSeconds(20));
+      long states = fleet.server(C).metric("board_state_bytes");
+      mostKept = Math.max(mostKept, states + fleet.server(C).metric("group_partial_bytes"));
+    }
+
+    assertThat(mostKept).isLessThan(HEAP_BYTES);
+  }
+
+  private void confirmAtOnce(SimulatedBoard board, String[] ops) {
+    fleet.runUntil(fleet.planner("filler").via(A).submit(board, ops)::isConfirmed);
   }
 
   private void confirm(SimulatedBoard board, String[] ops) {

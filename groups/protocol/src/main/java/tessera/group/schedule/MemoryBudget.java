@@ -11,6 +11,7 @@ public final class MemoryBudget {
   private final long limit;
   private long used;
   private long fetched;
+  private long partial;
 
   public MemoryBudget(long limit) {
     this.limit = limit;
@@ -23,6 +24,15 @@ public final class MemoryBudget {
   /** Accounts for what was fetched, from its arrival until the log has synced it. */
   public void addFetched(long bytes) {
     fetched += bytes;
+  }
+
+  /** Accounts for the chunks of snapshots that have not arrived in full. */
+  public void addPartial(long bytes) {
+    partial += bytes;
+  }
+
+  public long partial() {
+    return partial;
   }
 
   /** Returns whether the disk is keeping up with what this server fetches. */

@@ -47,6 +47,11 @@ public final class MemoryWait {
     return neededBytes > 0;
   }
 
+  /** Asks without beginning a wait. */
+  boolean hasMemoryFor(long bytes) {
+    return application.hasMemoryFor(bytes);
+  }
+
   boolean admitsMessage(byte[] message) {
     return admits(application.memoryForMessage(message), false);
   }

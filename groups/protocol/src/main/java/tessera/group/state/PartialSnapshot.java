@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.group.message.StateTransferMessage.Chunk;
 import tessera.group.message.StateTransferMessage.Mark;
 import tessera.group.peer.GroupPeer;
+import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
 import tessera.runtime.Clock;
 
@@ -22,6 +23,7 @@ final class PartialSnapshot {
   /** After a partition the peers are heard again one by one, within about this time. */
   private static final long DONOR_WAIT_NANOS = SECONDS.toNanos(2);
 
+  private final MemoryBudget memory;
   private final List<Chunk> chunks = new ArrayList<>(0);
   private Mark end = Mark.START;
   private int bytes;
@@ -30,6 +32,10 @@ final class PartialSnapshot {
   private @Nullable GroupPeer donor;
 
   private long missedSinceNanos = Clock.NEVER;
+
+  PartialSnapshot(MemoryBudget memory) {
+    this.memory = memory;
+  }
 
   Mark end() {
     return end;
@@ -46,14 +52,29 @@ final class PartialSnapshot {
       return false;
     }
     while (chunks.size() > index) {
-      bytes -= chunks.remove(chunks.size() - 1).weight();
+      count(-chunks.remove(chunks.size() - 1).weight());
     }
     donor = from;
     missedSinceNanos = Clock.NEVER;
     chunks.add(chunk);
-    bytes += chunk.weight();
+    count(chunk.weight());
     end = chunk.start().after(chunk.bytes());
     return true;
+  }
+
+  private void count(int change) {
+    bytes += change;
+    memory.addPartial(change);
+  }
+
+  /**
+   * Is called while no transfer runs. Gives the chunks up if the server's parts together do not fit
+   * beside its states. The last part is kept, so that some snapshot arrives in the end.
+   */
+  void dropUnlessItFits(MemoryWait memoryWait) {
+    if (bytes > 0 && memory.partial() > bytes && !memoryWait.hasMemoryFor(memory.partial())) {
+      clear();
+    }
   }
 
   Optional<GroupPeer> donorAmong(List<GroupPeer> donors) {
@@ -83,7 +104,7 @@ final class PartialSnapshot {
   void clear() {
     chunks.clear();
     end = Mark.START;
-    bytes = 0;
+    count(-bytes);
     forgetDonor();
   }
 }

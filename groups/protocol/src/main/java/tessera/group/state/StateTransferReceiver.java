@@ -55,7 +55,7 @@ public final class StateTransferReceiver {
   private final StepTrigger trigger;
   private final Runnable resume;
   private final FetchWriter writer;
-  private final PartialSnapshot partial = new PartialSnapshot();
+  private final PartialSnapshot partial;
   private @Nullable Transfer transfer;
   private long lastId;
   private long completedId;
@@ -83,6 +83,7 @@ public final class StateTransferReceiver {
     this.resources = resources;
     this.trigger = trigger;
     this.resume = trigger::wake;
+    this.partial = new PartialSnapshot(resources.memory());
     this.writer = new FetchWriter(groupLog, hardState, resources);
   }
 
@@ -161,6 +162,10 @@ public final class StateTransferReceiver {
     end();
     caughtUpView = 0;
     retryAtNanos = 0;
+  }
+
+  public void close() {
+    partial.clear();
   }
 
   public void onAnswer(GroupPeer donor, StateTransferMessage answer) {
@@ -253,6 +258,7 @@ public final class StateTransferReceiver {
     diskWait.step();
     Transfer current = transfer;
     if (current == null) {
+      partial.dropUnlessItFits(memoryWait);
       return;
     }
     if (current.hasLostDonor()) {
@@ -432,5 +438,6 @@ public final class StateTransferReceiver {
       resources.catchUps().release(transfer.bytes);
     }
     transfer = null;
+    partial.dropUnlessItFits(memoryWait);
   }
 }

@@ -1,0 +1,63 @@
+package tessera.board;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.log.Ledger;
+import tessera.log.Log;
+
+/**
+ * Keeps in the log how large the heap is, and roughly how large a heap the boards need. A replica's
+ * own checkpoint cannot wait for memory, and a single one may be too much. So a server whose heap
+ * has shrunk below that need refuses to start before it restores any.
+ *
+ * <p>The heap that the boards last ran in is never refused. They may exceed their ceiling for a
+ * while, and that must not keep a whole fleet from starting after a power loss.
+ */
+final class HeapRecord {
+  private static final int LEDGER = 3;
+
+  /** A need is recorded again when it has changed by this fraction, and by the least step. */
+  private static final int STEPS_PER_NEED = 16;
+
+  /** The least step is this, or a fraction of a small heap. */
+  private static final long LEAST_STEP_BYTES = 8 << 20;
+
+  private static final int STEPS_PER_HEAP = 64;
+
+  /** The JVM reports a little less than it was given, and how much depends on its collector. */
+  private static final int HEAP_PER_TOLERANCE = 8;
+
+  private final Ledger ledger;
+  private final long heapBytes;
+  private long recordedHeapBytes;
+  private long recordedNeedBytes;
+
+  HeapRecord(Log log, long heapBytes) {
+    this.ledger = log.ledger(Log.Namespace.SERVER, LEDGER);
+    this.heapBytes = heapBytes;
+    this.recordedHeapBytes = heapBytes;
+    byte[] state = ledger.state();
+    if (state != null) {
+      var in = new Decoder(state);
+      recordedHeapBytes = in.number();
+      recordedNeedBytes = in.number();
+    }
+  }
+
+  void requireEnoughHeap() {
+    long neededBytes = Math.min(recordedNeedBytes, recordedHeapBytes);
+    if (heapBytes < neededBytes - neededBytes / HEAP_PER_TOLERANCE) {
+      throw new HeapTooSmallException(heapBytes, neededBytes);
+    }
+  }
+
+  void onNeed(long needBytes) {
+    long leastBytes = Math.min(LEAST_STEP_BYTES, heapBytes / STEPS_PER_HEAP);
+    long stepBytes = Math.max(leastBytes, recordedNeedBytes / STEPS_PER_NEED);
+    if (Math.abs(needBytes - recordedNeedBytes) > stepBytes || recordedHeapBytes != heapBytes) {
+      recordedHeapBytes = heapBytes;
+      recordedNeedBytes = needBytes;
+      ledger.putState(new Encoder().number(heapBytes).number(needBytes).toBytes());
+    }
+  }
+}
