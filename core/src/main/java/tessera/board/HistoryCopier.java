@@ -122,7 +122,9 @@ public final class HistoryCopier {
     }
 
     private void copyAfter(long after) {
-      long wanted = Math.min(store.wanted(), board.jumps().ordinalOf(board.seq()));
+      long ordinal = board.jumps().ordinalOf(board.seq());
+      store.endAtUnlessKnown(ordinal);
+      long wanted = Math.min(store.wanted(), ordinal);
       if (after >= wanted) {
         store.onFinished();
         unfinished.remove(board.group().id());

@@ -6,6 +6,7 @@ import static tessera.board.Answers.brief;
 
 import java.util.ArrayList;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -180,6 +181,31 @@ class HistoryTest {
 
     assertThat(history(0)).isEqualTo("edits 1 to 2");
     assertThat(history(2)).isEqualTo("no_majority");
+  }
+
+  @Test
+  void aCopyWhoseSnapshotWasLostDoesNotChaseNewEdits() {
+    var lagging = ScriptedReplica.created();
+    var answers = new ArrayList<Consumer<Answer>>();
+    var copier =
+        new HistoryCopier(
+            ScriptedReplica.A,
+            lagging.boards,
+            (peer, group, request, deadlineNanos, answer) -> answers.add(answer),
+            lagging.clock);
+    lagging.applyEdits(3, "1");
+    lagging.board.onMessagesSkipped();
+    lagging.installView();
+    lagging.clock.runDueTimers();
+
+    // The peers have discarded their history, and each answer takes as long as an edit.
+    for (int i = 0; i < 100 && copier.isBusy(); i++) {
+      lagging.applyEdits(1, "1");
+      answers.remove(0).accept(new Answer.Invalid(Answer.Invalid.Reason.GONE, ""));
+    }
+
+    assertThat(lagging.board.seq()).isGreaterThan(3);
+    assertThat(copier.isBusy()).isFalse();
   }
 
   private String history(long after) {

@@ -61,6 +61,16 @@ public final class CopiedHistory {
     }
   }
 
+  /**
+   * Sets the end of a copy whose snapshot was lost to a crash or to damage. Otherwise the copy
+   * would chase a busy board's new edits for ever.
+   */
+  public void endAtUnlessKnown(long ordinal) {
+    if (wanted == ALL) {
+      want(ordinal);
+    }
+  }
+
   public void onFinished() {
     want(0);
   }
