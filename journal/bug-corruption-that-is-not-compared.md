@@ -41,7 +41,4 @@ A user's app cannot trip the check, because `GuardedState` undoes any change tha
 
 ## What is left
 
-A bit that flips behind the kept hash is found only by hashing anew, which takes a restore on the protocol's thread and a second copy on the heap. So that is not done for a state of over 256 KiB, or beyond the budget
-(`CorruptReplicaReadTest.aLargeStateThatDoesNotMatchItsHashIsNotShown` is expected to fail), nor for a user's app, which may fail to restore a sound state.
-A flipped bit in an outcome is found when that outcome is dropped, or when a snapshot with it is checked, and a resend before then gets the wrong `seq`.
-No check can close this altogether, since a bit can also flip in an answer after the last check. That takes memory with error correction.
+This fix did not check a state of over 256 KiB, a user's app's, or a remembered outcome. [A later one](bug-flipped-bits-behind-the-hash.md) does most of that, and says what is left.

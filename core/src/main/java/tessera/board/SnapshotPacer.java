@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.SizedState;
 import tessera.board.machine.BoardContent;
 import tessera.group.api.ScrubLimiter;
+import tessera.guard.GuardedState;
 import tessera.runtime.Clock;
 
 /**
@@ -61,7 +62,10 @@ final class SnapshotPacer {
     return paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS && !isCheap(content);
   }
 
-  /** Serializes the state, and checks it against its hash if the budget for that allows. */
+  /**
+   * Serializes the state, and checks it against its hash, by a restore if the budget for that
+   * allows.
+   */
   byte[] jsonOf(BoardContent content) {
     if (!isCheap(content)) {
       lastCostNanos = costNanos(content);
@@ -69,7 +73,15 @@ final class SnapshotPacer {
     }
     boolean isNew = !cache.has(content);
     byte[] json = cache.jsonOf(content);
-    if (isNew && scrubLimiter.affords(json.length, clock.nanos())) {
+    if (!isNew) {
+      return json;
+    }
+    if (!scrubLimiter.affords(json.length, clock.nanos())) {
+      content.verifyInPlace();
+    } else if (content.state() instanceof GuardedState guarded && guarded.mendUnlessSound(json)) {
+      cache.forget(content);
+      return cache.jsonOf(content);
+    } else {
       content.verify(json);
     }
     return json;

@@ -337,6 +337,20 @@ class BoardMemoryTest {
   }
 
   /** Sends edits 1, 2, 3 and so on until one is refused, and returns how many were taken. */
+  @Test
+  void aUsersBoardThatDoesNotFitAsksForMoreMemoryThanThereIs() {
+    var app = new PaddedTallyApp(200 << 10);
+    var large = ScriptedReplica.ofUsersApp(app, 4L << 30);
+    large.ask(large.edit(1, "5" + " ".repeat(100 << 10)));
+    var small = ScriptedReplica.ofUsersApp(new PaddedTallyApp(0), 512 << 10);
+    byte[] edit = large.logged.lastEntry().getValue();
+
+    assertThat(small.board.hasMemoryFor(small.board.memoryForMessage(edit))).isFalse();
+    assertThat(small.board.hasMemoryFor(small.board.memoryForSnapshot(large.board.snapshot())))
+        .isFalse();
+    assertThat(large.board.hasMemoryFor(large.board.memoryForMessage(edit))).isTrue();
+  }
+
   private static long fill(ScriptedReplica target, LongFunction<Request.Edit> edits) {
     long n = 0;
     Answer answer;

@@ -16,6 +16,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.app.App;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -25,6 +26,7 @@ import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
+import tessera.guard.GuardedApp;
 import tessera.runtime.Clock;
 
 /**
@@ -53,6 +55,7 @@ final class ScriptedReplica implements Group {
   boolean hasRoom = true;
   Traffic traffic = Traffic.LIGHT;
 
+  private List<App> apps = List.of(new TallyApp(), new BallastApp());
   private GroupId id = new GroupId(7);
   private Status status = Status.MEMBER;
   private View view = View.NONE;
@@ -87,6 +90,19 @@ final class ScriptedReplica implements Group {
     return replica;
   }
 
+  /** A board named north of a user's app, created from 0, on a server with this heap. */
+  static ScriptedReplica ofUsersApp(App app, long heapBytes) {
+    var replica = new ScriptedReplica();
+    var guarded = new GuardedApp(app, "1");
+    replica.apps = List.of(guarded);
+    replica.heapBytes = heapBytes;
+    replica.restart();
+    replica.installView();
+    replica.board.create("north", guarded.name(), "0".getBytes(UTF_8));
+    replica.deliverAll();
+    return replica;
+  }
+
   /** Opens another group on the same server. Its board is not yet created. */
   ScriptedReplica neighbour() {
     var other = new ScriptedReplica();
@@ -111,7 +127,7 @@ final class ScriptedReplica implements Group {
     boards =
         new BoardTable(
             A,
-            List.of(new TallyApp(), new BallastApp()),
+            apps,
             notes,
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),

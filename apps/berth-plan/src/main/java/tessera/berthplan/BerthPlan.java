@@ -10,6 +10,7 @@ import tessera.app.Format8Versions;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.SizedState;
 import tessera.app.StateHash;
 import tessera.app.VersionedState;
@@ -18,7 +19,8 @@ import tessera.app.VersionedState;
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan implements SizedState, VersionedState, Format7Reasons, Format8Versions {
+final class BerthPlan
+    implements SizedState, SelfCheckingState, VersionedState, Format7Reasons, Format8Versions {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -176,6 +178,16 @@ final class BerthPlan implements SizedState, VersionedState, Format7Reasons, For
   public StateHash hash() {
     StateHash hash = calls.hash().plus(berths.hash()).plus(cranes.hash());
     return timeZoneHash == null ? hash : hash.plus(timeZoneHash);
+  }
+
+  @Override
+  public boolean matchesItsHash() {
+    StateHash hash =
+        calls
+            .rehash()
+            .plus(PartHash.of(EquipmentKind.BERTH, berths.inOrder()))
+            .plus(PartHash.of(EquipmentKind.CRANE, cranes.inOrder()));
+    return hash().equals(timeZone.length() == 0 ? hash : hash.plus(PartHash.ofTimeZone(timeZone)));
   }
 
   @Override

@@ -49,6 +49,14 @@ final class Calls {
     return new StateHash(hashHigh, hashLow);
   }
 
+  StateHash rehash() {
+    StateHash sum = StateHash.ZERO;
+    for (int slot : table.slots()) {
+      sum = sum.plus(PartHash.of(read(slot, table.nameOf(slot))));
+    }
+    return sum;
+  }
+
   /**
    * Returns how many calls have been examined, which measures work independently of the machine.
    */

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.List;
 import tessera.app.StateHash;
 
 /**
@@ -50,6 +51,15 @@ final class PartHash {
 
   static StateHash of(EquipmentKind kind, Utf8Text previous, Utf8Text name) {
     return begin(Utf8Text.of(kind.toString())).string(previous).string(name).finish();
+  }
+
+  /** Returns the sum of the hashes of a whole list of berths or cranes. */
+  static StateHash of(EquipmentKind kind, List<Utf8Text> names) {
+    StateHash sum = StateHash.ZERO;
+    for (int i = 0; i < names.size(); i++) {
+      sum = sum.plus(of(kind, i == 0 ? Utf8Text.EMPTY : names.get(i - 1), names.get(i)));
+    }
+    return sum;
   }
 
   static StateHash ofTimeZone(Utf8Text name) {

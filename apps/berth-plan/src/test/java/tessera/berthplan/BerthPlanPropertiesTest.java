@@ -54,6 +54,7 @@ class BerthPlanPropertiesTest {
       app.validate(ops);
       State restored = app.restore(plan.toJson());
       assertThat(restored.hash()).isEqualTo(plan.hash());
+      assertThat(plan.matchesItsHash()).isTrue();
 
       Optional<Rejection> rejection = plan.apply(ops, seq + 1);
 

@@ -44,6 +44,16 @@ class BerthPlanTest {
   }
 
   @Test
+  void aFlippedBitDoesNotMatchTheHash() {
+    edit("{'op':'book','call':{'id':'c17','vessel':'Aurora','berth':'B1','start':1,'end':2}}");
+    Utf8Text vessel = plan.calls().inOrderOfId().get(0).vessel();
+
+    vessel.bytes()[vessel.from()] ^= 2;
+
+    assertThat(plan.matchesItsHash()).isFalse();
+  }
+
+  @Test
   void theHashesAreThoseThatClientsAreGiven() throws IOException {
     String page = Files.readString(Path.of("../../docs/hashes.md"));
     List<MatchResult> vectors =

@@ -6,6 +6,7 @@ import tessera.app.Format8Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.SizedState;
 import tessera.app.StateHash;
 
@@ -14,7 +15,7 @@ import tessera.app.StateHash;
  * the values that it locks and on the space that is left. A hold therefore keeps the patch's locks
  * and reserves its peak growth.
  */
-final class Document implements SizedState, Format8Hash {
+final class Document implements SizedState, SelfCheckingState, Format8Hash {
   /** The largest document, in the units of {@link Value#size}. */
   static final int MAX_SIZE = 16 << 20;
 
@@ -55,6 +56,11 @@ final class Document implements SizedState, Format8Hash {
   @Override
   public StateHash hash() {
     return root.hash();
+  }
+
+  @Override
+  public boolean matchesItsHash() {
+    return HashCheck.isSound(root);
   }
 
   @Override

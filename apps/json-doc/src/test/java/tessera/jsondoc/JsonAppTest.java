@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.kit.AppCheck;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Tests the JSON app. RFC 6902 itself is tested through a cluster, in the server's {@code
@@ -44,6 +46,39 @@ class JsonAppTest {
   @Test
   void keepsTheContractOfAnApp() {
     AppCheck.of(app, Patches.INIT, Patches::next).seeds(1, 400).run();
+  }
+
+  @Test
+  void aSoundDocumentMatchesItsHash() {
+    var random = new SplittableRandom(1);
+    for (int run = 0; run < 200; run++) {
+      var document = (Document) app.create(Patches.INIT.getBytes(UTF_8));
+      for (int i = 0; i < 50; i++) {
+        String patch = Patches.next(random, JsonMapper.shared().readTree(document.toJson()));
+        try {
+          document.apply(patch.getBytes(UTF_8), i);
+        } catch (BadInputException invalid) {
+          continue;
+        }
+        assertThat(document.matchesItsHash()).isTrue();
+      }
+    }
+    var odd =
+        (Document) create("[-0, 1e21, -2.5e-7, true, null, '', '\\n\\\\', 'é😀\\u007f', [], {}]");
+    assertThat(odd.matchesItsHash()).isTrue();
+    for (char c = 0; c < Character.MIN_SURROGATE; c++) {
+      assertThat(new Document(Scalar.of(c + "u" + c)).matchesItsHash()).isTrue();
+    }
+  }
+
+  @Test
+  void aFlippedBitDoesNotMatchTheHash() {
+    Scalar text = Scalar.of("aurora");
+    var document = new Document(Container.of(true, EntryTree.of(List.of(Entry.element(text)))));
+
+    text.text()[2] ^= 1;
+
+    assertThat(document.matchesItsHash()).isFalse();
   }
 
   @Test

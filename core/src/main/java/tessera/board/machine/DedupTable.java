@@ -114,6 +114,12 @@ public final class DedupTable {
             + ", or its board was restored since; give a new edit a new n");
   }
 
+  /** Returns false if a flipped bit could hide this edit's outcome, or has changed it. */
+  public boolean isSoundFor(EditId id) {
+    ClientOutcomes client = clients.find(id);
+    return client == null || client.isSoundFor(id.n());
+  }
+
   public boolean isSettled(EditId id) {
     ClientOutcomes client = clients.find(id);
     return client != null && id.n() <= client.settled();

@@ -17,9 +17,14 @@ final class OutcomeRows {
   static final int TICK = 3;
   static final int WIDTH = 4;
 
+  /** A checksum of the row's {@code n} and answer. It is in memory only. */
+  private static final int CHECK = WIDTH;
+
+  private static final int STRIDE = WIDTH + 1;
+
   private static final int MIN_ROWS = 2;
 
-  private long[] cells = new long[MIN_ROWS * WIDTH];
+  private long[] cells = new long[MIN_ROWS * STRIDE];
 
   /** By row, the encoded answers that are more than a {@code seq}. Null until there is one. */
   private byte @Nullable [] @Nullable [] others;
@@ -32,11 +37,11 @@ final class OutcomeRows {
   }
 
   long get(int row, int column) {
-    return cells[(start + row) * WIDTH + column];
+    return cells[(start + row) * STRIDE + column];
   }
 
   void set(int row, int column, long value) {
-    cells[(start + row) * WIDTH + column] = value;
+    cells[(start + row) * STRIDE + column] = value;
   }
 
   byte @Nullable [] otherAt(int row) {
@@ -60,6 +65,7 @@ final class OutcomeRows {
     set(row, SEQ, seq);
     set(row, LATEST_AT, atMillis);
     set(row, TICK, tick);
+    set(row, CHECK, checkOf(n, seq, other));
     if (others == null && other != null) {
       others = new byte[capacity()][];
     }
@@ -94,6 +100,7 @@ final class OutcomeRows {
     int half = size() / 2;
     for (int row = half; row < size(); row++) {
       upper.add(get(row, N), get(row, SEQ), otherAt(row), get(row, LATEST_AT), get(row, TICK));
+      upper.set(row - half, CHECK, get(row, CHECK));
     }
     end = start + half;
     resize(half);
@@ -114,8 +121,32 @@ final class OutcomeRows {
     return low;
   }
 
+  /**
+   * Returns whether every row that the search for this edit meets is as it was written. The search
+   * then ends where it would if no bit had flipped, and finds the right answer there.
+   */
+  boolean isSoundFor(long n) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (get(middle, CHECK) != checkOf(get(middle, N), get(middle, SEQ), otherAt(middle))) {
+        return false;
+      } else if (get(middle, N) < n) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return true;
+  }
+
+  private static long checkOf(long n, long seq, byte @Nullable [] other) {
+    return Digests.of(n, seq, Arrays.hashCode(other));
+  }
+
   private int capacity() {
-    return cells.length / WIDTH;
+    return cells.length / STRIDE;
   }
 
   private void makeRoom() {
@@ -137,7 +168,7 @@ final class OutcomeRows {
   }
 
   private void move(int from, int to, int count) {
-    System.arraycopy(cells, from * WIDTH, cells, to * WIDTH, count * WIDTH);
+    System.arraycopy(cells, from * STRIDE, cells, to * STRIDE, count * STRIDE);
     if (others != null) {
       System.arraycopy(others, from, others, to, count);
     }
@@ -151,7 +182,7 @@ final class OutcomeRows {
 
   private void resize(int rows) {
     int limit = start + Math.max(MIN_ROWS, rows);
-    cells = Arrays.copyOfRange(cells, start * WIDTH, limit * WIDTH);
+    cells = Arrays.copyOfRange(cells, start * STRIDE, limit * STRIDE);
     others = others == null ? null : Arrays.copyOfRange(others, start, limit);
     end -= start;
     start = 0;

@@ -8,7 +8,6 @@ import static tessera.sim.world.RarePath.REPLICAS_DIVERGED;
 import static tessera.sim.world.RarePath.REPLICAS_REBUILT;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.fleet.Ops;
@@ -48,9 +47,6 @@ class CorruptReplicaReadTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a state of up to 256 KiB is hashed anew before it is shown",
-      withExceptions = AssertionError.class)
   void aLargeStateThatDoesNotMatchItsHashIsNotShown() {
     beginIdle(80);
     board.on(F).replica().tamperBehindTheHash();

@@ -9,6 +9,7 @@ import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -60,7 +61,7 @@ public final class ObservedApp implements App {
   }
 
   /** One replica's state. */
-  static final class ObservedState implements SizedState, VersionedState {
+  static final class ObservedState implements SizedState, SelfCheckingState, VersionedState {
     private final State state;
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
@@ -146,6 +147,12 @@ public final class ObservedApp implements App {
     @Override
     public StateHash hash() {
       return state.hash().plus(hashError);
+    }
+
+    @Override
+    public boolean matchesItsHash() {
+      return hashError.equals(StateHash.ZERO)
+          && (!(state instanceof SelfCheckingState own) || own.matchesItsHash());
     }
 
     @Override

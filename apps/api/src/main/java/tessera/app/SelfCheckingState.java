@@ -1,0 +1,13 @@
+package tessera.app;
+
+/**
+ * A built-in state that can check itself in place. A flipped bit does not change a hash that is
+ * kept by sums, and a restore would take too much time and memory to check a large state.
+ */
+public interface SelfCheckingState extends State {
+  /**
+   * Hashes anew what {@link #toJson} would write, and returns whether that agrees with the hashes
+   * that are kept. It may take about as long as that method.
+   */
+  boolean matchesItsHash();
+}
