@@ -27,3 +27,4 @@ A budget's total is now read for every message. That was not measured.
 Nineteen floods ran for 7 s each against a real server with 256 MB of heap, without a token or with a read-only one: pings, tiny and nested frames, fragments, chunks, pipelines, long headers, reads, watches and presence.
 No server died, and no charge was left afterwards. On a busy machine, floods of one-byte chunks or fragments from thousands of sockets kept the gateway from answering for up to 95 s after they had ended.
 A second run, from 1,500 sockets for 5 s, left it silent for 6 s and 16 s, while it read the 3 to 4 GB that had been sent. SECURITY.md excludes such floods, and nothing was changed for them.
+A later flood of one-byte chunks from 50 sockets delayed another client's edits by up to 8 s, and the server served normally afterwards.
