@@ -14,7 +14,7 @@ const ZONES = ["UTC", ...Intl.supportedValuesOf("timeZone")];
 export function QuayForm(props: { board: PlanBoard; editor: Editor; onClose(): void }) {
   const { board, editor, onClose } = props;
   const plan = useView(board).state;
-  const [base] = useState(plan);
+  const [base, setBase] = useState(plan);
   const [draft, setDraft] = useState(() => draftOf(base));
   const [saving, setSaving] = useState(false);
   const [failure, setFailure] = useState<string>();
@@ -23,7 +23,13 @@ export function QuayForm(props: { board: PlanBoard; editor: Editor; onClose(): v
 
   async function save(event: FormEvent) {
     event.preventDefault();
-    const ops = opsFor(draft, base, plan);
+    const now = board.current().state;
+    const ops = opsFor(draft, base, now);
+    if (ops === undefined) {
+      setBase(now);
+      setDraft(draftOf(now));
+      return setFailure("Someone was quicker. These are their changes: please make yours again.");
+    }
     if (ops.length === 0) return onClose();
     setSaving(true);
     const outcome = await editor.send(board, ops).outcome;

@@ -54,7 +54,7 @@ export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | 
     case "changed":
       return {
         title: "Someone was quicker",
-        detail: `${name} has been changed meanwhile. Have a look, and try again.`,
+        detail: `${own || call ? name : "That"} has been changed meanwhile. Have a look, and try again.`,
       };
     case "unequipped":
       return {

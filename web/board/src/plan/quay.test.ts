@@ -28,7 +28,7 @@ test("calls follow berths that swap names, and a colleague's new berth is kept",
   const colleagues: PlanOp[] = [{ op: "equip", addBerths: ["B4"] }];
   copy.apply(colleagues, 1);
 
-  const ops = opsFor({ ...draftOf(base), berths }, base, copy.state());
+  const ops = opsFor({ ...draftOf(base), berths }, base, copy.state()) ?? [];
 
   expect(copy.check(ops)).toBeUndefined();
   copy.apply(ops, 2);
@@ -43,4 +43,36 @@ test("an untouched form makes no edit, and one with a repeated name cannot be sa
   expect(opsFor(draft, plan, plan)).toEqual([]);
   const cranes = [...draft.cranes, { key: 1, name: "C1" }];
   expect(problemWith({ ...draft, cranes })).toBe("Two cranes are called C1.");
+});
+
+/** Saves a form, in which "a>b" renames a crane and "+a" adds one, after a colleague's change. */
+function saved(base: string, rows: string, now: string): string | undefined {
+  const load = (names: string) =>
+    berthPlan.load({ berths: [], cranes: names.split(" "), calls: {} });
+  const cranes = rows.split(" ").map((row, key) => {
+    const [was = "", name = was] = row.split(">");
+    return row.startsWith("+") ? { key, name: row.slice(1) } : { key, was, name };
+  });
+  const [before, copy] = [load(base).state(), load(now)];
+  const ops = opsFor({ ...draftOf(before), cranes }, before, copy.state());
+  if (ops) copy.apply(ops, 1);
+  return ops && copy.state().cranes.join(" ");
+}
+
+test.each([
+  ["C1>Big C2 C3", "C1 C3 C2 C4", "Big C3 C2 C4"],
+  ["C1>Big C2 C3", "C2 C3 C1", "C2 C3 Big"],
+  ["C1 C2 C3 +C4", "C2 C1 C3", "C2 C1 C3 C4"],
+  ["C2 C1 C3", "C1 C2 C3 C4", "C2 C1 C3 C4"],
+  ["C2 C1 C3", "C1 C3 C2", undefined],
+  ["C1>Big C2 C3", "Huge C2 C3", undefined],
+  ["C1 C2 C3 +C4", "C4 C1 C2 C3", undefined],
+])("the form %s, saved when a colleague has made it %s, gives %s", (rows, now, result) => {
+  expect(saved("C1 C2 C3", rows, now)).toBe(result);
+});
+
+test("a form does not overwrite a time zone that a colleague has set since", () => {
+  const base = quay().state();
+  const draft = { ...draftOf(base), timeZone: "UTC" };
+  expect(opsFor(draft, base, { ...base, timeZone: "Asia/Singapore" })).toBeUndefined();
 });

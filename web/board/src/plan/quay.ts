@@ -1,6 +1,13 @@
 /** Turns the rows of the quay's form into one edit. */
 
-import { amend, changesBetween, type Plan, type PlanOp, reequip } from "@tessera/client/berth-plan";
+import {
+  amend,
+  changesBetween,
+  mergeLists,
+  type Plan,
+  type PlanOp,
+  reequip,
+} from "@tessera/client/berth-plan";
 
 /** A berth or crane in the form. */
 export interface Row {
@@ -38,18 +45,22 @@ export function problemWith(draft: QuayDraft): string | undefined {
 }
 
 /**
- * Returns the operations that make the changes of a draft. Calls follow a renamed berth or crane.
+ * Returns the operations that make the changes of a draft, or undefined if a colleague has changed
+ * the same things. Calls follow a renamed berth or crane.
  *
  * @param base the plan when the form was opened. Only changes from it are sent, so that what a
- * colleague has added since is kept.
+ * colleague has done since is kept.
  */
-export function opsFor(draft: QuayDraft, base: Plan, now: Plan): PlanOp[] {
-  const ops: PlanOp[] = reequip(base, {
-    berths: namesOf(draft.berths),
-    cranes: namesOf(draft.cranes),
-  });
+export function opsFor(draft: QuayDraft, base: Plan, now: Plan): PlanOp[] | undefined {
+  const berths = listFor(draft.berths, base.berths, now.berths);
+  const cranes = listFor(draft.cranes, base.cranes, now.cranes);
+  if (!berths || !cranes) return undefined;
+  const ops: PlanOp[] = reequip(now, { berths, cranes });
   const { timeZone } = draft;
-  if (timeZone !== (base.timeZone ?? "")) ops.push({ op: "equip", timeZone });
+  if (timeZone !== (base.timeZone ?? "") && timeZone !== (now.timeZone ?? "")) {
+    if (now.timeZone !== base.timeZone) return undefined;
+    ops.push({ op: "equip", timeZone, ifTimeZone: now.timeZone ?? "" });
+  }
   const [berthOf, craneOf] = [renaming(draft.berths), renaming(draft.cranes)];
   for (const call of now.calls.values()) {
     const renamed = { ...call, berth: berthOf(call.berth), cranes: call.cranes.map(craneOf) };
@@ -57,6 +68,19 @@ export function opsFor(draft: QuayDraft, base: Plan, now: Plan): PlanOp[] {
     if (Object.keys(set).length > 0) ops.push(amend(call, set));
   }
   return ops;
+}
+
+/** Rows are merged under their old names, so that a renamed one stays where a colleague put it. */
+function listFor(rows: readonly Row[], base: readonly string[], now: readonly string[]) {
+  // No name is this long, so a new row cannot be mistaken for something in the plan.
+  const idOf = ({ was, key }: Row) => was ?? String(key).padStart(65);
+  const ids = mergeLists(base, rows.map(idOf), now);
+  const isRenamedInVain = ({ was, name }: Row) =>
+    was !== undefined && was !== name.trim() && !now.includes(was);
+  if (!ids || rows.some(isRenamedInVain)) return undefined;
+  const nameOf = renaming(rows.map((row) => ({ ...row, was: idOf(row) })));
+  const names = ids.map(nameOf);
+  return new Set(names).size === names.length ? names : undefined;
 }
 
 function renaming(rows: readonly Row[]): (name: string) => string {

@@ -47,6 +47,15 @@ export const planOps: fc.Arbitrary<PlanOp[]> = fc.array(
       removeCranes: names(crane),
       timeZone: fc.constantFrom(undefined, undefined, "", "UTC", "Asia/Singapore"),
     }),
+    fc.record(
+      {
+        op: fc.constant("equip"),
+        ifBerths: fc.shuffledSubarray(QUAY.berths, { minLength: 1 }),
+        ifCranes: fc.shuffledSubarray(QUAY.cranes, { minLength: 1 }),
+        ifTimeZone: fc.constantFrom("", "UTC"),
+      },
+      { requiredKeys: ["op"] },
+    ),
   ),
   { minLength: 1, maxLength: 2 },
 );

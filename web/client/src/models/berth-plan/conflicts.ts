@@ -23,6 +23,11 @@ export function changed(id: string, how: string): Conflict {
   return { reason: "changed", message: `call '${id}' ${how}`, hit: [call(id)] };
 }
 
+export function quayChanged(what: Kind | "timeZone"): Conflict {
+  const subject = what === "timeZone" ? "the time zone has" : `the ${what}s have`;
+  return { reason: "changed", message: `${subject} been changed since`, hit: [] };
+}
+
 export function badWindow({ id, start, end }: Call): Conflict {
   const message = `call '${id}' must start before it ends: [${start}, ${end})`;
   return { reason: "bad_window", message, hit: [call(id)] };

@@ -1,5 +1,6 @@
 import type { Conflict } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
+import { isSame } from "./merge.ts";
 import type { Call, Equip, NewCall, Plan, PlanOp } from "./plan.ts";
 
 const KINDS = ["berth", "crane"] as const;
@@ -63,6 +64,10 @@ export class Draft {
   }
 
   #equip(op: Equip): Conflict | undefined {
+    const { berths, cranes, timeZone = "" } = this.#plan;
+    if (op.ifBerths && !isSame(op.ifBerths, berths)) return conflicts.quayChanged("berth");
+    if (op.ifCranes && !isSame(op.ifCranes, cranes)) return conflicts.quayChanged("crane");
+    if ((op.ifTimeZone ?? timeZone) !== timeZone) return conflicts.quayChanged("timeZone");
     if (op.timeZone !== undefined) this.timeZone = op.timeZone || undefined;
     return (
       this.#change("berth", op.addBerths ?? [], op.removeBerths ?? []) ??

@@ -1,2 +1,3 @@
+export { mergeLists } from "./merge.ts";
 export { berthPlan } from "./model.ts";
 export * from "./plan.ts";

@@ -1,6 +1,7 @@
 import type { Conflict, Inverse } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import type { Draft } from "./draft.ts";
+import { mergeLists } from "./merge.ts";
 import {
   amend,
   book,
@@ -22,8 +23,8 @@ interface Change<T> {
 /**
  * Builds the inverse of an edit. The inverse compares values, not versions: it restores the fields
  * that the edit changed if they still have the values that it wrote. Several edits of one call can
- * therefore be undone in a row, and undoing a drag keeps another planner's note. Equipment that
- * others have added since goes at the end of its list.
+ * therefore be undone in a row, and undoing a drag keeps another planner's note. Likewise, it keeps
+ * what others have done to the lists of berths and cranes.
  */
 export function inverseOf(plan: Plan, draft: Draft): Inverse<Plan, PlanOp> {
   const changes = [...draft.calls].map(([id, after]) => ({ before: plan.calls.get(id), after }));
@@ -61,19 +62,12 @@ function undoing(
 }
 
 function restoring({ before, after }: Change<Quay>, now: Quay): PlanOp[] | Conflict {
-  const ops = reequip(now, {
-    berths: restored(before.berths, after.berths, now.berths),
-    cranes: restored(before.cranes, after.cranes, now.cranes),
-  });
+  const berths = mergeLists(after.berths, before.berths, now.berths);
+  const cranes = mergeLists(after.cranes, before.cranes, now.cranes);
+  if (!berths || !cranes) return conflicts.quayChanged(berths ? "crane" : "berth");
+  const ops = reequip(now, { berths, cranes });
   if (before.timeZone === after.timeZone) return ops;
   return now.timeZone === after.timeZone
-    ? [...ops, { op: "equip", timeZone: before.timeZone ?? "" }]
-    : { reason: "changed", message: "the time zone has been changed since", hit: [] };
-}
-
-/** Returns the list from before an edit, with what others have added and removed since. */
-function restored(before: readonly string[], after: readonly string[], now: readonly string[]) {
-  if (before === after) return now;
-  const kept = before.filter((name) => now.includes(name) || !after.includes(name));
-  return [...new Set([...kept, ...now.filter((name) => !after.includes(name))])];
+    ? [...ops, { op: "equip", timeZone: before.timeZone ?? "", ifTimeZone: now.timeZone ?? "" }]
+    : conflicts.quayChanged("timeZone");
 }

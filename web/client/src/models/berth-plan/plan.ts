@@ -48,6 +48,10 @@ export interface Equip {
   readonly removeCranes?: readonly string[];
   /** Sets the plan's time zone. The empty string removes it. */
   readonly timeZone?: string;
+  /** The edit is rejected as `changed` unless the plan had these values before it. */
+  readonly ifBerths?: readonly string[];
+  readonly ifCranes?: readonly string[];
+  readonly ifTimeZone?: string;
 }
 
 export function book(call: NewCall): PlanOp {
@@ -82,7 +86,8 @@ type Quay = Pick<Plan, "berths" | "cranes">;
 /**
  * Returns the operations that turn one pair of lists into another, order included. New equipment
  * goes last, so whatever is out of order is removed and added again. Its calls are unaffected,
- * since an edit is checked only after its last operation.
+ * since an edit is checked only after its last operation. It is rejected as `changed` if a list
+ * that it changes is no longer as in `before`.
  */
 export function reequip(before: Quay, after: Quay): Equip[] {
   const [removeBerths, addBerths] = toRelist(before.berths, after.berths);
@@ -92,7 +97,11 @@ export function reequip(before: Quay, after: Quay): Equip[] {
     ops.push({ op: "equip", removeBerths, removeCranes });
   }
   if (addBerths.length + addCranes.length > 0) ops.push({ op: "equip", addBerths, addCranes });
-  return ops;
+  const guard = {
+    ...(removeBerths.length + addBerths.length > 0 && { ifBerths: before.berths }),
+    ...(removeCranes.length + addCranes.length > 0 && { ifCranes: before.cranes }),
+  };
+  return ops.map((op, index) => (index === 0 ? { ...op, ...guard } : op));
 }
 
 function toRelist(before: readonly string[], after: readonly string[]): [string[], string[]] {

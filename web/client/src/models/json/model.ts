@@ -1,4 +1,5 @@
 import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
+import { inverseOf } from "./inverse.ts";
 import type { Json, PatchOp } from "./patch.ts";
 import { Tree } from "./tree.ts";
 
@@ -39,15 +40,9 @@ class Document implements Copy<Json, PatchOp> {
     if (conflict) throw new Error(conflict.message);
   }
 
-  /** What was written is guarded by a `test`. JSON Patch can't guard that a member is still absent. */
   inverse(ops: readonly PatchOp[]): Inverse<Json, PatchOp> {
     const before = this.state();
-    return (now) => {
-      const undo: PatchOp[] = [];
-      new Tree(before).patch(ops, undo);
-      const conflict = new Tree(now).patch(undo);
-      return conflict ? { ...conflict, reason: "changed" } : undo;
-    };
+    return (now, roomBytes = Number.POSITIVE_INFINITY) => inverseOf(before, ops, now, roomBytes);
   }
 
   hash(): string {

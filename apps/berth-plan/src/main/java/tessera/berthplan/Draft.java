@@ -128,8 +128,10 @@ final class Draft {
     if (equip.timeZone() != null) {
       timeZone = equip.timeZone();
     }
-    return berths
-        .change(equip.addBerths(), equip.removeBerths())
+    return equip
+        .guard()
+        .check(plan)
+        .or(() -> berths.change(equip.addBerths(), equip.removeBerths()))
         .or(() -> cranes.change(equip.addCranes(), equip.removeCranes()));
   }
 

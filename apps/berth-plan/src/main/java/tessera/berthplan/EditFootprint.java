@@ -9,6 +9,7 @@ import java.util.List;
  * @param ids the calls that its operations name
  * @param equipped the equipment that it adds or removes
  * @param setsTimeZone whether it sets the time zone, whose length counts towards the plan's size
+ * @param guardsQuay whether it has a {@link QuayGuard}
  * @param before those calls before the edit
  * @param after those calls after the edit
  * @param peak the most that the plan has grown after any one operation
@@ -17,6 +18,7 @@ record EditFootprint(
     List<Utf8Text> ids,
     List<Piece> equipped,
     boolean setsTimeZone,
+    boolean guardsQuay,
     List<Call> before,
     List<Call> after,
     SizeDelta peak) {
@@ -49,6 +51,7 @@ record EditFootprint(
     var ids = new ArrayList<Utf8Text>(ops.size());
     var equipped = new ArrayList<Piece>();
     boolean setsTimeZone = false;
+    boolean guardsQuay = false;
     for (Op op : ops) {
       if (op instanceof Op.OnCall onCall) {
         ids.add(onCall.id());
@@ -56,9 +59,11 @@ record EditFootprint(
         addAll(equipped, EquipmentKind.BERTH, equip.addBerths(), equip.removeBerths());
         addAll(equipped, EquipmentKind.CRANE, equip.addCranes(), equip.removeCranes());
         setsTimeZone |= equip.timeZone() != null;
+        guardsQuay |= !equip.guard().equals(QuayGuard.NONE);
       }
     }
-    return new EditFootprint(ids, equipped, setsTimeZone, draft.replaced(), after, draft.peak());
+    return new EditFootprint(
+        ids, equipped, setsTimeZone, guardsQuay, draft.replaced(), after, draft.peak());
   }
 
   private static void addAll(

@@ -58,6 +58,7 @@ final class Holds {
   private long footprintBytes;
   private SizeDelta reserved = SizeDelta.NONE;
   private boolean holdsTimeZone;
+  private int quayGuards;
   private int count;
 
   Holds(Equipment... kinds) {
@@ -79,6 +80,7 @@ final class Holds {
     count++;
     footprintBytes += memoryOf(part.before()) + memoryOf(part.after());
     holdsTimeZone |= part.setsTimeZone();
+    quayGuards += part.guardsQuay() ? 1 : 0;
     reserved = reserved.plus(part.peak(), 1);
     ids.addAll(part.ids());
     equipped.addAll(part.equipped());
@@ -89,6 +91,7 @@ final class Holds {
     count--;
     footprintBytes -= memoryOf(part.before()) + memoryOf(part.after());
     holdsTimeZone &= !part.setsTimeZone();
+    quayGuards -= part.guardsQuay() ? 1 : 0;
     reserved = reserved.plus(part.peak(), -1);
     part.ids().forEach(ids::remove);
     part.equipped().forEach(equipped::remove);
@@ -112,6 +115,10 @@ final class Holds {
     }
     if (holdsTimeZone && edit.setsTimeZone()) {
       return Rejections.held("the time zone");
+    }
+    if ((edit.guardsQuay() && (holdsTimeZone || !equipped.isEmpty()))
+        || (quayGuards > 0 && (edit.setsTimeZone() || !edit.equipped().isEmpty()))) {
+      return Rejections.held("the quay");
     }
     for (Call call : edit.after()) {
       if (!collides(call)) {

@@ -29,6 +29,9 @@ enum JsonKeyword {
   REMOVE_CRANES("removeCranes"),
   TIME_ZONE("timeZone"),
   FIELDS("fields"),
+  IF_BERTHS("ifBerths"),
+  IF_CRANES("ifCranes"),
+  IF_TIME_ZONE("ifTimeZone"),
   /** Any name that is none of these. */
   OTHER("");
 

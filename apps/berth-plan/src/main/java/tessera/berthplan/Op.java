@@ -47,7 +47,8 @@ sealed interface Op {
       List<Utf8Text> removeBerths,
       List<Utf8Text> addCranes,
       List<Utf8Text> removeCranes,
-      @Nullable Utf8Text timeZone)
+      @Nullable Utf8Text timeZone,
+      QuayGuard guard)
       implements Op {}
 
   /**

@@ -50,7 +50,10 @@ final class Parser {
               JsonKeyword.REMOVE_BERTHS,
               JsonKeyword.ADD_CRANES,
               JsonKeyword.REMOVE_CRANES)
-          .extendedBy(JsonKeyword.TIME_ZONE);
+          .extendedBy(JsonKeyword.TIME_ZONE)
+          .extendedBy(JsonKeyword.IF_BERTHS)
+          .extendedBy(JsonKeyword.IF_CRANES)
+          .extendedBy(JsonKeyword.IF_TIME_ZONE);
 
   private Parser() {}
 
@@ -85,7 +88,8 @@ final class Parser {
         default -> throw in.error("is unknown; a plan has berths, cranes and calls");
       }
     }
-    return new Contents(new Op.Equip(berths, List.of(), cranes, List.of(), timeZone), calls);
+    return new Contents(
+        new Op.Equip(berths, List.of(), cranes, List.of(), timeZone, QuayGuard.NONE), calls);
   }
 
   private static List<Call> callsById(JsonInput in, boolean keepVersions) {
@@ -116,6 +120,9 @@ final class Parser {
     List<Utf8Text> addCranes = List.of();
     List<Utf8Text> removeCranes = List.of();
     Utf8Text timeZone = null;
+    List<Utf8Text> ifBerths = null;
+    List<Utf8Text> ifCranes = null;
+    Utf8Text ifTimeZone = null;
     int given = 0;
     in.beginObject();
     for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
@@ -131,6 +138,9 @@ final class Parser {
         case ADD_CRANES -> addCranes = in.list(JsonInput::name);
         case REMOVE_CRANES -> removeCranes = in.list(JsonInput::name);
         case TIME_ZONE -> timeZone = in.text(Limits.MAX_NAME_BYTES);
+        case IF_BERTHS -> ifBerths = in.list(JsonInput::name);
+        case IF_CRANES -> ifCranes = in.list(JsonInput::name);
+        case IF_TIME_ZONE -> ifTimeZone = in.text(Limits.MAX_NAME_BYTES);
         default -> throw in.error("is no field of any operation; check its spelling, or remove it");
       }
     }
@@ -149,7 +159,8 @@ final class Parser {
       }
       case EQUIP -> {
         EQUIP_FORM.check(in, given);
-        return new Op.Equip(addBerths, removeBerths, addCranes, removeCranes, timeZone);
+        var guard = new QuayGuard(ifBerths, ifCranes, ifTimeZone);
+        return new Op.Equip(addBerths, removeBerths, addCranes, removeCranes, timeZone, guard);
       }
       default ->
           throw in.error("has the op '" + in.spelling() + "'; use book, amend, cancel or equip");

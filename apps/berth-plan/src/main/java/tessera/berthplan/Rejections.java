@@ -19,6 +19,10 @@ final class Rejections {
     return of("changed", "call '" + id + "' is at version " + version + ", not " + ifVersion);
   }
 
+  static Optional<Rejection> changed(String subjectAndVerb) {
+    return of("changed", subjectAndVerb + " been changed since");
+  }
+
   static Optional<Rejection> hadNoVersion(Utf8Text id) {
     return of("changed", "call '" + id + "' had no version before this edit");
   }

@@ -58,7 +58,8 @@ record SingleCallEdit(
   }
 
   EditFootprint footprint() {
-    return new EditFootprint(List.of(id), List.of(), false, listOf(before), listOf(after), peak());
+    return new EditFootprint(
+        List.of(id), List.of(), false, false, listOf(before), listOf(after), peak());
   }
 
   private SizeDelta peak() {

@@ -276,6 +276,34 @@ class BerthPlanTest {
   }
 
   @Test
+  void aGuardedEquipIsRejectedUnlessTheQuayIsAsItWasBeforeTheEdit() {
+    assertThat(edit("{'op':'equip','ifBerths':['B2','B1']}")).isEqualTo("changed");
+    assertThat(edit("{'op':'equip','ifCranes':['C1','C2']}")).isEqualTo("changed");
+    assertThat(edit("{'op':'equip','ifTimeZone':'UTC'}")).isEqualTo("changed");
+
+    String guards = "'ifBerths':['B1','B2'],'ifCranes':['C1','C2','C3'],'ifTimeZone':''";
+    String change = "{'op':'equip','removeCranes':['C1'],'timeZone':'UTC'}";
+    assertThat(edit(change + ",{'op':'equip'," + guards + "}")).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aGuardOfTheQuayAndAChangeToItHoldEachOther() {
+    String guarded = "{'op':'equip','ifBerths':['B1','B2'],'ifTimeZone':''}";
+    plan.hold(json("[" + book("a", "B1", 0, 1) + "]"));
+    for (String change : List.of("'addBerths':['B3']", "'timeZone':'UTC'")) {
+      String equip = "{'op':'equip'," + change + "}";
+      var guard = (Hold) plan.holdAgain(json("[" + guarded + "]"));
+      assertThat(edit(equip)).isEqualTo(Rejection.HELD);
+      guard.release();
+
+      var part = (Hold) plan.hold(json("[" + equip + "]"));
+      assertThat(edit(guarded)).isEqualTo(Rejection.HELD);
+      part.release();
+    }
+    assertThat(edit(guarded)).isEqualTo(APPLIED);
+  }
+
+  @Test
   void largePartsAreHeldBesideEachOtherInLittleTime() {
     String cranes = many(20, i -> "'" + i + "'");
     String call = "'%d':{'id':'%<d','berth':'B','cranes':[%s],'start':%d,'end':%d}";

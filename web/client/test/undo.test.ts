@@ -1,0 +1,198 @@
+/** An undo never changes what a colleague wrote. `models.test.ts` shows that it works undisturbed. */
+
+import fc from "fast-check";
+import { describe, expect, test } from "vitest";
+import type { Copy } from "../src/core/model.ts";
+import { berthPlan, reequip } from "../src/models/berth-plan/index.ts";
+import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
+import { World } from "./support/world.ts";
+
+/**
+ * Returns the state after an edit, a colleague's edits and the undo, unless the undo is rejected.
+ * The `unseen` edit is ordered before the undo too, but after the undo was worked out.
+ */
+function undone<State, Op>(copy: Copy<State, Op>, mine: Op[], seen: Op[], unseen: Op[] = []) {
+  const inverse = copy.inverse(mine);
+  copy.apply(mine, 1);
+  copy.apply(seen, 2);
+  const undo = inverse(copy.state());
+  copy.apply(unseen, 3);
+  if (!Array.isArray(undo) || copy.check(undo)) return undefined;
+  copy.apply(undo, 4);
+  return copy.state();
+}
+
+describe("undoing an edit of a JSON document", () => {
+  const add = (path: string, value: Json): PatchOp => ({ op: "add", path, value });
+  const replace = (path: string, value: Json): PatchOp => ({ op: "replace", path, value });
+  const remove = (path: string): PatchOp => ({ op: "remove", path });
+
+  test.each<[Json, PatchOp, PatchOp]>([
+    [[{ id: "x", done: false }], replace("/0/done", true), add("/0", { id: "y", done: true })],
+    [[{ id: "x" }, { id: "y", crane: "C1" }], add("/0/crane", "C1"), remove("/0")],
+    [[false, false], replace("/0", true), add("/0", true)],
+    [["a", "b", "c"], remove("/1"), add("/0", "first")],
+    [{ draft: "mine" }, { op: "move", from: "/draft", path: "/final" }, add("/draft", "Omar's")],
+    [{ title: "old" }, remove("/title"), add("/title", "Omar's")],
+    [{ a: { 0: 1 } }, remove("/a/0"), replace("/a", [])],
+  ])("%j is rejected after %j and a colleague's %j, seen or not", (init, mine, theirs) => {
+    expect(undone(json.load(init), [mine], [theirs])).toBeUndefined();
+    expect(undone(json.load(init), [mine], [], [theirs])).toBeUndefined();
+  });
+
+  test("keeps a colleague's changes to other elements and members", () => {
+    const copy = json.load({ title: "old", todo: [{ done: false }, { id: "y" }] });
+    const mine = [replace("/todo/0/done", true), remove("/title")];
+    const theirs = [add("/todo/1/done", true), add("/todo/-", "more"), add("/by", "Omar")];
+
+    expect(undone(copy, mine, theirs)).toEqual({
+      title: "old",
+      by: "Omar",
+      todo: [{ done: false }, { id: "y", done: true }, "more"],
+    });
+  });
+
+  test("changes only the task that the edit changed, and nothing that a colleague wrote", () => {
+    type Task = { id: string; done?: Json };
+    const index = fc.nat(3);
+    const value = fc.boolean();
+    const edits = (id: string) =>
+      fc.oneof(
+        fc.tuple(index, value).map(([i, done]) => add(`/${i}/done`, done)),
+        index.map((i) => remove(`/${i}/done`)),
+        index.map((i) => remove(`/${i}`)),
+        fc.tuple(index, value).map(([i, done]) => add(`/${i}`, { id, done })),
+        fc
+          .tuple(index, index)
+          .map(([i, j]): PatchOp => ({ op: "move", from: `/${i}`, path: `/${j}` })),
+      );
+    const theirs = (id: string) => fc.array(edits(id), { maxLength: 1 });
+    const tasks = fc
+      .tuple(value, value, value)
+      .map((all) => all.map((done, i) => ({ id: `${i}`, done })));
+    fc.assert(
+      fc.property(
+        tasks,
+        edits("mine"),
+        theirs("seen"),
+        theirs("unseen"),
+        (init, mine, seen, unseen) => {
+          const judge = json.load(init);
+          const [before, after, , now] = [[], [mine], seen, unseen].map((ops) => {
+            fc.pre(!judge.check(ops));
+            judge.apply(ops, 0);
+            return judge.state();
+          });
+          const result = undone(json.load(init), [mine], seen, unseen);
+          if (seen.length + unseen.length === 0) expect(result).toEqual(init);
+          if (result === undefined) return;
+          for (const id of ["0", "1", "2", "mine", "seen", "unseen"]) {
+            const task = (state: Json | undefined) => (state as Task[]).find((it) => it.id === id);
+            const isAsLeft = JSON.stringify(task(now)) === JSON.stringify(task(after));
+            expect(task(result)).toEqual(task(isAsLeft ? before : now));
+          }
+        },
+      ),
+      { numRuns: 5_000 },
+    );
+  });
+
+  // See journal/bug-json-undo-hits-another-element.md, "What is left".
+  test.fails("keeps an unseen member of an object that is too large to test", () => {
+    const copy = json.load({ title: "old", text: "x".repeat(300_000) });
+    const inverse = copy.inverse([remove("/title")]);
+    copy.apply([remove("/title")], 1);
+    const undo = inverse(copy.state(), 128 * 1_024);
+    copy.apply([add("/title", "Omar's")], 2);
+    expect(!Array.isArray(undo) || copy.check(undo)).toBeTruthy();
+  });
+
+  describe("in an array that is too large to test whole", () => {
+    async function tickFirstTask() {
+      const world = new World();
+      const tasks = Array.from({ length: 300 }, (_, id) => ({ id, text: "x".repeat(1_000) }));
+      world.cluster.create("notes", json, tasks);
+      const client = await world.connect("ines");
+      const notes = client.open("notes", json);
+      await world.run(20);
+      const edit = notes.edit(add("/0/done", true));
+      await world.run(100);
+      return { world, client, edit };
+    }
+
+    test.each([
+      ["confirmed", replace("/1", 0)],
+      ["rejected", add("/0", { id: "Omar's", done: true })],
+    ])("is %s after an unseen %j", async (status, op) => {
+      const { world, client, edit } = await tickFirstTask();
+      const name = { board: "notes", subject: "omar", client: "o", n: 1 };
+      world.cluster.board("notes").apply({ ...name, ops: [op], with: [] });
+      const undo = client.undo(edit);
+      await world.run(100);
+      expect(undo.state.status).toBe(status);
+    });
+  });
+});
+
+describe("undoing a change to the cranes", () => {
+  const quay = (cranes: readonly string[]) => ({ berths: [], cranes });
+  function cranesAfter(before: string[], after: string[], now: string[]) {
+    const copy = berthPlan.load({ ...quay(before), calls: {} });
+    return undone(copy, reequip(quay(before), quay(after)), reequip(quay(after), quay(now)))
+      ?.cranes;
+  }
+
+  test.each([
+    ["123", "1234", "2134", "213"],
+    ["123", "1234", "B234", "B23"],
+    ["123", "13", "B3", "B23"],
+    ["123", "1B3", "1NB3", "1N23"],
+    ["123", "213", "2134", "1234"],
+    ["123", "213", "231", undefined],
+    ["123", "B23", "H23", undefined],
+    ["123", "B23", "23B", undefined],
+  ])("from %s to %s, which a colleague has made %s, gives %s", (before, after, now, result) => {
+    expect(cranesAfter([...before], [...after], [...now])?.join("")).toBe(result);
+  });
+
+  test("is rejected if a colleague's new order is ordered just before it", () => {
+    const [before, after, now] = [quay([..."123"]), quay([..."B23"]), quay([..."B32"])];
+    const copy = berthPlan.load({ ...before, calls: {} });
+    expect(undone(copy, reequip(before, after), [], reequip(after, now))).toBeUndefined();
+  });
+
+  test("or to the time zone, is rejected if a colleague's zone is ordered just before it", () => {
+    const zone = (timeZone: string) => [{ op: "equip", timeZone } as const];
+    const copy = berthPlan.load(berthPlan.empty);
+    expect(undone(copy, zone("UTC"), [], zone("Asia/Singapore"))).toBeUndefined();
+  });
+
+  test("keeps every crane and every order that a colleague chose, and takes back the rest", () => {
+    const names = [..."abcde"];
+    const list = fc.oneof(fc.subarray(names), fc.shuffledSubarray(names));
+    /** Whether a crane is there, and which of two comes first, if both are. */
+    const facts = [
+      ...names.map((name) => (cranes: readonly string[]) => cranes.includes(name)),
+      ...names.flatMap((a) =>
+        names.map(
+          (b) => (cranes: readonly string[]) =>
+            cranes.includes(a) && cranes.includes(b)
+              ? cranes.indexOf(a) < cranes.indexOf(b)
+              : undefined,
+        ),
+      ),
+    ];
+    fc.assert(
+      fc.property(list, list, list, (before, after, now) => {
+        expect(cranesAfter(before, after, after)).toEqual(before);
+        const result = cranesAfter(before, after, now);
+        if (result === undefined) return;
+        for (const fact of facts) {
+          if (fact(result) === undefined || fact(now) === undefined) continue;
+          expect(fact(result)).toBe(fact(fact(now) === fact(after) ? before : now));
+        }
+      }),
+      { numRuns: 5_000 },
+    );
+  });
+});
