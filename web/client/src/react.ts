@@ -22,7 +22,10 @@ import type {
   Outcome,
   Peer,
 } from "./core/api.ts";
+import { editsBetween } from "./core/history.ts";
 import type { Model } from "./core/model.ts";
+
+const HISTORY_RETRY_MILLIS = 2_000;
 
 const ClientContext = createContext<Client | undefined>(undefined);
 
@@ -82,20 +85,28 @@ export function useHistory<State, Op>(board: Board<State, Op>, count = 50): read
   const { seq, recent } = useView(board);
   // What `recent` lacks is fetched, once after each snapshot.
   const throughSeq = recent.length < count ? seq - recent.length : 0;
-  const [older, setOlder] = useState<readonly Applied<Op>[]>([]);
+  const [older, setOlder] = useState<{ board: unknown; through: number; edits: Applied<Op>[] }>();
   useEffect(() => {
     if (throughSeq <= 0) return;
     let wanted = true;
-    board.history(Math.max(0, throughSeq - count), count).then(
-      (page) => wanted && setOlder(page),
-      () => wanted && setOlder([]),
-    );
+    let retry: ReturnType<typeof setTimeout> | undefined;
+    const load = () =>
+      editsBetween(board, Math.max(0, throughSeq - count), throughSeq).then(
+        (edits) => wanted && setOlder({ board, through: throughSeq, edits }),
+        () => {
+          if (wanted && board.current().status.kind !== "failed")
+            retry = setTimeout(load, HISTORY_RETRY_MILLIS);
+        },
+      );
+    void load();
     return () => {
       wanted = false;
+      clearTimeout(retry);
     };
   }, [board, throughSeq, count]);
   return useMemo(() => {
-    const before = older.filter((edit) => edit.board === board.id && edit.seq <= throughSeq);
+    // What was fetched before the latest snapshot does not reach up to `recent`.
+    const before = older?.board === board && older.through === throughSeq ? older.edits : [];
     return [...before, ...recent].slice(-count).reverse();
   }, [board, older, recent, throughSeq, count]);
 }

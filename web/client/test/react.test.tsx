@@ -1,7 +1,7 @@
 // @vitest-environment happy-dom
 import { act, StrictMode } from "react";
 import { createRoot } from "react-dom/client";
-import { expect, test } from "vitest";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { Quay } from "../examples/ships.tsx";
 import type { Board } from "../src/index.ts";
 import { berthPlan, book, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
@@ -73,4 +73,49 @@ test("a history joins what was fetched to what has come since", async () => {
     await run(100);
     expect(page.textContent).toBe(text);
   }
+});
+
+describe("a history of edits from before the board was opened", () => {
+  function Latest({ board }: { board: Board<Plan, PlanOp> }) {
+    return useHistory(board, 6)
+      .map((edit) => edit.seq)
+      .join();
+  }
+
+  /** The model's pages hold two edits. `refusal` may give the reason for which a page is denied. */
+  async function show(refusal: (after: number) => string | undefined) {
+    const { world, client, page, root, run } = await setUp();
+    for (let n = 1; n <= 8; n++) client.edit({ board: "north", ops: [booking(n)] });
+    await run(1_000);
+    const board = client.open("north", berthPlan);
+    await run(100);
+    world.cluster.tamper = (it) => {
+      const request = world.cluster.requests("history").at(-1);
+      const reason = "events" in it && request && refusal(request.after);
+      return reason ? { type: "answer", ref: it.ref, status: "invalid", reason, message: "" } : it;
+    };
+    await act(async () => root.render(<Latest board={board} />));
+    await run(1_000);
+    return { page, run };
+  }
+
+  test("has no gap if they take several pages", async () => {
+    expect((await show(() => undefined)).page.textContent).toBe("8,7,6,5,4,3");
+  });
+
+  test("has all that the servers still keep", async () => {
+    const { page } = await show((after) => (after < 5 ? "gone" : undefined));
+    expect(page.textContent).toBe("8,7,6");
+  });
+
+  test("is fetched again after a failure", async () => {
+    vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"] });
+    onTestFinished(() => void vi.useRealTimers());
+    let reason: string | undefined = "forbidden";
+    const { page, run } = await show(() => reason);
+    reason = undefined;
+    vi.advanceTimersByTime(5_000);
+    await run(1_000);
+    expect(page.textContent).toBe("8,7,6,5,4,3");
+  });
 });

@@ -1,0 +1,45 @@
+import type { Applied, Board } from "./api.ts";
+import { TesseraError } from "./wire.ts";
+
+type History<Op> = Pick<Board<unknown, Op>, "history">;
+
+/** Fetches the edits in `(after, through]`, or as many of the latest as the servers still keep. */
+export async function editsBetween<Op>(
+  board: History<Op>,
+  after: number,
+  through: number,
+): Promise<Applied<Op>[]> {
+  let edits: Applied<Op>[] = [];
+  while (after < through) {
+    const page = await pageUnlessGone(board, after, through - after);
+    if (page === undefined) {
+      // What was fetched so far would be followed by a gap.
+      edits = [];
+      after = await startOfKept(board, after, through);
+    } else {
+      edits.push(...page.filter((edit) => edit.seq <= through));
+      after = page.at(-1)?.seq ?? through;
+    }
+  }
+  return edits;
+}
+
+/** Finds by bisection the lowest `seq` after which history is kept, or else gives `through`. */
+async function startOfKept<Op>(board: History<Op>, gone: number, through: number): Promise<number> {
+  let kept = through;
+  while (kept - gone > 1) {
+    const middle = Math.floor((gone + kept) / 2);
+    if (await pageUnlessGone(board, middle, 1)) kept = middle;
+    else gone = middle;
+  }
+  return kept;
+}
+
+async function pageUnlessGone<Op>(board: History<Op>, after: number, limit: number) {
+  try {
+    return await board.history(after, limit);
+  } catch (error) {
+    if (error instanceof TesseraError && error.reason === "gone") return undefined;
+    throw error;
+  }
+}
