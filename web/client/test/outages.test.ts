@@ -162,3 +162,44 @@ test("promises settle once a token that cannot be renewed has expired", async ()
   expect(unsent.state).toMatchObject({ status: "failed", reason: "unauthorized" });
   expect(notes.current().status).toMatchObject({ kind: "failed", reason: "unauthorized" });
 });
+
+describe("behind a load balancer", () => {
+  async function openBalanced() {
+    const client = await world.connect("ines", { servers: ["http://balancer"], discover: false });
+    const notes = client.open("notes", json);
+    await world.run(60_000);
+    return notes;
+  }
+
+  test("a client leaves a server that is cut off, though its connection stays open", async () => {
+    const notes = await openBalanced();
+    cluster.balancedTo = "s2";
+    const edit = notes.edit(APPEND);
+    cluster.set("s1", "cut off");
+    await world.run(5_000);
+
+    expect(edit.state).toMatchObject({ status: "confirmed" });
+    expect(notes.current()).toMatchObject({ status: { kind: "live" }, server: { name: "s2" } });
+  });
+
+  test("a client connects at a slow pace while no server has a majority", async () => {
+    const notes = await openBalanced();
+    setAll("cut off");
+    await world.run(60_000);
+    expect(cluster.requests("hello").length).toBeLessThanOrEqual(13);
+    expect(notes.current().status.kind).toBe("stalled");
+
+    cluster.set("s3", "up");
+    cluster.balancedTo = "s3";
+    await world.run(15_000);
+    expect(notes.current().status.kind).toBe("live");
+  });
+});
+
+test("a client keeps its connections to servers' own addresses while they are cut off", async () => {
+  await openNotes();
+  setAll("cut off");
+  await world.run(60_000);
+
+  expect(cluster.requests("hello")).toHaveLength(SERVERS.length);
+});

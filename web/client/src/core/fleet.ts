@@ -10,6 +10,10 @@ import { type Answer, type Denial, isRetryable, type Ok, type Request } from "./
 const AVOID_MILLIS = 5_000;
 /** How long hints do not lead back to a server that a board left because it was overloaded. */
 const AVOID_OVERLOADED_MILLIS = 2_000;
+/** A request that fails for less than this is probably waiting for an ordinary failover. */
+const REDIAL_AFTER_MILLIS = 2_000;
+/** The least time between two connections to a load balancer, if the first one still answers. */
+const REDIAL_GAP_MILLIS = 5_000;
 const REDISCOVER_MILLIS = 60_000;
 /** Beyond this many links, a hint to open another is ignored. */
 const MAX_HINTED_LINKS = 16;
@@ -33,6 +37,8 @@ interface Known {
   server: Server;
   link?: Link;
   avoidedUntil: number;
+  /** Whether the cluster gives this URL for exactly one server. Any other may be a load balancer. */
+  isDirect?: boolean;
 }
 
 /** Tracks the servers and the links to them, and routes each board's requests to one of them. */
@@ -123,6 +129,8 @@ export class Fleet implements LinkOwner {
     else if (answer.status === "unknown") retries.onSilence();
     if (answer.status === "refused" && retries.failures > 0)
       this.#leaveIfOverloaded(board, link, answer as Denial);
+    if (retries.failingMillis > REDIAL_AFTER_MILLIS && isRetryable(answer))
+      this.#redialIfBalanced(link, answer);
     this.heed(board, link, answer);
     retries.onAnswer(!isRetryable(answer));
     return isRetryable(answer) ? this.finalIfUnauthorized(link, answer) : answer;
@@ -182,6 +190,17 @@ export class Fleet implements LinkOwner {
       this.environment.now() + AVOID_OVERLOADED_MILLIS,
     );
     this.moveOn(board, link);
+  }
+
+  /**
+   * A server that is cut off keeps its connections open. Behind a load balancer, only a new
+   * connection can lead to another server.
+   */
+  #redialIfBalanced(link: Link, why: Denial): void {
+    const known = this.#byUrl.get(link.server.url);
+    if (known?.link !== link || known.isDirect || link.health !== "ready") return;
+    if (isBoardProblem(why) || this.environment.now() - link.dialledAt < REDIAL_GAP_MILLIS) return;
+    link.retire(why.reason, why.message);
   }
 
   async fetch(path: string, init: RequestInit = {}): Promise<Response> {
@@ -254,8 +273,9 @@ export class Fleet implements LinkOwner {
   }
 
   async #discover(link: Link): Promise<void> {
-    const { url, name } = this.serverOf(link);
-    const isNamed = !name.includes("://");
+    const { url } = link.server;
+    // Behind a load balancer, each connection may have another server, whose name must be learnt.
+    const isNamed = this.#byUrl.get(url)?.isDirect;
     if (isNamed && this.environment.now() < this.#discoveredAt + REDISCOVER_MILLIS) return;
     const answer = await link.ask<Ok<{ server: string; servers: Server[] }>>({ type: "cluster" });
     if (answer.status !== "ok") return;
@@ -265,12 +285,16 @@ export class Fleet implements LinkOwner {
     const { servers } = answer;
     const start = Math.floor(this.environment.random() * servers.length);
     const names = new Set(this.#known().map((it) => it.server.name));
+    // An address learned over TLS is used with TLS, so that a token is never sent in plain text.
+    const safeUrlOf = (other: Server) =>
+      url.startsWith("https:") ? other.url.replace(/^http:/, "https:") : other.url;
     for (const other of [...servers.slice(start), ...servers.slice(0, start)]) {
-      // An address learned over TLS is used with TLS, so that a token is never sent in plain text.
-      const safeUrl = url.startsWith("https:") ? other.url.replace(/^http:/, "https:") : other.url;
       const isWanted = this.settings.discover && !names.has(other.name);
-      if (isWanted || this.#byUrl.has(safeUrl)) this.#add(other.name, safeUrl);
+      if (isWanted || this.#byUrl.has(safeUrlOf(other))) this.#add(other.name, safeUrlOf(other));
     }
+    const uses = new Map<string, number>();
+    for (const each of servers.map(safeUrlOf)) uses.set(each, (uses.get(each) ?? 0) + 1);
+    for (const known of this.#known()) known.isDirect = uses.get(known.server.url) === 1;
     this.connection.invalidate();
   }
 

@@ -47,6 +47,7 @@ interface Call {
  */
 export class Link {
   readonly server: Server;
+  readonly dialledAt: number;
   /** A `leaving` link takes no new requests, and closes when the pending ones are answered. */
   health: "greeting" | "ready" | "silent" | "leaving" | "closed" = "greeting";
 
@@ -81,6 +82,7 @@ export class Link {
     this.#environment = environment;
     this.#owner = owner;
     this.server = server;
+    this.dialledAt = environment.now();
     this.#token = token;
     this.#toleranceTicks = Math.ceil(silenceMillis / TICK_MILLIS);
     this.#cancelTick = environment.after(TICK_MILLIS, this.#onTick);
@@ -126,6 +128,16 @@ export class Link {
     if (token === this.#token) return;
     this.#token = token;
     if (this.#opened) this.#hello();
+  }
+
+  /** Moves the watches elsewhere, and closes once the pending requests have their answers. */
+  retire(reason: string, message: string): void {
+    const watchers = [...this.#watchers.values()];
+    this.#watchers.clear();
+    this.health = "leaving";
+    this.#owner.onHealth(this);
+    for (const watcher of watchers) watcher.onLost({ status: "refused", reason, message });
+    if (this.#calls.size === 0) this.close();
   }
 
   close(reason = "unreachable", message = `no answer from ${this.server.name}`): void {
@@ -178,7 +190,7 @@ export class Link {
 
   #onMessage(message: Message): void {
     if (message.type === "leaving") {
-      this.#onLeaving();
+      this.retire("leaving", `${this.server.name} is stopping`);
       return;
     }
     if (message.type !== "answer") {
@@ -201,16 +213,6 @@ export class Link {
     } else {
       call?.settle(message);
     }
-  }
-
-  #onLeaving(): void {
-    const watchers = [...this.#watchers.values()];
-    this.#watchers.clear();
-    this.health = "leaving";
-    this.#owner.onHealth(this);
-    const message = `${this.server.name} is stopping`;
-    for (const watcher of watchers)
-      watcher.onLost({ status: "refused", reason: "leaving", message });
   }
 
   #onHello(token: string, answer: Answer): void {

@@ -32,6 +32,10 @@ export class Backoff {
     return this.failures <= PROMPT_RETRIES;
   }
 
+  get failingMillis(): number {
+    return this.failures === 0 ? 0 : this.#environment.now() - this.#firstFailureAt;
+  }
+
   /** Counts a failure, and returns the delay before the next attempt. */
   onFailure(retryAfterMs = 0): number {
     const now = this.#environment.now();
@@ -129,6 +133,10 @@ export class Retries {
 
   get failures(): number {
     return this.#backoff.failures;
+  }
+
+  get failingMillis(): number {
+    return this.#backoff.failingMillis;
   }
 
   /**

@@ -63,6 +63,8 @@ export class ModelCluster {
   /** May alter what a client is sent. */
   tamper: (message: Record<string, unknown>) => object = (message) => message;
   sequencer: ServerName | undefined;
+  /** Where new connections to `http://balancer` go. */
+  balancedTo: ServerName = "s1";
   /** How far behind the answers a watch may be. */
   watchLagMillis = 1;
   /** How long a connection takes to open. */
@@ -141,7 +143,8 @@ export class ModelCluster {
   }
 
   accept(url: string, listener: SocketListener): Socket {
-    const server = new URL(url).hostname as ServerName;
+    const host = new URL(url).hostname;
+    const server = host === "balancer" ? this.balancedTo : (host as ServerName);
     const watches = new Map<string, number>();
     const connection: Connection = {
       server,

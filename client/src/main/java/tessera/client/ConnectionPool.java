@@ -47,6 +47,7 @@ final class ConnectionPool implements ServerLink.Owner {
   private long nextConnectNanos;
   private long nextDisusedReplacementNanos;
   private long nextFailingReplacementNanos;
+  private long nextRedialNanos;
   private @Nullable ServerHealth pinned;
   private boolean closed;
 
@@ -64,6 +65,7 @@ final class ConnectionPool implements ServerLink.Owner {
     this.nextConnectNanos = environment.nanos();
     this.nextDisusedReplacementNanos = environment.nanos();
     this.nextFailingReplacementNanos = environment.nanos();
+    this.nextRedialNanos = environment.nanos();
     this.counters = counters;
     this.patienceNanos = patience.toNanos();
   }
@@ -94,9 +96,7 @@ final class ConnectionPool implements ServerLink.Owner {
         link = connect(server);
         if (replaced != null) {
           open.remove(replaced.server());
-          leaving.add(replaced);
-          // This waits for a later turn, because the link's watches will look for links too.
-          environment.schedule(0, () -> replaced.retire("the session needed another connection"));
+          retireSoon(replaced, "the session needed another connection");
         }
         return link;
       }
@@ -129,6 +129,26 @@ final class ConnectionPool implements ServerLink.Owner {
     if (refusing.equals(pinned)) {
       pinned = null;
     }
+  }
+
+  /**
+   * Retires a link that keeps refusing, if its address may be a load balancer's. A server that is
+   * cut off keeps its connections open, and only a new one can lead to another server.
+   */
+  void redialIfBalanced(ServerLink link) {
+    long nowNanos = environment.nanos();
+    if (nowNanos - nextRedialNanos >= 0
+        && !routingTable.isDirect(link.server())
+        && open.remove(link.server(), link)) {
+      nextRedialNanos = nowNanos + REPLACEMENT_GAP_NANOS;
+      retireSoon(link, "it keeps refusing");
+    }
+  }
+
+  /** This waits for a later turn, because the link's watches will look for links too. */
+  private void retireSoon(ServerLink link, String why) {
+    leaving.add(link);
+    environment.schedule(0, () -> link.retire(why));
   }
 
   /** Notes an answer other than {@code refused} and {@code unknown}. */

@@ -138,6 +138,9 @@ abstract class RetryingRequest implements ServerLink.Call {
         } else if (setbacks() > SETBACKS_BEFORE_UNPINNING) {
           pool.unpin(link.server());
         }
+        if (failingMillis() > ATTEMPT_MILLIS) {
+          pool.redialIfBalanced(link);
+        }
         if (setback.reason.equals("no_majority")
             && failingMillis() > ATTEMPT_MILLIS
             && setbacks() % SETBACKS_PER_OUTSIDER == 0) {

@@ -3,6 +3,7 @@ package tessera.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.URI;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,6 +89,11 @@ final class RoutingTable {
 
   @Nullable ServerHealth named(String name) {
     return byName.get(name);
+  }
+
+  /** Whether the cluster gives this address for exactly one server, and so it is no balancer's. */
+  boolean isDirect(ServerHealth server) {
+    return Collections.frequency(byName.values(), server) == 1;
   }
 
   boolean holds(ServerHealth server, String board) {

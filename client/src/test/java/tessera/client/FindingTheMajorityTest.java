@@ -27,6 +27,23 @@ final class FindingTheMajorityTest {
   }
 
   @Test
+  void aSessionBehindALoadBalancerConnectsAgainAtASlowPaceUntilItFindsTheMajority() {
+    CompletableFuture<Outcome> outcome = world.openBalancedSession().edit(Edit.on("east", "[]"));
+
+    while (!outcome.isDone()) {
+      Request attempt = world.next();
+      if (world.server("s1").sockets.indexOf(attempt.socket()) == 3) {
+        attempt.confirm("east", 1);
+      } else {
+        attempt.fail("refused", "no_majority");
+      }
+    }
+
+    assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+    assertThat(world.millis).isGreaterThan(12_000);
+  }
+
+  @Test
   void aStalledWatchIsLiveAgainOnABoardThatIsInDoubt() {
     var events = new ArrayList<Event>();
     world.session.watch("east", events::add);

@@ -182,6 +182,15 @@ final class ScriptedEnvironment implements Environment {
 
   /** Opens another session of the same client. */
   Session openSession() {
+    return openSession(routingTable);
+  }
+
+  /** Opens a session of a client that knows only a load balancer's address, which is that of s1. */
+  Session openBalancedSession() {
+    return openSession(new RoutingTable(List.of(URI.create("http://s1:1")), nanos()));
+  }
+
+  private Session openSession(RoutingTable table) {
     Session.Owner owner =
         task -> {
           task.run();
@@ -190,7 +199,7 @@ final class ScriptedEnvironment implements Environment {
     return new Session(
         "me",
         owner,
-        new ConnectionPool(this, routingTable, new Counters(), PATIENCE, maxConnections),
+        new ConnectionPool(this, table, new Counters(), PATIENCE, maxConnections),
         closed -> {});
   }
 
