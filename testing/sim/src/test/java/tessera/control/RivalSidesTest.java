@@ -142,6 +142,33 @@ class RivalSidesTest extends TwoSidesScenario {
     assertThat(fleet.server(D).isUp()).isTrue();
   }
 
+  /** C reaches era 3 by one loss, and B by two. A shows C the side in between. */
+  @Test
+  void aReplicaThatIsAlreadyOutrankedStillTellsALaterSideOfItsOwnEra() {
+    beginWithNorthOnTheSeeds(3);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
+    fleet.network().partition(List.of(C));
+    fleet.restart(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(C), DirectoryApp.NAME, true), A);
+    fleet.runFor(NOTICED);
+
+    // C stalls before its side can list anyone as down, and so never searches for a rival.
+    fleet.network().partition(List.of(B));
+    fleet.network().repair(A, C);
+    fleet.runFor(AGES);
+    order(new Command.AcceptLoss(List.of(A, C), DirectoryApp.NAME, true), B);
+    fleet.runFor(AGES);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(fleet.server(C).metric("set_aside_lost_copies")).isOne();
+    assertThat(status(B).directory()).hasSize(3);
+  }
+
   @Test
   void twoSidesThatShareNoServerMeetWhileTheDirectoryIsDown() {
     beginUnchecked(FleetLayout.of(6));

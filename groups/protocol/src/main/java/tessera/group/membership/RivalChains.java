@@ -218,17 +218,16 @@ final class RivalChains {
    * outranked when they restart. So are the peers of a replica that is outranked.
    */
   List<ServerId> takeServersToTell() {
-    Roster later = superior;
-    superior = null;
     if (rival != null && rival.era() < peers.roster().era()) {
       List<ServerId> servers = rival.servers();
       rival = null;
       return servers;
     }
-    Roster unaware = later != null ? later : rival;
+    Roster unaware = superior != null ? superior : rival;
     List<ServerId> due = List.of();
     while ((unaware != null || isOutranked()) && trigger.isPast(nextTellingNanos)) {
       nextTellingNanos = trigger.nowNanos() + TELLING_PAUSE_NANOS;
+      superior = null; // Not before: an outranked replica is always in a pause.
       due =
           Stream.concat(
                   unaware == null ? Stream.empty() : unaware.servers().stream(),
