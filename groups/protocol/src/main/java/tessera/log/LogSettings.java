@@ -16,6 +16,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param reclaimPauseNanos the time between two small steps of reclamation
  * @param retryNanos the delay before a retry after the disk was full or an owner made no checkpoint
  * @param maxBatchDelayNanos how long a busy log may rest after it has begun a write
+ * @param indexedRecords about how many of the newest records stay readable as history
  */
 public record LogSettings(
     int segmentBytes,
@@ -26,10 +27,14 @@ public record LogSettings(
     long lingerNanos,
     long reclaimPauseNanos,
     long retryNanos,
-    long maxBatchDelayNanos) {
+    long maxBatchDelayNanos,
+    long indexedRecords) {
 
   private static final int MIN_BATCH_BYTES = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final int HEAP_PER_INDEX = 16;
+  private static final int INDEX_BYTES_PER_RECORD = 9;
 
   static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
 
@@ -56,7 +61,7 @@ public record LogSettings(
     }
   }
 
-  /** Creates settings with the usual delay between batches. */
+  /** Creates settings with the usual delay between batches, and no limit on the index. */
   public LogSettings(
       int segmentBytes,
       int batchBytes,
@@ -75,7 +80,8 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        MILLISECONDS.toNanos(2));
+        MILLISECONDS.toNanos(2),
+        Long.MAX_VALUE);
   }
 
   /**
@@ -104,7 +110,23 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        maxBatchDelayNanos);
+        maxBatchDelayNanos,
+        indexedRecords);
+  }
+
+  /** Limits the index of the log's history to a sixteenth of this heap. */
+  public LogSettings forHeap(long heapBytes) {
+    return new LogSettings(
+        segmentBytes,
+        batchBytes,
+        spareSegments,
+        budgetBytes,
+        backlogBytes,
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos,
+        maxBatchDelayNanos,
+        heapBytes / HEAP_PER_INDEX / INDEX_BYTES_PER_RECORD);
   }
 
   public LogSettings withMaxBatchDelayNanos(long nanos) {
@@ -117,6 +139,7 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        nanos);
+        nanos,
+        indexedRecords);
   }
 }

@@ -84,8 +84,14 @@ final class RecordIndex {
 
   /** Drops the records that start before the segment. None starts before {@code oldest}. */
   void dropBefore(long segment, long oldest) {
+    dropBefore(segment, oldest, Long.MAX_VALUE);
+  }
+
+  /** Drops only those up to the given index. */
+  void dropBefore(long segment, long oldest, long lastDropped) {
     long kept = first;
     while (has(kept)
+        && kept <= lastDropped
         && LogOffset.segment(FrameLocation.position(firstPlaceOf(kept), oldest)) < segment) {
       kept++;
     }

@@ -22,6 +22,7 @@ public final class SegmentedLog implements Log {
 
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
+  private final IndexHorizon horizon;
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
   private final LogReader reader;
@@ -29,8 +30,14 @@ public final class SegmentedLog implements Log {
   private final SegmentReclaimer reclaimer;
 
   private SegmentedLog(
-      Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
+      Disk disk,
+      LogTail tail,
+      IndexHorizon horizon,
+      LogSettings settings,
+      Clock clock,
+      Metrics metrics) {
     this.settings = settings;
+    this.horizon = horizon;
     segments =
         new SegmentAllocator(disk, tail, settings, this::moveCosts, this::wakeReclaimer, clock);
     writer =
@@ -39,6 +46,7 @@ public final class SegmentedLog implements Log {
             segments,
             tail,
             settings,
+            horizon,
             pins::oldestSegment,
             this::wakeReclaimer,
             clock,
@@ -59,7 +67,8 @@ public final class SegmentedLog implements Log {
    */
   public static SegmentedLog recover(
       Disk disk, LogSettings settings, Clock clock, RandomGenerator random, Metrics metrics) {
-    var recovery = new LogRecovery(disk.segments());
+    var horizon = new IndexHorizon(settings.indexedRecords());
+    var recovery = new LogRecovery(disk.segments(), horizon);
     var scanner = new LogScanner(disk, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
     for (long sector : scanner.spoiledAhead()) {
@@ -68,7 +77,7 @@ public final class SegmentedLog implements Log {
       byte[] zeros = new byte[Math.min(disk.sectorBytes(), tail.segmentBytes() - offset)];
       disk.write(LogOffset.segment(sector), offset, zeros, () -> {});
     }
-    var log = new SegmentedLog(disk, tail, settings, clock, metrics);
+    var log = new SegmentedLog(disk, tail, horizon, settings, clock, metrics);
     log.start(recovery.finish(metrics));
     return log;
   }
@@ -152,6 +161,9 @@ public final class SegmentedLog implements Log {
     reader.flush();
     writer.flush();
     segments.flush();
+    if (horizon.takeMove()) {
+      ledgers.values().forEach(ledger -> ledger.forgetHistoryBefore(horizon.segment()));
+    }
     if (hasDueRoomWaiters()) {
       List<Runnable> due = List.copyOf(roomWaiters);
       roomWaiters.clear();

@@ -27,8 +27,8 @@ public record DiskAudit(
   public static DiskAudit of(Disk disk) {
     var metrics = new Metrics();
     var clock = new Clock();
-    Log log =
-        SegmentedLog.recover(disk, LogSettings.DEFAULT, clock, new SplittableRandom(), metrics);
+    LogSettings settings = LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory());
+    Log log = SegmentedLog.recover(disk, settings, clock, new SplittableRandom(), metrics);
     var mirror = new DirectoryMirror(FleetSettings.DEFAULT.keepers());
     new MirrorStore(mirror, log, clock).recover();
     List<Integer> groups = log.ledgers(Log.Namespace.GROUP);

@@ -86,7 +86,7 @@ final class SalvageCommand implements Callable<Integer> {
       Log log =
           SegmentedLog.recover(
               new ReadOnlyDisk(data),
-              LogSettings.DEFAULT,
+              LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory()),
               new Clock(),
               new SplittableRandom(),
               new Metrics());
