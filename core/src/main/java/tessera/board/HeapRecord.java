@@ -14,7 +14,7 @@ import tessera.log.Log;
  * while, and that must not keep a whole fleet from starting after a power loss.
  */
 final class HeapRecord {
-  private static final int LEDGER = 3;
+  private static final int LEDGER = 10;
 
   /** A need is recorded again when it has changed by this fraction, and by the least step. */
   private static final int STEPS_PER_NEED = 16;
