@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  *
  * <p>An expired edit can no longer be applied, so the history is conclusive. However, the end of a
  * page need not be the end of the history, because a partitioned replica serves only what it has. A
- * default read therefore first establishes how far the search must go.
+ * default read therefore first establishes how far the search must go. Like the edit itself, the
+ * search never times out.
  */
 final class HistorySearch {
   private static final int PAGE_EVENTS = 1_000;
@@ -31,7 +32,7 @@ final class HistorySearch {
   private boolean isPastGap;
 
   HistorySearch(Queries queries, String subject, String client, long n) {
-    this.queries = queries;
+    this.queries = queries.untilClosed();
     this.subject = subject;
     this.client = client;
     this.n = n;

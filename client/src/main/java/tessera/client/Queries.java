@@ -5,17 +5,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import tessera.client.Query.Persistence;
 
 /** Sends reads, history requests and the other requests that are idempotent without an id. */
 final class Queries {
-  private static final String IN_DOUBT = "in_doubt";
-
   private final ConnectionPool pool;
   private final SeenSeqs seen;
+  private final Persistence persistence;
 
   Queries(ConnectionPool pool, SeenSeqs seen) {
+    this(pool, seen, Persistence.WHILE_PATIENT);
+  }
+
+  private Queries(ConnectionPool pool, SeenSeqs seen, Persistence persistence) {
     this.pool = pool;
     this.seen = seen;
+    this.persistence = persistence;
+  }
+
+  /** Returns queries that wait out an outage of any length, and fail only on a final answer. */
+  Queries untilClosed() {
+    return new Queries(pool, seen, Persistence.UNTIL_CLOSED);
   }
 
   CompletableFuture<Event.Snapshot> read(String board) {
@@ -33,15 +43,16 @@ final class Queries {
    * default read, or refuse one because the board is in doubt.
    */
   CompletableFuture<Boolean> findMajority(String board) {
-    return Query.askUnless(IN_DOUBT, pool, board, reading(board, ""))
+    return Query.ask(Persistence.UNLESS_IN_DOUBT, pool, board, reading(board, ""))
         .handle(
             (answer, failure) ->
                 failure == null
-                    || (failure instanceof TesseraException no && no.reason().equals(IN_DOUBT)));
+                    || (failure instanceof TesseraException no
+                        && no.reason().equals(Query.IN_DOUBT)));
   }
 
   private CompletableFuture<Event.Snapshot> read(String board, String condition) {
-    return Query.ask(pool, board, reading(board, condition)).thenApply(this::snapshot);
+    return Query.ask(persistence, pool, board, reading(board, condition)).thenApply(this::snapshot);
   }
 
   private static Query.Question reading(String board, String condition) {
@@ -87,7 +98,7 @@ final class Queries {
 
   private CompletableFuture<ServerMessage> http(
       String board, String method, String path, String body) {
-    return Query.ask(pool, board, (to, ref) -> to.http(ref, method, path, body));
+    return Query.ask(persistence, pool, board, (to, ref) -> to.http(ref, method, path, body));
   }
 
   private Event.Snapshot snapshot(ServerMessage message) {

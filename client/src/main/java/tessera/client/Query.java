@@ -1,7 +1,6 @@
 package tessera.client;
 
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** An idempotent request, which can be retried freely. */
 final class Query extends RetryingRequest {
@@ -10,28 +9,30 @@ final class Query extends RetryingRequest {
     void ask(Environment.Connection connection, long ref);
   }
 
+  /** For how long refusals and silence are retried. */
+  enum Persistence {
+    WHILE_PATIENT,
+    /** Also ends at once if the board is in doubt. */
+    UNLESS_IN_DOUBT,
+    UNTIL_CLOSED
+  }
+
+  static final String IN_DOUBT = "in_doubt";
+
   private final Question question;
   private final CompletableFuture<ServerMessage> result = new CompletableFuture<>();
 
-  /** The reason of a refusal that is not worth a retry, or null. */
-  private final @Nullable String finalReason;
+  private final Persistence persistence;
 
-  private Query(
-      ConnectionPool pool, String board, @Nullable String finalReason, Question question) {
+  private Query(ConnectionPool pool, String board, Persistence persistence, Question question) {
     super(pool, board);
-    this.finalReason = finalReason;
+    this.persistence = persistence;
     this.question = question;
   }
 
   static CompletableFuture<ServerMessage> ask(
-      ConnectionPool pool, String board, Question question) {
-    return askUnless(null, pool, board, question);
-  }
-
-  /** Like {@link #ask}, but fails at once on a refusal for the given reason. */
-  static CompletableFuture<ServerMessage> askUnless(
-      @Nullable String finalReason, ConnectionPool pool, String board, Question question) {
-    var query = new Query(pool, board, finalReason, question);
+      Persistence persistence, ConnectionPool pool, String board, Question question) {
+    var query = new Query(pool, board, persistence, question);
     query.send();
     return query.result;
   }
@@ -52,7 +53,11 @@ final class Query extends RetryingRequest {
 
   @Override
   boolean shouldRetry(ServerMessage setback) {
-    return hasPatience() && !setback.reason.equals(finalReason);
+    return switch (persistence) {
+      case WHILE_PATIENT -> hasPatience();
+      case UNLESS_IN_DOUBT -> hasPatience() && !setback.reason.equals(IN_DOUBT);
+      case UNTIL_CLOSED -> true;
+    };
   }
 
   @Override

@@ -1,5 +1,7 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private static final long MILLIS_BEFORE_STALL = 2_000;
 
   private static final long PROBE_GAP_MILLIS = 1_000;
+  private static final long SECOND_OPINION_NANOS = SECONDS.toNanos(10);
   private static final String NO_HOLDS = "[]";
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
@@ -39,6 +42,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private boolean stalled;
   private boolean probing;
   private boolean ended;
+
+  /** When a server first turned the token down, unless the watch has been accepted since. */
+  private @Nullable Long turnedDownNanos;
 
   /** Whether to use the board's route, which finds the majority, instead of any member. */
   private boolean followsRoute;
@@ -99,10 +105,16 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   void onOutcome(ServerLink from, ServerMessage answer) {
-    if (answer.status.equals("invalid")) {
+    if (answer.reason.equals("unauthorized") && awaitsSecondOpinion()) {
+      pool.routes.moveOn(board, from.server(), pool.environment.nanos());
+      pool.unpin(from.server());
+      onRetrying(answer);
+      sendAfterBackoff(answer);
+    } else if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);
     } else {
       forgetSetbacks();
+      turnedDownNanos = null;
       followsRoute = false;
       from.attach(board, this);
       // The new server reports long-lived holds, but not the end of one that only the old server
@@ -111,6 +123,15 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
         tellPending(NO_HOLDS);
       }
     }
+  }
+
+  /** One server's clock or keys may be at fault, and not the token, so others are asked too. */
+  private boolean awaitsSecondOpinion() {
+    long nowNanos = pool.environment.nanos();
+    if (turnedDownNanos == null) {
+      turnedDownNanos = nowNanos;
+    }
+    return nowNanos - turnedDownNanos < SECOND_OPINION_NANOS;
   }
 
   @Override
@@ -207,7 +228,10 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void probe() {
     probing = stalled && !ended && !pool.isClosed();
-    if (probing) {
+    if (probing && turnedDownNanos != null) {
+      // Connections are rationed while they fail, and the watch needs them for a second opinion.
+      pool.environment.schedule(PROBE_GAP_MILLIS, this::probe);
+    } else if (probing) {
       queries
           .findMajority(board)
           .thenAccept(

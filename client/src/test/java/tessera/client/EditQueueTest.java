@@ -324,6 +324,23 @@ final class EditQueueTest {
   }
 
   @Test
+  void theSearchForAnExpiredEditOutlastsLongRefusals() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "no_outcome");
+    world.next().fail("invalid", "expired");
+
+    for (String answer :
+        new String[] {"'board':'east','seq':1", "'events':[{'seq':1,'client':'me','n':1}]"}) {
+      for (long end = world.millis + 100_000; world.millis < end; ) {
+        world.next().fail("refused", "in_doubt");
+      }
+      world.next().answer(answer);
+    }
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 1L)));
+  }
+
+  @Test
   void anExpiredEditStaysUnknownIfHistoryIsGone() {
     var outcome = expireAnEditSentAfterSeqFive();
 

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 import tessera.client.retry.RetryBudget;
 
 final class WatchesTest {
+  private static final String UNAUTHORIZED = "'status':'invalid','reason':'unauthorized'";
+
   private final ScriptedEnvironment world = new ScriptedEnvironment();
   private final List<String> told = new ArrayList<>();
   private final Watch watch = world.session.watch("east", this::onEvent);
@@ -30,6 +32,29 @@ final class WatchesTest {
     assertThat(resumed.server()).isNotEqualTo(old.server.name);
     assertThat(resumed.number("after")).isEqualTo(5);
     assertThat(told).containsExactly("Snapshot", "5", "View", "6");
+  }
+
+  @Test
+  void aWatchOutlivesServersThatAloneTurnItsTokenDown() {
+    ScriptedEnvironment.Socket old = accept();
+    world.servers.forEach(server -> server.helloAnswer = UNAUTHORIZED);
+    old.server.helloAnswer = "'status':'ok'";
+    old.listener.onClosed("reset");
+
+    accept().say("'type':'snapshot','board':'east','seq':4");
+
+    assertThat(told).contains("Snapshot").doesNotContain("Ended");
+  }
+
+  @Test
+  void aWatchEndsIfEveryServerKeepsTurningItsTokenDown() {
+    ScriptedEnvironment.Socket old = accept();
+    world.servers.forEach(server -> server.helloAnswer = UNAUTHORIZED);
+    old.server.kill();
+
+    world.pass(30_000);
+
+    assertThat(told).last().isEqualTo("Ended");
   }
 
   @Test
