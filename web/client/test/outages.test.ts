@@ -203,3 +203,44 @@ test("a client keeps its connections to servers' own addresses while they are cu
 
   expect(cluster.requests("hello")).toHaveLength(SERVERS.length);
 });
+
+describe("after a reload, a board is never live without the edits that were confirmed before", () => {
+  async function reopen() {
+    const before = await openNotes();
+    for (let n = 0; n < 3; n++) before.edit(APPEND);
+    await world.run(100);
+    before.close();
+    // A replica that is behind answers every read that allows it to.
+    const old = cluster.board("notes").snapshot(0);
+    const mayBeOld = (ref: unknown) =>
+      cluster.requests("read").findLast((it) => it.ref === ref)?.atLeast === 0;
+    cluster.tamper = (it) => ("state" in it && mayBeOld(it.ref) ? { ...it, ...old } : it);
+    const notes = (await world.connect("ines")).open("notes", json);
+    const liveSeqs = new Set<number>();
+    async function watchFor(millis: number) {
+      for (const end = world.now + millis; world.now < end; await world.run(1)) {
+        if (notes.current().status.kind === "live") liveSeqs.add(notes.current().seq);
+      }
+    }
+    return { notes, liveSeqs, watchFor };
+  }
+
+  test("if its first server is cut off", async () => {
+    const { liveSeqs, watchFor } = await reopen();
+    cluster.set("s1", "cut off");
+    await watchFor(1_000);
+
+    expect([...liveSeqs]).toEqual([3]);
+  });
+
+  test("and shows what it can, as stalled, while all are", async () => {
+    const { notes, liveSeqs, watchFor } = await reopen();
+    setAll("cut off");
+    await watchFor(4_000);
+    expect(notes.current()).toMatchObject({ status: { kind: "stalled" }, seq: 0 });
+
+    setAll("up");
+    await watchFor(4_000);
+    expect([...liveSeqs]).toEqual([3]);
+  });
+});

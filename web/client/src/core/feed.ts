@@ -2,7 +2,14 @@ import { sleep } from "./environment.ts";
 import type { Fleet } from "./fleet.ts";
 import type { Link } from "./link.ts";
 import type { Retries } from "./retry.ts";
-import { type Denial, type Event, isRetryable, type Ok, type Snapshot } from "./wire.ts";
+import {
+  type Answer,
+  type Denial,
+  type Event,
+  isRetryable,
+  type Ok,
+  type Snapshot,
+} from "./wire.ts";
 
 /** A shorter outage is probably a failover, which is not worth showing to the user. */
 const STALL_AFTER_MILLIS = 2_000;
@@ -35,6 +42,11 @@ export class Feed {
   readonly #owner: FeedOwner;
   /** Ends the current watch, so that the next one starts. */
   #interrupt = () => {};
+  /**
+   * Whether the board's majority has answered. Until then the copy may lack edits that the user saw
+   * confirmed before a reload, so it is loaded from just any replica only while it shows as stalled.
+   */
+  #hasMetMajority = false;
   #probing = false;
   #closed = false;
 
@@ -94,18 +106,27 @@ export class Feed {
   }
 
   /**
-   * Reads with `atLeast`, since a watch's own snapshot could be older than what the user has seen.
+   * Reads the board, since a watch's own snapshot could be older than what the user has seen.
    */
   async #load(atLeast: number, retries: Retries): Promise<Denial | undefined> {
     const board = this.#board;
+    const mayBeOld = this.#hasMetMajority || this.stalled !== undefined;
     const answer = await this.#fleet.ask<Ok<Snapshot>>(
       board,
-      { type: "read", board, atLeast },
+      { type: "read", board, atLeast: mayBeOld ? atLeast : undefined },
       retries,
     );
+    if (!mayBeOld && isFromMajority(answer)) this.#hasMetMajority = true;
     if (answer.status !== "ok") return answer;
-    if (!this.#closed) this.#owner.onEvent({ ...answer, type: "snapshot", board });
+    this.#onRead(answer);
     return undefined;
+  }
+
+  /** A load and a probe may overtake each other, and the copy must not go back. */
+  #onRead(snapshot: Snapshot): void {
+    const position = this.#owner.position();
+    if (this.#closed || ("after" in position && snapshot.seq < position.after)) return;
+    this.#owner.onEvent({ ...snapshot, type: "snapshot", board: this.#board });
   }
 
   /** Resolves when the watch has ended, with the reason unless it was interrupted. */
@@ -152,19 +173,17 @@ export class Feed {
     this.#owner.onChange();
   }
 
-  /**
-   * Routes the board to the majority partition, which alone can answer a default read, or refuse it
-   * only because the board is in doubt.
-   */
+  /** Routes the board to the majority partition. */
   async #probe(): Promise<void> {
     const board = this.#board;
     const retries = this.#fleet.retries();
     this.#probing = true;
     while (this.stalled !== undefined && !this.#closed) {
-      const answer = await this.#fleet.ask<Ok<object>>(board, { type: "read", board }, retries);
-      const hasMajority = answer.status === "ok" || answer.reason === "in_doubt";
-      if (hasMajority && this.stalled !== undefined) {
+      const answer = await this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board }, retries);
+      if (isFromMajority(answer) && this.stalled !== undefined) {
         this.restart();
+        if (!this.#hasMetMajority && answer.status === "ok") this.#onRead(answer);
+        this.#hasMetMajority = true;
         this.#revive();
       } else {
         await retries.pause(
@@ -174,4 +193,9 @@ export class Feed {
     }
     this.#probing = false;
   }
+}
+
+/** Only the majority can answer a default read, or refuse it because the board is in doubt. */
+function isFromMajority(answer: Answer<Ok<Snapshot>>): boolean {
+  return answer.status === "ok" || answer.reason === "in_doubt";
 }
