@@ -244,3 +244,16 @@ describe("after a reload, a board is never live without the edits that were conf
     expect([...liveSeqs]).toEqual([3]);
   });
 });
+
+test("a board that is in doubt opens as live, though it refuses default reads", async () => {
+  cluster.snapshotMillis = 500;
+  const refusal = { status: "refused", reason: "in_doubt", message: "", retryAfterMs: 60_000 };
+  cluster.tamper = (it) => {
+    const isDefault = "state" in it && cluster.requests("read").at(-1)?.atLeast === undefined;
+    return isDefault ? { type: "answer", ref: it.ref, ...refusal } : it;
+  };
+  const notes = await openNotes();
+  await world.run(1_500);
+
+  expect(notes.current().status.kind).toBe("live");
+});

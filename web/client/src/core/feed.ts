@@ -116,7 +116,11 @@ export class Feed {
       { type: "read", board, atLeast: mayBeOld ? atLeast : undefined },
       retries,
     );
-    if (!mayBeOld && isFromMajority(answer)) this.#hasMetMajority = true;
+    if (!mayBeOld && isFromMajority(answer)) {
+      this.#hasMetMajority = true;
+      // A board that is in doubt is not stalled, and serves the other kind of read.
+      if (answer.status !== "ok") return this.#load(atLeast, retries);
+    }
     if (answer.status !== "ok") return answer;
     this.#onRead(answer);
     return undefined;
