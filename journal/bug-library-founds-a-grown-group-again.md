@@ -14,6 +14,7 @@ The founding asked only the servers of the first roster whether they held a mess
 ## Fix
 
 `GroupCreator` first asks every other server in the program's list, and founds the group only while all of them have said within 5 s that they have no replica, tombstone or log of it.
+It asks the roster's own servers [too](bug-library-believes-a-wrong-roster.md).
 
 ## Test
 
@@ -21,5 +22,5 @@ The founding asked only the servers of the first roster whether they held a mess
 
 ## Cost
 
-A new group whose roster is smaller than the list of servers begins only once all servers of the list are running, and a second later than before. That wait cannot be avoided, since a wiped server
+A new group begins a round trip later, and only once all servers of the list are running, also those outside its roster. That wait cannot be avoided, since a wiped server
 cannot tell a peer that has never run from one that is cut off with the group's data. The links have one more protocol.

@@ -9,6 +9,7 @@ import java.net.DatagramSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,15 @@ final class GroupServerTest {
   void aNegativeGroupNumberIsRefused() throws IOException {
     try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
       assertThatThrownBy(() -> server.createGroup(new GroupId(-1), new Roster(List.of(A))))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void aRosterThatIsTooLargeToCountIsRefused() throws IOException {
+    var roster = new Roster(IntStream.range(0, 33).mapToObj(i -> new ServerId("s" + i)).toList());
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      assertThatThrownBy(() -> server.createGroup(new GroupId(1), roster))
           .isInstanceOf(IllegalArgumentException.class);
     }
   }

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
@@ -19,9 +21,10 @@ import tessera.link.Links;
  * Creates the groups that a program asks for at every start, unless they exist.
  *
  * <p>The view change that founds a group shows only that the servers of the first roster hold none
- * of its messages. The group may have moved on to other servers, and those of the first roster may
- * have lost their disks since. So every other server must first say that it has never heard of the
- * group. A server that has heard of it says nothing, and its group finds its members by itself.
+ * of its messages. The group may have moved on to other servers, or may have been founded with
+ * another roster than the program names now, and a replica believes the roster that it is opened
+ * with. So every other server must first agree that it knows of no such group. One that does not
+ * agree says nothing, and its group finds its members by itself.
  */
 public final class GroupCreator {
   /** One attempt to found a group lasts for a few seconds, so this keeps one going. */
@@ -30,22 +33,25 @@ public final class GroupCreator {
   /** An older answer does not count, since the group may have reached its sender since. */
   private static final long ANSWER_LIFE_NANOS = SECONDS.toNanos(5);
 
-  /** A question, or its answer, which repeats the asker's clock reading. */
-  private record Inquiry(boolean isAnswer, GroupId group, long askedNanos) {
+  /** A question, or its answer, which repeats it with the asker's clock reading. */
+  private record Inquiry(boolean isAnswer, GroupId group, Roster roster, long askedNanos) {
     static Inquiry read(Decoder in) {
-      return new Inquiry(in.flag(), new GroupId(in.int31()), in.number());
+      return new Inquiry(in.flag(), new GroupId(in.int31()), Roster.read(in), in.number());
     }
 
     void write(Encoder out) {
-      out.flag(isAnswer).number(group.number()).number(askedNanos);
+      roster.write(out.flag(isAnswer).number(group.number()));
+      out.number(askedNanos);
     }
   }
 
+  /** A group that is awaited, and when each server that has agreed to it was asked. */
+  private record Creation(
+      GroupId group, Roster roster, List<ServerId> others, Map<ServerId, Long> agreed) {}
+
   private final GroupNode node;
   private final Map<ServerId, Outbox> outboxes = new HashMap<>();
-
-  /** For each group that is awaited, when each server that does not know it was asked. */
-  private final Map<GroupId, Map<ServerId, Long>> answers = new HashMap<>();
+  private final Map<GroupId, Creation> creations = new HashMap<>();
 
   public GroupCreator(GroupNode node) {
     this.node = node;
@@ -58,24 +64,52 @@ public final class GroupCreator {
    * @param servers every server that the group may ever have been on
    */
   public void create(GroupId id, Roster roster, Collection<ServerId> servers) {
-    if (roster.contains(node.self().server())) {
-      attempt(id, roster, servers.stream().filter(each -> !roster.contains(each)).toList());
+    ServerId self = node.self().server();
+    if (roster.contains(self) && !creations.containsKey(id)) {
+      List<ServerId> others =
+          Stream.concat(roster.servers().stream(), servers.stream())
+              .filter(server -> !server.equals(self))
+              .distinct()
+              .toList();
+      var creation = new Creation(id, roster, others, new HashMap<>());
+      creations.put(id, creation);
+      keepAsking(creation);
     }
   }
 
-  private void attempt(GroupId id, Roster roster, List<ServerId> outsiders) {
-    if (!node.groups().awaitsFirstView(id)) {
-      answers.remove(id);
+  private void keepAsking(Creation creation) {
+    if (!node.groups().awaitsFirstView(creation.group())) {
+      creations.remove(creation.group());
       return;
     }
+    foundIfAgreed(creation);
+    var question = new Inquiry(false, creation.group(), creation.roster(), node.clock().nanos());
+    creation.others().forEach(server -> outboxFor(server).post(question));
+    node.clock().timer(() -> keepAsking(creation)).setAfter(RETRY_NANOS);
+  }
+
+  private void foundIfAgreed(Creation creation) {
     long nanos = node.clock().nanos();
-    Map<ServerId, Long> asked = answers.computeIfAbsent(id, unused -> new HashMap<>());
-    asked.values().removeIf(askedNanos -> nanos - askedNanos > ANSWER_LIFE_NANOS);
-    if (asked.keySet().containsAll(outsiders)) {
-      node.groups().foundUnanimously(id, roster);
+    creation.agreed().values().removeIf(askedNanos -> nanos - askedNanos > ANSWER_LIFE_NANOS);
+    if (creation.agreed().keySet().containsAll(creation.others())
+        && node.groups().awaitsFirstView(creation.group())) {
+      node.groups().foundUnanimously(creation.group(), creation.roster());
     }
-    outsiders.forEach(server -> outboxFor(server).post(new Inquiry(false, id, nanos)));
-    node.clock().timer(() -> attempt(id, roster, outsiders)).setAfter(RETRY_NANOS);
+  }
+
+  /** A founder may have a replica already. The view change asks it whether that holds a message. */
+  private boolean agreesTo(GroupId id, Roster roster) {
+    if (node.groups().hasHeardOf(id)) {
+      return roster.contains(node.self().server())
+          && node.groups().rosterOf(id).filter(own -> areAlike(own, roster)).isPresent();
+    }
+    Creation own = creations.get(id);
+    return own == null || areAlike(own.roster(), roster);
+  }
+
+  private static boolean areAlike(Roster one, Roster other) {
+    return one.epoch() == other.epoch()
+        && Set.copyOf(one.servers()).equals(Set.copyOf(other.servers()));
   }
 
   private Outbox outboxFor(ServerId server) {
@@ -121,11 +155,13 @@ public final class GroupCreator {
     @Override
     public void onMessage(Member from, int stream, Decoder in) {
       Inquiry inquiry = Inquiry.read(in);
-      Map<ServerId, Long> asked = answers.get(inquiry.group());
-      if (inquiry.isAnswer() && asked != null) {
-        asked.put(from.server(), inquiry.askedNanos());
-      } else if (!inquiry.isAnswer() && !node.groups().hasHeardOf(inquiry.group())) {
-        outboxFor(from.server()).post(new Inquiry(true, inquiry.group(), inquiry.askedNanos()));
+      Creation creation = creations.get(inquiry.group());
+      if (inquiry.isAnswer() && creation != null) {
+        creation.agreed().put(from.server(), inquiry.askedNanos());
+        foundIfAgreed(creation);
+      } else if (!inquiry.isAnswer() && agreesTo(inquiry.group(), inquiry.roster())) {
+        outboxFor(from.server())
+            .post(new Inquiry(true, inquiry.group(), inquiry.roster(), inquiry.askedNanos()));
       }
     }
   }

@@ -34,6 +34,7 @@ final class GrownGroupTest {
   private final World world = new World(ScenarioSeed.replacing(1), null);
   private final Map<String, Program> running = new HashMap<>();
   private String cutOff = "";
+  private List<ServerId> founders = ALL.subList(0, 1);
 
   @Test
   void aWipedFounderThatIsCutOffDoesNotFoundItsGrownGroupAgain() {
@@ -59,6 +60,34 @@ final class GrownGroupTest {
     start("c");
     runSeconds(5);
     assertThat(founder.views).isEqualTo(1);
+  }
+
+  @Test
+  void aWipedMemberThatNamesOtherFoundersLearnsTheRealRoster() {
+    founders = ALL.subList(0, 2);
+    Program member = start("b");
+    start("a");
+    start("c");
+    runSeconds(5);
+    assertThat(member.views).isPositive();
+
+    founders = ALL;
+    Program wiped = start("a");
+    Program outsider = start("c");
+    runSeconds(20);
+
+    assertThat(wiped.group().roster()).isEqualTo(member.group().roster());
+    assertThat(outsider.group).isNull();
+  }
+
+  @Test
+  void serversThatNameDifferentFoundersFoundNothing() {
+    Program one = start("a");
+    founders = ALL;
+    List<Program> all = List.of(one, start("b"), start("c"));
+    runSeconds(20);
+
+    assertThat(all).allMatch(program -> program.group == null);
   }
 
   @Test
@@ -174,7 +203,7 @@ final class GrownGroupTest {
       this.node = new GroupNode(config, this::send, disk, world.newRandom(), 0, Program::fail);
       node.links().useAddressBook(peer -> peer.equals(id) ? null : address(peer));
       node.groups().start(this::open);
-      new GroupCreator(node).create(new GroupId(1), new Roster(ALL.subList(0, 1)), ALL);
+      new GroupCreator(node).create(new GroupId(1), new Roster(founders), ALL);
     }
 
     Group group() {
