@@ -53,7 +53,7 @@ There is no further round trip. A server with an empty disk that joins a stalled
   In one run nothing more happens. In another, D and the first process confirm an edit that has not reached E. Then D's disk is lost and the first process ends. E and the successor hold the same in both runs, so if they went on in the first, they would lose that edit in the second.
   Never letting a replaced process back would avoid this wait, and cause another: if the successor is the one that dies, the first process could not restore the board's majority. A proposal is already made only when a quorum is present, so a first process that reaches one member of three discounts nobody.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one. Starting the successor from an old image of the first disk makes such a copy.
-- Two first processes [and an old disk](bug-replaced-servers-and-an-old-disk.md) passed for the whole roster. That is fixed, at the cost of one more wait.
+- Two first processes [and an old disk](bug-replaced-servers-and-an-old-disk.md) passed for the whole roster. That is fixed but for one race, at the cost of one more wait.
 - If a server's disk is wiped twice within one view change, a proposal from members that missed that change [may still discount](bug-stale-proposal-discounts-a-log.md) the newer log. That log then counts as lost until its next flush, which is safe.
 - After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).
 

@@ -16,7 +16,8 @@ On real servers it also needs a directory that is down or out of reach during bo
 
 ## Fix
 
-A process that calls itself proven, but whose log was replaced, no longer completes the whole roster (`GroupPeers.ruleMetBy`). The other quorum rules never counted it.
+A member that is flushed records which admissions of logs its view has carried out, and passes that on with the admissions.
+A process that calls itself proven, although another has since been a member in its name on another log, no longer completes the whole roster (`Admissions.isSupplanted`). The other quorum rules never counted it.
 
 ## Test
 
@@ -25,9 +26,18 @@ and with an old disk on a successor that had caught up.
 
 ## Cost
 
-A rightful successor looks just the same once its predecessor has been proposed again. If another member restarts before the successor's next flush, the board now waits, and `status` names the successor.
+A rightful successor looks just the same once its predecessor has been taken back. If another member restarts before the successor's next flush, the board now waits, and `status` names the successor.
 Restarting that, or `vouch` for the other member, ends the wait. The three members cannot tell this case from the fork, so one of the two had to be accepted, and a wait is the lesser harm.
 `ReplacedServerTest.aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard` is expected to fail.
 
 One of 1,500 random seeds with replaced servers met that wait (11810); most of their first processes ignore the notices that stop real ones.
 The simulated operator now restarts a discounted successor for which a board still waits 20 s after the faults have ended. The limit of a minute for the recovery is unchanged.
+An admission may have one more field (disk format 9 and wire 6).
+
+## What is left
+
+If F's first process freezes in the instant between its report and its flush for the view that admits E's successor, none of the three knows that the admission was carried out, and the board still forks.
+`ReplacedServerTest.norDoTheyIfTheSecondFrozeDuringTheAdmissionOfTheFirstSuccessor` is expected to fail. To rule it out, make sure that a replaced machine is off before any server is started from an old disk.
+
+The first version of the fix covered that too, since it acted on any admission. But [a stale proposal](bug-stale-proposal-discounts-a-log.md) may admit a log that has been wiped since,
+so ordinary wipes and restarts, with no second process at all, then stopped a board for good (simulator seed 2513, one of 3,000). That is far more likely than this fork, so that version was not kept.

@@ -9,6 +9,7 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.world.RarePath.QUORUM_PROVEN;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 
 import java.util.ArrayList;
@@ -115,6 +116,29 @@ class ReplacedServerTest extends GroupScenario {
     SimulatedDisk.Image before = fleet.server(D).disk().image();
     SimulatedServer firstE = replace(E, false);
     SimulatedServer firstF = replace(F, false);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  /** F freezes after it has reported for the view that admits E's successor, before its flush. */
+  @Test
+  @ExpectedToFail(
+      value = "neither first process knows that the admission of E's successor was carried out",
+      withExceptions = SimulationFailure.class)
+  void norDoTheyIfTheSecondFrozeDuringTheAdmissionOfTheFirstSuccessor() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedServer firstE = freeze(E, false);
+    fleet.runUntil(() -> board.hasView(D, F));
+    fleet.restart(E);
+    runUntilNext(D, QUORUM_PROVEN);
+    SimulatedServer firstF = freeze(F, false);
+    fleet.runUntil(() -> board.hasView(D, E));
+    restart(F);
     restartAloneFrom(D, before);
 
     wakeBeside(List.of(D), firstE, firstF);

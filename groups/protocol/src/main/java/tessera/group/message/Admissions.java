@@ -8,6 +8,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.group.api.View;
 
 /**
  * The processes and logs that a group's proposals have admitted under each server's name. They keep
@@ -27,14 +28,30 @@ import tessera.base.ServerId;
 public record Admissions(List<Entry> entries) {
   public static final Admissions NONE = new Admissions(List.of());
 
-  /** The admissions of one server's incarnations, and of its logs. */
-  public record Entry(ServerId server, Succession processes, Succession copies) {
+  /**
+   * The admissions of one server's incarnations, and of its logs.
+   *
+   * @param members the incarnations that views have named after the admission of a log, by the
+   *     numbers of those views. Disk format 8 has none
+   */
+  public record Entry(
+      ServerId server, Succession processes, Succession copies, Succession members) {
+    /** Written in place of a proposal's number, to signal that the members come first. */
+    private static final long HAS_MEMBERS = -1;
+
     private static Entry read(Decoder in) {
-      return new Entry(ServerId.read(in), Succession.read(in), Succession.read(in));
+      ServerId server = ServerId.read(in);
+      long first = in.number();
+      Succession members = first == HAS_MEMBERS ? Succession.read(in) : Succession.NONE;
+      Succession processes = Succession.read(first == HAS_MEMBERS ? in.number() : first, in);
+      return new Entry(server, processes, Succession.read(in), members);
     }
 
     private void write(Encoder out) {
       server.write(out);
+      if (members.number != 0 || processes.number == HAS_MEMBERS) {
+        members.write(out.number(HAS_MEMBERS));
+      }
       processes.write(out);
       copies.write(out);
     }
@@ -48,7 +65,10 @@ public record Admissions(List<Entry> entries) {
     private static final Succession NONE = new Succession(0, 0, 0);
 
     private static Succession read(Decoder in) {
-      long number = in.number();
+      return read(in.number(), in);
+    }
+
+    private static Succession read(long number, Decoder in) {
       return number == 0 ? NONE : new Succession(in.fixed64(), number, in.number());
     }
 
@@ -127,7 +147,32 @@ public record Admissions(List<Entry> entries) {
             new Succession(member.incarnation(), proposal, 0),
             trust == LogTrust.NONE && copy != Standing.UNKNOWN_COPY
                 ? new Succession(copy, proposal, 0)
-                : Succession.NONE));
+                : Succession.NONE,
+            Succession.NONE));
+  }
+
+  /** Records which of the admissions of logs the view has carried out. */
+  public Admissions withMembersOf(View view) {
+    Admissions result = this;
+    for (Member member : view.members()) {
+      Entry entry = entryOf(member.server());
+      if (entry.copies.number > entry.members.number) {
+        var named = new Succession(member.incarnation(), view.number(), 0);
+        result = result.with(new Entry(entry.server, Succession.NONE, Succession.NONE, named));
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Whether this process calls itself proven, although another has been a member in its name since
+   * its last flush, on another log. Both have then run at the same time, and may still do so.
+   */
+  public boolean isSupplanted(Member member, QuorumRule.Voter claimed) {
+    return claimed.trust() == LogTrust.PROVEN
+        && judge(member, claimed).trust() == LogTrust.NONE
+        && entryOf(member.server()).members.latestRivalOf(member.incarnation())
+            > claimed.standing().flushedView();
   }
 
   /**
@@ -163,7 +208,11 @@ public record Admissions(List<Entry> entries) {
   private Admissions with(Entry added) {
     Entry old = entryOf(added.server);
     var merged =
-        new Entry(old.server, old.processes.merge(added.processes), old.copies.merge(added.copies));
+        new Entry(
+            old.server,
+            old.processes.merge(added.processes),
+            old.copies.merge(added.copies),
+            old.members.merge(added.members));
     if (merged.equals(old)) {
       return this;
     }
@@ -180,6 +229,6 @@ public record Admissions(List<Entry> entries) {
         return entry;
       }
     }
-    return new Entry(server, Succession.NONE, Succession.NONE);
+    return new Entry(server, Succession.NONE, Succession.NONE, Succession.NONE);
   }
 }

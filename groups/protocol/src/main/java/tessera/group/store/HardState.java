@@ -195,7 +195,7 @@ public final class HardState {
     isVouched = false;
     flushedView = view.number();
     flushedEpoch = view.roster().epoch();
-    admissions = admissions.retain(view.configuration()::includes);
+    admissions = admissions.retain(view.configuration()::includes).withMembersOf(view);
     save();
   }
 
