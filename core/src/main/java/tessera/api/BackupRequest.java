@@ -21,6 +21,7 @@ public sealed interface BackupRequest extends Request {
       case 4 -> new Enter(BoardSpec.read(in), in.fixed64());
       case 5 -> new Load(in.string(), in.fixed64(), in.int31(), in.bytes());
       case 6 -> new Open(in.string(), in.fixed64());
+      case 7 -> new Load(in.string(), in.fixed64(), in.int31(), in.bytes(), in.int31());
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -91,11 +92,22 @@ public sealed interface BackupRequest extends Request {
    * Appends a piece of the board's {@link RestoreImage}, if it is the next one. The answer is
    * {@link Answer.Reached} with the number of bytes received, or {@link Answer.Created} if the
    * board is already open.
+   *
+   * @param heapBytes the heap that the board will take, which its servers reserve with the first
+   *     piece. It is 0 if it is not known, as in logs of disk format 8 and earlier
    */
-  record Load(String board, long origin, int offset, byte[] piece) implements Import {
+  record Load(String board, long origin, int offset, byte[] piece, int heapBytes)
+      implements Import {
+    public Load(String board, long origin, int offset, byte[] piece) {
+      this(board, origin, offset, piece, 0);
+    }
+
     @Override
     public void write(Encoder out) {
-      out.number(5).string(board).fixed64(origin).number(offset).bytes(piece);
+      out.number(heapBytes == 0 ? 5 : 7).string(board).fixed64(origin).number(offset).bytes(piece);
+      if (heapBytes != 0) {
+        out.number(heapBytes);
+      }
     }
   }
 

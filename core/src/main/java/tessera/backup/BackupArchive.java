@@ -45,7 +45,14 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     requireFits(board, hasAppOf(board) ? imageOf(board) : imageOfCopy(board));
   }
 
-  static void requireFits(BackupManifest.Entry board, RestoreImage image) {
+  /** Rebuilds the board as a server will, and returns the heap that it needs there. */
+  int rehearse(BackupManifest.Entry board) {
+    RestoreImage image = imageOf(board);
+    requireFits(board, image);
+    return RestoreUpload.heapBytesOf(image, appOf(board).orElseThrow());
+  }
+
+  private static void requireFits(BackupManifest.Entry board, RestoreImage image) {
     // The restore gives the board a longer seq.
     if (image.toBytes().length + Long.BYTES > RestoreUpload.MAX_BYTES) {
       throw new BackupException("board " + board.spec().name() + " is too large to be restored");

@@ -1,11 +1,15 @@
 package tessera.backup;
 
+import static java.util.Comparator.comparingInt;
 import static tessera.backup.BackupException.expect;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.api.Answer;
@@ -35,8 +39,12 @@ public final class Restore {
    */
   public record Summary(int boards, int shrunk, int unpinned) {}
 
+  /** An archive whose boards have all been rebuilt once, and the heap that each of them takes. */
+  public record Rehearsal(BackupArchive archive, Map<String, Integer> heapBytes) {}
+
   private final ClusterClient cluster;
   private final BackupArchive archive;
+  private final Map<String, Integer> heapBytes;
   private final long origin;
   private final OptionalLong firstSeq;
   private final int width;
@@ -57,17 +65,29 @@ public final class Restore {
    */
   public Restore(
       ClusterClient cluster,
-      BackupArchive archive,
+      Rehearsal rehearsal,
       long archiveId,
       OptionalLong firstSeq,
       int width,
       Consumer<Summary> done) {
     this.cluster = cluster;
-    this.archive = archive;
+    this.archive = rehearsal.archive();
+    this.heapBytes = rehearsal.heapBytes();
     this.origin = archiveId + (firstSeq.isPresent() ? 1 : 0);
     this.firstSeq = firstSeq;
     this.width = width;
     this.done = done;
+  }
+
+  /** Prepares a restore of an archive that has yet to be rehearsed. */
+  public Restore(
+      ClusterClient cluster,
+      BackupArchive archive,
+      long archiveId,
+      OptionalLong firstSeq,
+      int width,
+      Consumer<Summary> done) {
+    this(cluster, rehearse(archive), archiveId, firstSeq, width, done);
   }
 
   /**
@@ -83,10 +103,12 @@ public final class Restore {
   }
 
   /** Rebuilds every board once, so that a flaw is found before any cluster is touched. */
-  public static void rehearse(BackupArchive archive) {
+  public static Rehearsal rehearse(BackupArchive archive) {
+    var heapBytes = new TreeMap<String, Integer>();
     for (BackupManifest.Entry board : archive.manifest().boards()) {
-      BackupArchive.requireFits(board, archive.imageOf(board));
+      heapBytes.put(board.spec().name(), archive.rehearse(board));
     }
+    return new Rehearsal(archive, heapBytes);
   }
 
   public void start() {
@@ -116,7 +138,33 @@ public final class Restore {
         begun,
         width,
         (board, next) -> send(board, new byte[0], 0, next),
-        () -> BoundedTaskRunner.run(boards(), width, this::enter, this::openAll));
+        () ->
+            BoundedTaskRunner.run(
+                bySize(),
+                1,
+                (alike, next) -> BoundedTaskRunner.run(alike, width, this::enter, next),
+                this::openAll));
+  }
+
+  /**
+   * Groups the boards by size, the largest first. The directory balances only their number, so in
+   * any other order it might put all the large ones on the same servers.
+   */
+  private List<List<BackupManifest.Entry>> bySize() {
+    var groups = new ArrayList<List<BackupManifest.Entry>>();
+    long least = Long.MAX_VALUE;
+    for (var board : boards().stream().sorted(comparingInt(this::heapOf).reversed()).toList()) {
+      if (heapOf(board) < least) {
+        groups.add(new ArrayList<>());
+        least = heapOf(board) / 5 * 4L;
+      }
+      groups.get(groups.size() - 1).add(board);
+    }
+    return groups;
+  }
+
+  private int heapOf(BackupManifest.Entry board) {
+    return heapBytes.getOrDefault(board.spec().name(), 0);
   }
 
   private void enter(BackupManifest.Entry board, Runnable next) {
@@ -151,8 +199,10 @@ public final class Restore {
 
   private void send(String board, byte[] image, int offset, Runnable next) {
     byte[] piece = Arrays.copyOfRange(image, offset, Math.min(image.length, offset + PIECE_BYTES));
+    // An empty piece only asks whose board this is, and must not need room.
+    int heap = piece.length == 0 ? 0 : heapBytes.getOrDefault(board, 0);
     cluster.ask(
-        new BackupRequest.Load(board, origin, offset, piece),
+        new BackupRequest.Load(board, origin, offset, piece, heap),
         answer -> {
           long loaded =
               answer instanceof Answer.Created

@@ -45,12 +45,18 @@ final class BoardAccount {
   /** About the most that a state of a built-in app takes. */
   static final long LARGEST_STATE_BYTES = 64 << 20;
 
+  private static final String RESTORE_DOES_NOT_FIT =
+      "the boards would take over half of the heap of one of this board's servers; raise its heap, or restore onto more servers";
+
   private final Group group;
   private final BoardMemory memory;
   private final BoardCounters counters;
   private @Nullable BoardStateMachine machine;
   private long countedBytes;
   private long tombstoneBytes;
+
+  /** What a board that is being restored counts for, until it is opened. */
+  private long uploadBytes;
 
   /** The most that the edits in flight from here can add to the state. */
   private long pendingGrowth;
@@ -72,9 +78,15 @@ final class BoardAccount {
       machine.dedupTable().discard();
     }
     machine = next;
+    uploadBytes = 0;
     if (next != null) {
       next.dedupTable().observe(memory::addOutcomes);
     }
+    onChanged();
+  }
+
+  void onUploaded(long heapBytes) {
+    uploadBytes = heapBytes;
     onChanged();
   }
 
@@ -84,8 +96,8 @@ final class BoardAccount {
     tombstoneBytes = tombstones;
     long bytes =
         machine == null
-            ? 0
-            : bytesOfNew(machine.content().state()) + openBytes(machine) + tombstones;
+            ? uploadBytes
+            : bytesOf(machine.content().state(), machine.dedupTable()) + openBytes(machine);
     if (bytes != countedBytes) {
       memory.states().add(bytes - countedBytes);
       countedBytes = bytes;
@@ -101,6 +113,10 @@ final class BoardAccount {
     return REPLICA_BYTES + (state instanceof SizedState sized ? sized.memoryBytes() : 0);
   }
 
+  static long bytesOf(State state, DedupTable table) {
+    return bytesOfNew(state) + table.tombstoneBytes();
+  }
+
   /** Reserves room for a board's first state until {@link #release}, or returns false. */
   boolean reserveNew(long bytes) {
     boolean fits = bytes <= memory.states().roomOn(group);
@@ -113,12 +129,25 @@ final class BoardAccount {
   }
 
   /**
-   * Returns a refusal if a restore must wait. It may fill more than edits may, so that a full
-   * cluster's backup fits into servers of the same size.
+   * Reserves room for a step of a restore until {@link #release}, or returns a refusal. A restore
+   * may fill more than edits may, so that a full cluster's backup fits into servers of the same
+   * size.
    */
+  @Nullable Answer reserveForRestore(long growth) {
+    BoardMemory.Pool states = memory.states();
+    if (growth > 0
+        && (growth + states.reserved() > states.roomUntilOverfull()
+            || states.isOverfullOn(group.roster()))) {
+      return refuse(RESTORE_DOES_NOT_FIT);
+    }
+    states.reserve(growth);
+    return null;
+  }
+
+  /** Returns a refusal if a member is waiting for the memory for an earlier step of a restore. */
   @Nullable Answer refusalOfRestore() {
-    return memory.states().isOverfullOn(group.roster())
-        ? refuse("boards take half of the heap of one of this board's servers; raise its heap")
+    return group.roster().servers().stream().anyMatch(group::lacksMemoryAt)
+        ? refuse(RESTORE_DOES_NOT_FIT)
         : null;
   }
 
@@ -127,10 +156,10 @@ final class BoardAccount {
     arrivals.forEach(
         (server, bytes) -> memory.releaseOn(server, newcomers.contains(server) ? 0 : bytes));
     arrivals.keySet().retainAll(newcomers);
-    if (machine == null || isDirectory(machine)) {
+    if (machine == null ? uploadBytes == 0 : isDirectory(machine)) {
       return true;
     }
-    long bytes = countedBytes + machine.dedupTable().bytes();
+    long bytes = countedBytes + (machine == null ? 0 : machine.dedupTable().bytes());
     boolean isRepair =
         !newcomers.isEmpty() && (group.roster().size() < 3 || !group.waitingFor().isEmpty());
     for (ServerId server : newcomers) {

@@ -10,8 +10,8 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.app.App;
 import tessera.app.SizedState;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
-import tessera.base.Encoder;
 import tessera.board.history.EditHistory;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -96,14 +96,38 @@ final class BoardInitializer {
     }
   }
 
-  void load(BackupRequest.Import step, PendingRequests pendingRequests, Consumer<Answer> answer) {
-    Answer settled = RestoreUpload.settled(upload, !holder.isEmpty(), step);
-    Answer early = settled != null ? settled : account.refusalOfRestore();
+  /**
+   * Multicasts a step of a restore, with room reserved for it until it is answered.
+   *
+   * @param unfit the answer if this replica cannot multicast now, and otherwise null
+   */
+  void load(
+      BackupRequest.Import step,
+      @Nullable Answer unfit,
+      PendingRequests pendingRequests,
+      Consumer<Answer> answer) {
+    // A lack of memory also makes a replica unfit, and the operator must be told the cause.
+    Answer early = holder.isEmpty() ? account.refusalOfRestore() : null;
+    early = early != null ? early : unfit;
+    early = early != null ? early : RestoreUpload.settled(upload, !holder.isEmpty(), step);
+    long growth = early != null ? 0 : growthBy(step);
+    early = early != null ? early : account.reserveForRestore(growth);
     if (early != null) {
       answer.accept(early);
-    } else {
-      pendingRequests.multicast(new BoardMessage.Imported(step), answer);
+      return;
     }
+    pendingRequests.multicast(
+        new BoardMessage.Imported(step),
+        given -> {
+          account.release(growth);
+          answer.accept(given);
+        });
+  }
+
+  long growthBy(BackupRequest.Import step) {
+    return RestoreUpload.settled(upload, !holder.isEmpty(), step) != null
+        ? 0
+        : requireNonNull(upload).growthBy(step, resources.apps());
   }
 
   void onCreate(BoardMessage.Create create) {
@@ -140,7 +164,9 @@ final class BoardInitializer {
       return settled;
     }
     if (step instanceof BackupRequest.Load load) {
-      return requireNonNull(upload).load(load);
+      Answer answer = requireNonNull(upload).load(load);
+      account.onUploaded(upload.heapBytes());
+      return answer;
     }
     holder.replace(requireNonNull(upload).open(resources.apps(), publisher, participant::onTurn));
     if (holder.isEmpty()) {
@@ -159,15 +185,14 @@ final class BoardInitializer {
     isMessageUnderWay = false;
   }
 
-  /** Writes the last section of a snapshot, which is empty for most boards. */
-  void write(Encoder out) {
-    if (upload != null) {
-      upload.write(out);
-    }
+  /** Returns the last section of a snapshot, which is empty for most boards. */
+  ByteSource openSnapshot() {
+    return upload == null ? ByteSource.of(new byte[0]) : upload.openSnapshot();
   }
 
   void restore(Decoder in) {
-    upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
+    upload = RestoreUpload.read(in);
+    account.onUploaded(upload == null ? 0 : upload.heapBytes());
     onGivenUp();
   }
 }

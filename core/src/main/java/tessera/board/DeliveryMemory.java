@@ -3,14 +3,13 @@ package tessera.board;
 import static tessera.board.BoardAccount.LARGEST_STATE_BYTES;
 import static tessera.board.BoardAccount.SIZE_PER_FREE_BYTE;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tessera.api.BackupRequest;
 import tessera.api.MultiBoardStep;
 import tessera.app.BadInputException;
 import tessera.app.SizedState;
 import tessera.base.Decoder;
 import tessera.base.MalformedException;
+import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.group.api.EraAware;
@@ -34,6 +33,7 @@ final class DeliveryMemory {
   private final BoardAccount account;
   private final BoardInitializer initializer;
   private final BoardMemory memory;
+  private final AppRegistry apps;
   private long reserveBytes;
 
   DeliveryMemory(
@@ -45,6 +45,7 @@ final class DeliveryMemory {
     this.account = account;
     this.initializer = initializer;
     this.memory = resources.memory();
+    this.apps = resources.apps();
   }
 
   /** Deferred messages are not examined, so they must add little, to a heap with room to spare. */
@@ -67,19 +68,28 @@ final class DeliveryMemory {
   }
 
   long forMessage(byte[] bytes) {
+    if (holder.isEmpty() && BoardMessage.read(bytes) instanceof BoardMessage.Imported imported) {
+      // An opening fills the room that was reserved for it, which a smaller heap may not have.
+      long least = imported.request() instanceof BackupRequest.Open ? 1 : 0;
+      return Math.max(least, withMargin(initializer.growthBy(imported.request())));
+    }
     return memory.roomBelowCeiling() > AMPLE_BYTES
         ? 0
         : withMargin(growthBy(BoardMessage.read(bytes)));
   }
 
-  /** The function reads a snapshot up to the end of the application's state, if it has one. */
-  long forSnapshot(Decoder snapshot, Function<Decoder, @Nullable BoardContent> reader) {
-    if (memory.roomBelowCeiling() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining()) {
-      return 0;
-    }
+  long forSnapshot(Decoder snapshot) {
+    boolean isAmple =
+        memory.roomBelowCeiling() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining();
     BoardContent content;
     try {
-      content = reader.apply(snapshot);
+      long format = Board.readFormat(snapshot);
+      snapshot.number(); // The view.
+      if (!snapshot.flag()) {
+        RestoreUpload upload = RestoreUpload.readUncreated(snapshot, format);
+        return upload == null ? 0 : withMargin(upload.heapBytes() - account.countedBytes());
+      }
+      content = isAmple ? null : BoardContent.read(snapshot, apps, BoardContent.Observer.NONE);
     } catch (BadInputException | MalformedException corrupt) {
       return 0; // It does not match its digest, and is refused for that.
     }
@@ -107,11 +117,6 @@ final class DeliveryMemory {
 
   private long growthBy(BoardMessage message) {
     if (holder.isEmpty()) {
-      if (message instanceof BoardMessage.Imported step
-          && step.request() instanceof BackupRequest.Load load) {
-        // What the state will take is not known until it is whole.
-        return load.piece().length;
-      }
       return message instanceof BoardMessage.Create create ? initializer.bytesOf(create) : 0;
     }
     if (message instanceof BoardMessage.Edit edit) {

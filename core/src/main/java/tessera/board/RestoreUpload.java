@@ -2,7 +2,6 @@ package tessera.board;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -11,8 +10,10 @@ import tessera.api.RestoreImage;
 import tessera.app.App;
 import tessera.app.Format8Hash;
 import tessera.app.State;
+import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.board.history.EditHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -24,6 +25,9 @@ import tessera.board.machine.PreparedEdit;
  * Collects a restored board's {@link RestoreImage}, which is too large for one message, and
  * afterwards records which restore the board came from. Until the upload is opened the board is not
  * created, and so refuses all other requests.
+ *
+ * <p>From its first piece, an upload counts for the heap that its board will take. A restore that
+ * does not fit is therefore stopped while it loads, and opening a board needs no further room.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
@@ -37,7 +41,8 @@ public final class RestoreUpload {
   private final String board;
   private final String app;
   private final long origin;
-  private ByteArrayOutputStream image = new ByteArrayOutputStream(0);
+  private UploadedImage image = new UploadedImage();
+  private int announcedBytes;
 
   private RestoreUpload(String board, String app, long origin) {
     this.board = board;
@@ -48,6 +53,13 @@ public final class RestoreUpload {
   /** The {@code init} of a board that is to await this restore. */
   public static String initFor(long origin) {
     return INIT_PREFIX + origin;
+  }
+
+  /** Returns the most heap that a board takes, as this image or once it is opened. */
+  public static int heapBytesOf(RestoreImage image, App app) {
+    long opened =
+        BoardAccount.bytesOf(app.restore(image.state()), DedupTable.after(image.judged()));
+    return (int) Math.min(Integer.MAX_VALUE, Math.max(opened, image.toBytes().length));
   }
 
   /** Returns the upload that the message announces, or null for an ordinary board. */
@@ -70,13 +82,32 @@ public final class RestoreUpload {
     return isOpen ? new Answer.Created(false) : null;
   }
 
+  long heapBytes() {
+    return Math.max(announcedBytes, image.size());
+  }
+
+  /** Returns how much the step would add to the heap that the board counts for. */
+  long growthBy(BackupRequest.Import step, AppRegistry apps) {
+    long after = 0;
+    if (step instanceof BackupRequest.Load load) {
+      if (load.offset() == image.size()) {
+        after = Math.max(load.heapBytes(), (long) image.size() + load.piece().length);
+      }
+    } else if (announcedBytes == 0) {
+      BoardStateMachine trial = build(apps, BoardContent.Observer.NONE, unused -> {});
+      after = trial == null ? 0 : BoardAccount.bytesOf(trial.content().state(), trial.dedupTable());
+    }
+    return Math.max(0, after - heapBytes());
+  }
+
   Answer load(BackupRequest.Load load) {
     if (load.offset() == image.size()) {
       if (load.piece().length > MAX_BYTES - image.size()) {
         return new Answer.Invalid(
             Answer.Invalid.Reason.TOO_LARGE, "board " + board + " is too large to be restored");
       }
-      image.writeBytes(load.piece());
+      image.append(load.piece());
+      announcedBytes = Math.max(announcedBytes, load.heapBytes());
     }
     return new Answer.Reached(image.size());
   }
@@ -86,11 +117,17 @@ public final class RestoreUpload {
    */
   @Nullable BoardStateMachine open(
       AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
+    BoardStateMachine machine = build(apps, observer, onTurn);
+    image = new UploadedImage();
+    announcedBytes = 0;
+    return machine;
+  }
+
+  private @Nullable BoardStateMachine build(
+      AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
     App named = apps.named(app);
-    byte[] bytes = image.toByteArray();
-    image = new ByteArrayOutputStream(0);
     try {
-      RestoreImage whole = RestoreImage.fromBytes(bytes);
+      RestoreImage whole = RestoreImage.fromBytes(image.open().readAll());
       State state = named.restore(whole.state());
       if (whole.seq() < 0 || !Format8Hash.matches(state, whole.hash())) {
         return null;
@@ -103,13 +140,27 @@ public final class RestoreUpload {
     }
   }
 
-  void write(Encoder out) {
-    out.string(board).string(app).fixed64(origin).bytes(image.toByteArray());
+  /** Returns the last section of a snapshot. */
+  ByteSource openSnapshot() {
+    var head = new Encoder().string(board).string(app).fixed64(origin).number(image.size());
+    var tail = announcedBytes == 0 ? new Encoder() : new Encoder().number(announcedBytes);
+    return ByteSource.of(head).followedBy(image.open()).followedBy(ByteSource.of(tail));
   }
 
-  static RestoreUpload read(Decoder in) {
+  /** Reads the last section of a snapshot, which is empty for most boards. */
+  static @Nullable RestoreUpload read(Decoder in) {
+    if (in.remaining() == 0) {
+      return null;
+    }
     var upload = new RestoreUpload(in.string(), in.string(), in.fixed64());
-    upload.image.writeBytes(in.bytes());
+    upload.image.append(in.bytes());
+    upload.announcedBytes = in.remaining() > 0 ? in.int31() : 0;
     return upload;
+  }
+
+  /** Reads the rest of the snapshot of a board that is not created. */
+  static @Nullable RestoreUpload readUncreated(Decoder in, long format) {
+    EditHistory.skip(in, format);
+    return read(in);
   }
 }

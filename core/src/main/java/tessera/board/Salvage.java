@@ -10,7 +10,6 @@ import tessera.api.DedupWatermarks;
 import tessera.api.Event;
 import tessera.app.App;
 import tessera.base.Decoder;
-import tessera.board.history.EditHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -61,8 +60,7 @@ public final class Salvage {
           BoardStateMachine.read(
               BoardContent.read(in, apps, BoardContent.Observer.NONE), in, format, unused -> {});
     } else {
-      EditHistory.skip(in, format);
-      upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
+      upload = RestoreUpload.readUncreated(in, format);
     }
   }
 

@@ -59,11 +59,11 @@ final class RestoreCommand implements Callable<Integer> {
     var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
     try (BackupFile backup = BackupFile.open(file)) {
       BackupArchive archive = backup.archive(AppLoader.with(appJars));
-      Restore.rehearse(archive);
+      Restore.Rehearsal rehearsal = Restore.rehearse(archive);
       int lineage = ClusterIds.lineageOf(archive.manifest().cluster());
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
-      Restore.Summary summary = restore(archive, backup.id());
+      Restore.Summary summary = restore(rehearsal, backup.id());
       admin.send("POST", "/v1/init?restored=1", "");
       report(summary);
       return 0;
@@ -74,14 +74,15 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restore.Summary restore(BackupArchive archive, long id) throws InterruptedException {
+  private Restore.Summary restore(Restore.Rehearsal rehearsal, long id)
+      throws InterruptedException {
     OptionalLong firstSeq =
         keepsSeqs
             ? OptionalLong.empty()
             : OptionalLong.of(Restore.seqAt(System.currentTimeMillis()));
     try (HttpCluster cluster = options.connect(remote)) {
       return cluster.await(
-          done -> new Restore(cluster, archive, id, firstSeq, options.width, done).start());
+          done -> new Restore(cluster, rehearsal, id, firstSeq, options.width, done).start());
     } catch (BackupException e) {
       throw new StartupException("the restore has stopped: " + e.getMessage());
     }

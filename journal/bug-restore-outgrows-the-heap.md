@@ -1,0 +1,32 @@
+# A restore that did not fit killed the new servers
+
+## How it showed
+
+Thirty `json` boards of 20 MB were restored on servers with a heap of 400 MB, and 284 MB of berth plans from seven servers on three. Both should have been refused. Instead the servers ran out of memory, some again after a restart. The backup was unharmed.
+
+Found by a tester of the operator's tools, on real servers.
+
+## Cause
+
+An uploaded image was in no account, and all boards are loaded before any is opened, so nothing ever refused a piece. The image's buffer doubled as it grew, and a checkpoint copied it twice.
+Opening a board reserved nothing, and 32 were opened at once. All passed the check before any was counted, and no replica waited before such a message.
+
+## Fix
+
+The command measures each board while it checks the file, and each piece says how much heap its board will take. From its first piece, a board counts for that much (`RestoreUpload`), also in a snapshot and when it moves. Later pieces and the opening need no further room, so a restore that fits cannot get stuck half way.
+
+The server that takes a first piece reserves the room while it is in flight, and refuses it if its boards would take over half of its heap, or another member's do. Each replica also waits before a piece, an opening or a snapshot that would take it beyond its ceiling. The restore is then refused with the same advice. An upload that announces nothing, as in an older log, counts by its length, and is measured before it is opened. None of this decides what a message does.
+
+The pieces are kept as they came (`UploadedImage`). The largest boards are entered first, so that the directory, which balances the number of boards, spreads them.
+
+## Test
+
+`RestoreMemoryTest` checks the account. `RestoreOntoSmallHeapsTest` restores a full cluster on the same heaps, boards of two sizes on six servers, and too much on one, two or three small servers, whose heaps it then raises.
+
+## Cost
+
+The command parses each board once more, and loads boards together only if they have about the same size. A piece has a new kind in wire 6 and disk format 9, and the snapshot of a board that is being loaded has one more number.
+
+## What is left
+
+Placement does not know the boards' sizes. If a few boards each take over a tenth of a heap, or an affinity gathers the large ones, one server of a nearly full cluster can get more than half of its heap while others have room. That restore is refused, and needs a larger heap.
