@@ -14,16 +14,14 @@ A replay rebuilds the last batch of the history, and erases the history if the b
 
 A batch in the log now begins with a mark. One without it was written by an older build, and is not compared.
 
+Edits that no full batch held at the upgrade still got the present hash if they were replayed, and kept the former one if a checkpoint held them, so servers differed. An edit now gets the hash of the format in which the message that applies it was logged (`BoardContent.hashAsLogged`).
+Every commit and release now carries timestamps, which name the format. The former hash is not computed for records that a replay discards.
+
 ## Test
 
-`HistoryTest.batchesOfFormat8AreKeptAlthoughAReplayComputesOtherHashes`.
+`HistoryTest.batchesOfFormat8AreKeptAlthoughAReplayComputesOtherHashes`, `Format8HistoryTest`, and `Format6Test.theHistoryOfAReplayedEditHasTheFormerHash`.
 
 ## Cost
 
 Up to ten bytes for each 16 edits. If a replica had diverged unnoticed just before the upgrade, its history keeps the wrong hashes.
-
-## What is left
-
-Edits that no full batch holds at the upgrade, which are at most 15 on a replica that is not behind, get the present hash if they are replayed, and keep the former one if a checkpoint holds them.
-Servers may therefore differ in the hashes that their histories show for those edits. `Format6Test.theHistoryOfAReplayedEditHasTheFormerHash` is expected to fail.
-A replay could compute the former hash for a single-board edit, which names its format. The steps of a multi-board edit do not, so that would mend only a part. It has not been tried.
+The former hash takes time in proportion to the state. It is computed for up to 31 edits at a replay, and for each edit from before the upgrade that a replica has yet to fetch. A commit is about 15 bytes longer.

@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.app.StateHash;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.BoardWatchers;
 import tessera.board.history.EditHistory;
@@ -36,9 +37,11 @@ final class ChangePublisher implements BoardContent.Observer {
 
   @Override
   public void onApplied(BoardContent content, EditPart part) {
+    // A record that is kept or compared must be the one that any earlier delivery made.
+    StateHash hash =
+        history.isSuperseded(content.seq()) ? content.state().hash() : content.hashAsLogged();
     var record =
-        new HistoryRecord(
-            part.position(), ENVELOPE_BYTES + part.opsJson().length, view, content.state().hash());
+        new HistoryRecord(part.position(), ENVELOPE_BYTES + part.opsJson().length, view, hash);
     history.onApplied(content.seq(), record);
     if (watchers.size() > 0) {
       watchers.onEdit(record.toEvent(content.name(), content.seq(), part));

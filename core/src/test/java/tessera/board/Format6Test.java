@@ -7,7 +7,6 @@ import static tessera.board.Answers.brief;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.app.Format8Hash;
@@ -62,9 +61,6 @@ class Format6Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replay computes the present hash for the edits that no full batch holds",
-      withExceptions = AssertionError.class)
   void theHistoryOfAReplayedEditHasTheFormerHash() {
     LOG.forEach(entry -> replica.deliver(HexFormat.of().parseHex(entry), Application.NO_TICKET));
 

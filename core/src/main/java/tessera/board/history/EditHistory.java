@@ -57,6 +57,14 @@ public final class EditHistory {
     return copied;
   }
 
+  /**
+   * Returns whether this edit's batch and a later one are on disk, so that the record which a
+   * replay makes of it is neither written nor compared.
+   */
+  public boolean isSuperseded(long seq) {
+    return jumps.ordinalOf(seq) <= (batches.lastIndex() - 1) * RECORDS_PER_BATCH;
+  }
+
   public void onApplied(long seq, HistoryRecord record) {
     record.write(openBatch);
     long ordinal = jumps.ordinalOf(seq);

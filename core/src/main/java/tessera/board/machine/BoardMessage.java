@@ -28,6 +28,13 @@ public sealed interface BoardMessage {
 
   byte[] toBytes();
 
+  /**
+   * Every message that can apply an edit has timestamps, which say in which format it was logged.
+   */
+  default Timestamps timestamps() {
+    return Timestamps.NONE;
+  }
+
   /** Returns this message in a form that is not {@linkplain Edit tentative}. */
   default BoardMessage asFinal() {
     return this;
@@ -146,6 +153,11 @@ public sealed interface BoardMessage {
     }
 
     @Override
+    public Timestamps timestamps() {
+      return own.timestamps();
+    }
+
+    @Override
     public Decide asFinal() {
       return new Decide(own.asFinal(), votes, objection);
     }
@@ -163,7 +175,8 @@ public sealed interface BoardMessage {
   /**
    * Another board's step, which takes effect in this board's order.
    *
-   * @param timestamps those of a release, by which a board that only ever votes forgets its parts
+   * @param timestamps those of a commit or a release. By the latter, a board that only ever votes
+   *     forgets its parts
    */
   record Asked(MultiBoardStep step, Timestamps timestamps) implements BoardMessage {
     public Asked(MultiBoardStep step) {

@@ -204,7 +204,8 @@ public final class InDoubtResolver {
       counters.fencesAbandoned().increment();
       participant.multicast(
           new BoardMessage.Asked(
-              new MultiBoardStep.Release(board.name(), prepared.part().id(), prepared.vote(), 0)),
+              new MultiBoardStep.Release(board.name(), prepared.part().id(), prepared.vote(), 0),
+              board.timestamps()),
           unused -> releasing.remove(prepared.vote()));
     }
   }

@@ -1,0 +1,104 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.history.EditHistory.RECORDS_PER_BATCH;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.api.MultiBoardStep;
+import tessera.api.Request;
+import tessera.app.StateHash;
+import tessera.base.Encoder;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.Timestamps;
+import tessera.group.api.Application;
+
+/** Tests the history of a board whose hash has changed since its edits were logged. */
+class Format8HistoryTest {
+  private static final int EDITS = 3 * RECORDS_PER_BATCH + 5;
+  private static final byte[] ONE = "1".getBytes(UTF_8);
+
+  private final ScriptedReplica replica = ScriptedReplica.ofBallast(4L << 30);
+
+  @Test
+  void theHistoryOutlivesTheUpgradeAndLaterRestartsWithItsFormerHashes() {
+    logInFormat8();
+
+    replica.restart();
+    replica.redeliverAfter(0);
+    replica.settle();
+    assertThat(history()).isEqualTo(formerHashes());
+
+    byte[] checkpoint = replica.board.snapshot();
+    replica.restart();
+    replica.board.restore(checkpoint);
+    replica.settle();
+    replica.applyEdits(RECORDS_PER_BATCH, "1");
+    assertThat(history()).startsWith(formerHashes().toArray(StateHash[]::new));
+    assertThat(history()).endsWith(replica.board.hash());
+  }
+
+  @Test
+  void aReplicaThatWasBehindRecordsTheSameHashes() {
+    logInFormat8();
+    replica.notes.records.clear();
+
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    assertThat(history()).isEqualTo(formerHashes());
+  }
+
+  @Test
+  void aPartHasTheHashOfTheFormatInWhichItsCommitWasLogged() {
+    replica.deliver(new BoardMessage.Asked(prepare(1)).toBytes(), Application.NO_TICKET);
+    replica.ask(prepare(2));
+
+    assertThat(history()).containsExactly(new StateHash(8, 1), new StateHash(0, 2));
+  }
+
+  private MultiBoardStep.Commit prepare(int n) {
+    var id = new EditId("s", "c", n);
+    long now = replica.clock.wallMillis();
+    var ask = new MultiBoardStep.Ask("north", id, now, List.of("a", "north"), 1, ONE);
+    long vote = ((Answer.Voted) replica.ask(ask)).timestamp();
+    return new MultiBoardStep.Commit("north", id, vote, vote);
+  }
+
+  /** Leaves on the disk the messages and the batches that a server of disk format 8 wrote. */
+  private void logInFormat8() {
+    var batches = new ArrayList<byte[]>();
+    var batch = new Encoder();
+    for (int n = 1; n <= EDITS; n++) {
+      var id = new EditId("s", "c", n);
+      long now = replica.clock.wallMillis();
+      var edit = new BoardMessage.Edit(id, now, 0, new Timestamps(0, 0, 0, 8), ONE);
+      replica.deliver(edit.toBytes(), Application.NO_TICKET);
+      // The position, the size, the view and the hash. The scripted log replays no view.
+      batch.number(replica.position()).number(65).number(0).fixed64(8).fixed64(n);
+      if (n % RECORDS_PER_BATCH == 0) {
+        batches.add(batch.toBytes());
+        batch.clear();
+      }
+    }
+    for (int i = 0; i < batches.size(); i++) {
+      replica.notes.append(i + 1, batches.get(i));
+    }
+  }
+
+  private static List<StateHash> formerHashes() {
+    return LongStream.rangeClosed(1, EDITS).mapToObj(n -> new StateHash(8, n)).toList();
+  }
+
+  private List<StateHash> history() {
+    Answer page = replica.ask(new Request.History("north", 0, 100));
+    assertThat(page).isInstanceOf(Answer.Edits.class);
+    return ((Answer.Edits) page).events().stream().map(Event.Edit::hash).toList();
+  }
+}
