@@ -17,6 +17,8 @@ The command measures each board while it checks the file, and each piece says ho
 
 The server that takes a first piece reserves the room while it is in flight, and refuses it if its boards would take over half of its heap, or another member's do. Each replica also waits before a piece, an opening or a snapshot that would take it beyond its ceiling. The restore is then refused with the same advice. An upload that announces nothing, as in an older log, counts by its length, and is measured before it is opened. None of this decides what a message does.
 
+The test then showed that waiting replicas got more room at each restart, since a replay could take a fifth of the heap before the later boards' checkpoints were read. A replay now leaves the room that the boards took in the last run (`HeapRecord`), and goes on after the recovery if there is more.
+
 The pieces are kept as they came (`UploadedImage`). The largest boards are entered first, so that the directory, which balances the number of boards, spreads them.
 
 ## Test

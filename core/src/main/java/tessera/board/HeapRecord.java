@@ -44,6 +44,11 @@ final class HeapRecord {
     }
   }
 
+  /** Returns the heap in which the boards were last below their ceiling, or 0. */
+  long neededBytes() {
+    return recordedNeedBytes;
+  }
+
   void requireEnoughHeap() {
     long neededBytes = Math.min(recordedNeedBytes, recordedHeapBytes);
     if (heapBytes < neededBytes - neededBytes / HEAP_PER_TOLERANCE) {

@@ -74,10 +74,11 @@ class RestoreOntoSmallHeapsTest {
 
     fleet.runFor(Duration.ofSeconds(10));
     assertThat(small).allMatch(it -> fleet.server(it).metric("board_state_bytes") < heap / 5 * 3);
-    fleet.restart(A, B, C);
-    fleet.runFor(Duration.ofSeconds(10));
-    // A replay may take a fifth of the heap before the later boards' checkpoints are read.
-    assertThat(small).allMatch(it -> fleet.server(it).metric("board_state_bytes") < heap / 5 * 4);
+    for (int restarts = 0; restarts < 3; restarts++) {
+      fleet.restart(A, B, C);
+      fleet.runFor(Duration.ofSeconds(10));
+    }
+    assertThat(small).allMatch(it -> fleet.server(it).metric("board_state_bytes") < heap / 3 * 2);
     setHeap(3 * PAST.bytes(), small);
     restore(32);
   }
