@@ -132,14 +132,25 @@ public sealed interface Answer
    * @param apps the apps that every server has
    * @param cluster the cluster's id
    * @param isRestoring whether a restore is under way, so that more boards may be to come
+   * @param retired the names of deleted boards, if those were asked for
    */
   record Listing(
       List<Listing.Entry> boards,
       List<ServerId> servers,
       List<String> apps,
       long cluster,
-      boolean isRestoring)
+      boolean isRestoring,
+      List<String> retired)
       implements Answer {
+    public Listing(
+        List<Entry> boards,
+        List<ServerId> servers,
+        List<String> apps,
+        long cluster,
+        boolean isRestoring) {
+      this(boards, servers, apps, cluster, isRestoring, List.of());
+    }
+
     /** One board. The roster lets the caller contact its replicas directly. */
     public record Entry(BoardSpec spec, List<ServerId> roster) {}
   }

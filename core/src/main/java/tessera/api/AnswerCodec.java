@@ -73,7 +73,8 @@ public final class AnswerCodec {
       out.list(listing.servers(), ServerId::write)
           .list(listing.apps(), (app, to) -> to.string(app))
           .fixed64(listing.cluster())
-          .flag(listing.isRestoring());
+          .flag(listing.isRestoring())
+          .list(listing.retired(), (name, to) -> to.string(name));
     } else if (answer instanceof Answer.Batch batch) {
       out.choice(Kind.BATCH).list(batch.answers(), AnswerCodec::write);
     } else {
@@ -119,7 +120,8 @@ public final class AnswerCodec {
               in.list(ServerId::read),
               in.list(Decoder::string),
               in.fixed64(),
-              in.flag());
+              in.flag(),
+              in.list(Decoder::string));
       case REPORT -> FleetJson.readReport(in.bytes());
     };
   }

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.List;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -22,6 +23,8 @@ public sealed interface BackupRequest extends Request {
       case 5 -> new Load(in.string(), in.fixed64(), in.int31(), in.bytes());
       case 6 -> new Open(in.string(), in.fixed64());
       case 7 -> new Load(in.string(), in.fixed64(), in.int31(), in.bytes(), in.int31());
+      case 8 -> new ListBoards(in.string(), true);
+      case 9 -> new Retire(in.list(Decoder::string));
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -35,8 +38,16 @@ public sealed interface BackupRequest extends Request {
     long origin();
   }
 
-  /** A linearizable read of the next {@link Answer.Listing}, by name. */
-  record ListBoards(String after) implements BackupRequest {
+  /**
+   * A linearizable read of the next {@link Answer.Listing}, by name.
+   *
+   * @param isOfRetired whether it lists the names of deleted boards instead
+   */
+  record ListBoards(String after, boolean isOfRetired) implements BackupRequest {
+    public ListBoards(String after) {
+      this(after, false);
+    }
+
     @Override
     public String board() {
       return "";
@@ -44,7 +55,7 @@ public sealed interface BackupRequest extends Request {
 
     @Override
     public void write(Encoder out) {
-      out.number(0).string(after);
+      out.number(isOfRetired ? 8 : 0).string(after);
     }
   }
 
@@ -85,6 +96,21 @@ public sealed interface BackupRequest extends Request {
     public void write(Encoder out) {
       spec.write(out.number(4));
       out.fixed64(origin);
+    }
+  }
+
+  /**
+   * Retires the names of the old cluster's deleted boards. The answer is {@link Answer.Created}.
+   */
+  record Retire(List<String> names) implements BackupRequest {
+    @Override
+    public String board() {
+      return "";
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(9).list(names, (name, to) -> to.string(name));
     }
   }
 

@@ -197,9 +197,7 @@ public final class Backup {
    */
   private void close(Set<BoardBackup> markedSince) {
     if (sought.isEmpty() && retryReason.isEmpty()) {
-      done.accept(
-          new BackupManifest(
-              boardBackups.values().stream().map(BoardBackup::toEntry).toList(), clusterId));
+      BoardLister.gatherRetired(cluster, this::finish);
       return;
     }
 
@@ -212,6 +210,14 @@ public final class Backup {
                 width,
                 (moves, next) -> seek(moves, markedSince, next),
                 () -> close(Set.of())));
+  }
+
+  private void finish(List<String> retired) {
+    done.accept(
+        new BackupManifest(
+            boardBackups.values().stream().map(BoardBackup::toEntry).toList(),
+            clusterId,
+            retired.stream().filter(name -> !boardBackups.containsKey(name)).toList()));
   }
 
   private void seek(

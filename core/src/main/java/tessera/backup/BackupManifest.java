@@ -10,8 +10,9 @@ import tessera.base.Encoder;
  * A backup's table of contents: each board's position in the cut, and its records in the archive.
  *
  * @param cluster the id of the cluster that was backed up, or 0 if the file does not say
+ * @param retired the names of the boards that had been deleted
  */
-public record BackupManifest(List<Entry> boards, long cluster) {
+public record BackupManifest(List<Entry> boards, long cluster, List<String> retired) {
   /**
    * One board.
    *
@@ -35,13 +36,23 @@ public record BackupManifest(List<Entry> boards, long cluster) {
     this(boards, 0);
   }
 
+  public BackupManifest(List<Entry> boards, long cluster) {
+    this(boards, cluster, List.of());
+  }
+
   public static BackupManifest fromBytes(byte[] bytes) {
     var in = new Decoder(bytes);
-    return new BackupManifest(in.list(Entry::read), in.remaining() > 0 ? in.fixed64() : 0);
+    return new BackupManifest(
+        in.list(Entry::read),
+        in.remaining() > 0 ? in.fixed64() : 0,
+        in.remaining() > 0 ? in.list(Decoder::string) : List.of());
   }
 
   public byte[] toBytes() {
     var out = new Encoder().list(boards, Entry::write);
+    if (!retired.isEmpty()) {
+      return out.fixed64(cluster).list(retired, (name, to) -> to.string(name)).toBytes();
+    }
     return (cluster == 0 ? out : out.fixed64(cluster)).toBytes();
   }
 }

@@ -51,7 +51,7 @@ public final class BackupRequestHandler {
   }
 
   public void list(BackupRequest.ListBoards list, long deadlineNanos, Consumer<Answer> answer) {
-    directory.catchUp(deadlineNanos, () -> answer.accept(pageAfter(list.after())), answer::accept);
+    directory.catchUp(deadlineNanos, () -> answer.accept(pageOf(list)), answer::accept);
   }
 
   /** Answers once the directory has the board. Its founding follows. */
@@ -73,6 +73,17 @@ public final class BackupRequestHandler {
     }
   }
 
+  public void retire(BackupRequest.Retire retire, long deadlineNanos, Consumer<Answer> answer) {
+    if (retire.names().isEmpty() || retire.names().size() > BOARDS_PER_PAGE) {
+      answer.accept(impossible("a request retires from 1 to " + BOARDS_PER_PAGE + " names"));
+    } else {
+      directory.submit(
+          new DirectoryChange.Retire(retire.names()),
+          deadlineNanos,
+          outcome -> answer.accept(toAnswer(retire.names().get(0), outcome)));
+    }
+  }
+
   private Answer toAnswer(String board, Answer outcome) {
     if (!(outcome instanceof Answer.Rejected rejected)) {
       return outcome instanceof Answer.Confirmed
@@ -88,17 +99,17 @@ public final class BackupRequestHandler {
   }
 
   /** Returns a page of boards. It omits those still being founded, which have accepted no edit. */
-  private Answer pageAfter(String name) {
+  private Answer pageOf(BackupRequest.ListBoards list) {
     if (!mirror.isWhole()) {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
     } else if (mirror.directory().whyIncomplete().isPresent()) {
       return RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow());
     }
     return new Answer.Listing(
-        mirror.directory().boardsAfter(name).stream()
+        mirror.directory().boardsAfter(list.after()).stream()
             .filter(board -> !board.isDirectory() && board.founding() == null)
             .filter(board -> !board.isDisplaced())
-            .limit(BOARDS_PER_PAGE)
+            .limit(list.isOfRetired() ? 0 : BOARDS_PER_PAGE)
             .map(BackupRequestHandler::describe)
             .toList(),
         mirror.directory().positions().stream()
@@ -107,7 +118,12 @@ public final class BackupRequestHandler {
             .toList(),
         appsEverywhere(),
         mirror.directory().cluster(),
-        mirror.directory().isRestoring());
+        mirror.directory().isRestoring(),
+        mirror
+            .directory()
+            .retiredAfter(list.after())
+            .limit(list.isOfRetired() ? BOARDS_PER_PAGE : 0)
+            .toList());
   }
 
   private static Answer.Listing.Entry describe(BoardEntry board) {

@@ -15,6 +15,26 @@ final class BoardLister {
     gather(cluster, new ArrayList<>(), false, done);
   }
 
+  /** Lists the name of every board that was deleted before the call. */
+  static void gatherRetired(ClusterClient cluster, Consumer<List<String>> done) {
+    gatherRetired(cluster, new ArrayList<>(), done);
+  }
+
+  private static void gatherRetired(
+      ClusterClient cluster, List<String> names, Consumer<List<String>> done) {
+    cluster.ask(
+        new BackupRequest.ListBoards(names.isEmpty() ? "" : names.get(names.size() - 1), true),
+        answer -> {
+          var page = BackupException.expect(Answer.Listing.class, answer, "the directory");
+          names.addAll(page.retired());
+          if (page.retired().size() < BackupRequestHandler.BOARDS_PER_PAGE) {
+            done.accept(names);
+          } else {
+            gatherRetired(cluster, names, done);
+          }
+        });
+  }
+
   private static void gather(
       ClusterClient cluster,
       List<Answer.Listing.Entry> boards,

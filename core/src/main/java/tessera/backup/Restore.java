@@ -135,15 +135,31 @@ public final class Restore {
     }
     boards().forEach(board -> BackupRequestHandler.requireApp(board.spec().app(), listing.apps()));
     BoundedTaskRunner.run(
-        begun,
-        width,
-        (board, next) -> send(board, new byte[0], 0, next),
-        () ->
-            BoundedTaskRunner.run(
-                bySize(),
-                1,
-                (alike, next) -> BoundedTaskRunner.run(alike, width, this::enter, next),
-                this::openAll));
+        begun, width, (board, next) -> send(board, new byte[0], 0, next), () -> retireFrom(0));
+  }
+
+  /** A board that took a deleted one's name would pass for it with the old cluster's clients. */
+  private void retireFrom(int first) {
+    List<String> names = archive.manifest().retired();
+    if (first == names.size()) {
+      enterAll();
+      return;
+    }
+    int end = Math.min(names.size(), first + BackupRequestHandler.BOARDS_PER_PAGE);
+    cluster.ask(
+        new BackupRequest.Retire(List.copyOf(names.subList(first, end))),
+        answer -> {
+          expect(Answer.Created.class, answer, "the directory");
+          retireFrom(end);
+        });
+  }
+
+  private void enterAll() {
+    BoundedTaskRunner.run(
+        bySize(),
+        1,
+        (alike, next) -> BoundedTaskRunner.run(alike, width, this::enter, next),
+        this::openAll);
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.OwedCommit;
 import tessera.group.api.GroupId;
@@ -54,6 +55,10 @@ final class DeletedBoards {
 
   boolean contains(GroupId group) {
     return byGroup.containsKey(group);
+  }
+
+  Stream<String> namesAfter(String name) {
+    return byName.tailMap(name, false).keySet().stream();
   }
 
   int size() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.OwedCommit;
 import tessera.app.HoldAttempt;
@@ -262,6 +263,16 @@ public final class Directory implements State, StreamedState, EraAware {
   /** Whether there is any board besides the directory's own. */
   public boolean hasBoards() {
     return boards.size() > 1;
+  }
+
+  /** Returns the later names of deleted boards, in order. */
+  public Stream<String> retiredAfter(String name) {
+    return deletedBoards.namesAfter(name);
+  }
+
+  /** Whether a board of this name was deleted, and not merely written off. */
+  public boolean wasDeleted(String name) {
+    return deletedBoards.contains(name) && deletedBoards.writtenOff(name) == null;
   }
 
   /** Whether the cluster takes its boards from a backup, or has done so. */

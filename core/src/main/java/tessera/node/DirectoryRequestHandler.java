@@ -45,6 +45,7 @@ record DirectoryRequestHandler(
     return request instanceof Request.CreateBoard
         || request instanceof Command
         || request instanceof BackupRequest.ListBoards
+        || request instanceof BackupRequest.Retire
         || request instanceof BackupRequest.Enter;
   }
 
@@ -58,6 +59,8 @@ record DirectoryRequestHandler(
       backupHandler.list(list, deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Enter enter) {
       backupHandler.enter(enter, deadlineNanos, answer);
+    } else if (request instanceof BackupRequest.Retire retire) {
+      backupHandler.retire(retire, deadlineNanos, answer);
     } else if (request instanceof Command.Recall recall) {
       recall(recall.reminder(), deadlineNanos, answer);
     } else if (request instanceof Command command) {

@@ -36,6 +36,17 @@ class WatchTest {
   }
 
   @Test
+  void aWatcherFromBeyondTheBoardGetsASnapshotOnceTheBoardHasComeSoFar() {
+    var seen = replica.watch(OptionalLong.of(2));
+    replica.settle();
+
+    replica.applyEdits(3, "1");
+    replica.settle();
+
+    assertThat(seen).containsExactly("snapshot 2", "edit 3");
+  }
+
+  @Test
   void aBusyBoardsEditsComeInBatchesThatNoOtherEventOvertakes() {
     var seen = replica.watch(OptionalLong.of(0));
     replica.settle();
@@ -115,11 +126,12 @@ class WatchTest {
   @Test
   void aWatcherAheadOfTheReplicaWaitsForIt() {
     var seen = replica.watch(OptionalLong.of(2));
-    replica.settle();
+    replica.clock.runDueTimers(); // A replica that is behind passes no barrier until it catches up.
 
     replica.applyEdits(1, "1");
     replica.installView();
     replica.applyEdits(2, "1");
+    replica.settle();
 
     assertThat(seen).containsExactly("edit 3");
   }

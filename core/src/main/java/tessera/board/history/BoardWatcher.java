@@ -61,6 +61,7 @@ public final class BoardWatcher {
   private final Consumer<Event> events;
   private Phase phase = Simple.NEW;
   private boolean awaitsApp;
+  private boolean isChecked;
 
   // What the watcher has been told.
   private long seq;
@@ -130,8 +131,29 @@ public final class BoardWatcher {
         enter(catchUp);
         advance(catchUp);
       }
+    } else if (phase == Simple.WAITING) {
+      checkLead();
     }
     sendStatus(board.group());
+  }
+
+  /**
+   * A watcher that is ahead of this replica may be ahead of the whole board, if a restore has lost
+   * the board that it knew. The edits that will have its numbers are then not those that it saw.
+   */
+  private void checkLead() {
+    Group group = board.group();
+    if (!isChecked && !needsSnapshot && group.status() == Group.Status.MEMBER) {
+      isChecked = true;
+      long claimed = seq;
+      group.afterBarrier(
+          () -> {
+            if (board.canAnswer() && board.seq() < claimed) {
+              needsSnapshot = true;
+            }
+          },
+          () -> isChecked = false);
+    }
   }
 
   /**

@@ -89,6 +89,8 @@ public record AdminAction(
     } else if (request instanceof BackupRequest.ListBoards
         || request instanceof BackupRequest.Export) {
       action = new AdminAction(subject, BACKUP, "", "");
+    } else if (request instanceof BackupRequest.Retire retire) {
+      action = new AdminAction(subject, "restore", "", "retired=" + retire.names().size());
     } else if (request instanceof BackupRequest.Enter enter) {
       action = new AdminAction(subject, "restore", enter.board(), "");
     }

@@ -62,7 +62,9 @@ public final class CommandParser {
   static BackupRequest archival(byte[] body) {
     try {
       BackupRequest request = BackupRequest.read(new Decoder(body));
-      if (!(request instanceof BackupRequest.ListBoards)) {
+      if (request instanceof BackupRequest.Retire retire) {
+        retire.names().forEach(RequestValidator::boardId);
+      } else if (!(request instanceof BackupRequest.ListBoards)) {
         RequestValidator.boardId(request.board());
       }
       return request;

@@ -1,0 +1,138 @@
+package tessera.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Request.FoundCluster.Step.BEGIN_RESTORE;
+import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedOperator;
+
+/** Tests what a restored cluster does with the names of boards that its backup does not hold. */
+class NamesAfterARestoreTest {
+  private final SimulatedFleet old = SimulatedFleet.withSeed(3, FleetLayout.of(3));
+  private final SimulatedFleet fresh = SimulatedFleet.withSeed(1, new FleetLayout(3, 3, false));
+
+  NamesAfterARestoreTest() {
+    old.createBoard("south", A, B, C);
+    fresh.foundCluster();
+    ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
+  }
+
+  @Test
+  void aNameThatWasDeletedBeforeTheBackupStaysRetired() {
+    old.runUntil(old.requestDeletion(old.createBoard("north", A, B, C), A)::isFinal);
+    BackupArchive archive = backUp(old);
+
+    restore(archive);
+    restore(archive);
+    ask(new Request.FoundCluster(END_RESTORE, 0));
+    fresh.restart(A, B, C);
+
+    assertThat(ask(creationOf("north")))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class, it -> assertThat(it.message()).contains("was deleted"));
+  }
+
+  @Test
+  void severalPagesOfNamesAreRestoredAndListedAgain() {
+    List<String> names = IntStream.range(1_000, 2_100).mapToObj(i -> "b" + i).toList();
+    BackupArchive saved = backUp(old);
+    var manifest = new BackupManifest(saved.manifest().boards(), 0, names);
+
+    restore(
+        new BackupArchive(
+            BackupManifest.fromBytes(manifest.toBytes()), saved.records(), saved.apps()));
+
+    var listed = new ArrayList<String>();
+    BoardLister.gatherRetired(new SimulatedOperator(fresh, 1), listed::addAll);
+    fresh.runUntil(() -> !listed.isEmpty());
+    assertThat(listed).isEqualTo(names);
+  }
+
+  @Test
+  void aBoardCannotBeDeletedUntilTheRestoreHasEnded() {
+    BackupArchive archive = backUp(old);
+    restore(archive);
+
+    assertThat(askOnce(new Command.Delete("south"))).isInstanceOf(Answer.Refused.class);
+
+    restore(archive);
+    ask(new Request.FoundCluster(END_RESTORE, 0));
+    assertThat(ask(new Command.Delete("south"))).isInstanceOf(Report.Accepted.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the backup cannot know the board, and every new board starts at 0",
+      withExceptions = AssertionError.class)
+  void aBoardThatIsNewerThanTheBackupDoesNotUseItsNumbersAgain() {
+    BackupArchive archive = backUp(old);
+    SimulatedBoard lost = old.createBoard("north", A, B, C);
+    old.runUntil(old.planner("ines").submit(lost, Ops.book("c", "B1", 0, 1))::isConfirmed);
+    restore(archive);
+    ask(new Request.FoundCluster(END_RESTORE, 0));
+
+    SimulatedBoard again = fresh.createBoard("north", A, B, C);
+    fresh.runUntil(fresh.planner("omar").submit(again, Ops.book("c", "B1", 5, 6))::isConfirmed);
+
+    assertThat(again.seq()).isGreaterThan(lost.seq());
+  }
+
+  private static Request creationOf(String board) {
+    return new Request.CreateBoard(board, "berth-plan", 3, "", List.of(), Ops.INIT.getBytes(UTF_8));
+  }
+
+  private static BackupArchive backUp(SimulatedFleet fleet) {
+    var operator = new SimulatedOperator(fleet, 1);
+    var taken = new ArrayList<BackupArchive>();
+    operator.backUp(operator, 2, taken::add);
+    fleet.runUntil(() -> !taken.isEmpty());
+    return taken.get(0);
+  }
+
+  private void restore(BackupArchive archive) {
+    var done = new ArrayList<Restore.Summary>();
+    var firstSeq = OptionalLong.of(Restore.seqAt(fresh.server(A).wallMillis()));
+    new Restore(new SimulatedOperator(fresh, 1), archive, 1, firstSeq, 2, done::add).start();
+    fresh.runUntil(() -> !done.isEmpty());
+  }
+
+  private Answer ask(Request request) {
+    Answer answer = askOnce(request);
+    for (int left = 100; left > 0 && answer instanceof Answer.Refused; left--) {
+      fresh.runFor(Duration.ofMillis(100));
+      answer = askOnce(request);
+    }
+    return answer;
+  }
+
+  private Answer askOnce(Request request) {
+    var answers = new ArrayList<Answer>();
+    fresh
+        .server(A)
+        .connect(() -> {})
+        .orElseThrow()
+        .submitUnseen(request, 5 * SECONDS, answers::add);
+    fresh.runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
+  }
+}
