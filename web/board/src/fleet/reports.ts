@@ -17,7 +17,7 @@ export interface ServerStatus {
   readonly name: string;
   readonly address: string;
   readonly zone: string;
-  readonly state: "active" | "draining" | "drained" | "removing";
+  readonly state: "active" | "draining" | "drained" | "removing" | "removed";
   readonly health: "up" | "silent" | "down";
   readonly replicas: number;
   readonly vitals: {

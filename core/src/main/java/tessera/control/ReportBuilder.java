@@ -30,14 +30,28 @@ final class ReportBuilder {
     return directory.roster().servers().stream().filter(id -> directory.position(id) == null);
   }
 
-  static Report.Fleet fleet(ServerId self, Directory directory, SurveyAnalysis analysis) {
+  static List<ServerId> removedButNotDown(Directory directory) {
+    return directory.positions().stream()
+        .filter(position -> !isListed(position, directory) && !position.isDown())
+        .map(FleetPosition::id)
+        .toList();
+  }
+
+  /**
+   * Of the removed servers that have answered, it lists those with copies that were declared lost.
+   */
+  static Report.Fleet fleet(
+      ServerId self, Directory directory, SurveyAnalysis analysis, List<Report.Vitals> removed) {
     List<FleetPosition> positions =
         directory.positions().stream().filter(position -> isListed(position, directory)).toList();
     List<BoardEntry> moving =
         directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
     return new Report.Fleet(
         self,
-        positions.stream().map(position -> server(position, directory, analysis)).toList(),
+        Stream.concat(
+                positions.stream().map(position -> server(position, directory, analysis)),
+                removed.stream().flatMap(vitals -> withLostCopies(vitals, directory)))
+            .toList(),
         Stream.concat(positions.stream().map(FleetPosition::id), unregisteredSeeds(directory))
             .filter(id -> !analysis.hasAnswered(id))
             .toList(),
@@ -118,6 +132,23 @@ final class ReportBuilder {
         replicas,
         directory.neighboursOf(position.id()),
         analysis.vitalsOf(position.id()));
+  }
+
+  private static Stream<Report.Server> withLostCopies(Report.Vitals vitals, Directory directory) {
+    return Stream.ofNullable(directory.position(vitals.server()))
+        .filter(position -> vitals.lostCopies() > 0 && !isListed(position, directory))
+        .map(
+            position ->
+                new Report.Server(
+                    position.id(),
+                    position.server().address().toString(),
+                    position.server().zone(),
+                    "removed",
+                    "up",
+                    position.cell(),
+                    0,
+                    0,
+                    vitals));
   }
 
   private static Optional<Report.Progress> progress(FleetPosition position, Directory directory) {

@@ -27,7 +27,7 @@ final class ArchiveOptions {
     return urlsIn(remote.get("/v1/cluster"), remote);
   }
 
-  private static Map<ServerId, URI> urlsIn(JsonNode cluster, RemoteOptions remote) {
+  static Map<ServerId, URI> urlsIn(JsonNode cluster, RemoteOptions remote) {
     var urls = new TreeMap<ServerId, URI>();
     for (JsonNode server : cluster.path("servers")) {
       urls.put(new ServerId(server.path("name").asString()), remote.urlOf(server));

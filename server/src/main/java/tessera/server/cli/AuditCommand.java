@@ -53,13 +53,14 @@ final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     String token = remote.token();
-    JsonNode servers = remote.get("/v1/cluster").path("servers");
+    JsonNode cluster = remote.get("/v1/cluster");
+    String route = "/v1/audit?cluster=" + cluster.path("id").asString();
     // The named server is asked first, so that a token without the right is an error.
-    collect(new AdminClient(remote.url(), token, Duration.ZERO, obstacle -> {}));
+    collect(new AdminClient(remote.url(), token, Duration.ZERO, obstacle -> {}), route);
     List<Callable<Boolean>> questions = new ArrayList<>();
-    for (JsonNode server : servers) {
+    for (JsonNode server : cluster.path("servers")) {
       questions.add(
-          () -> tryToCollect(server.path("name").asString(), remote.urlOf(server), token));
+          () -> tryToCollect(server.path("name").asString(), remote.urlOf(server), token, route));
     }
     ExecutorService askers = Executors.newFixedThreadPool(MAX_ASKED_AT_ONCE);
     for (Future<Boolean> answer : askers.invokeAll(questions)) {
@@ -70,9 +71,10 @@ final class AuditCommand implements Callable<Integer> {
     return 0;
   }
 
-  private boolean tryToCollect(String server, URI url, String token) throws InterruptedException {
+  private boolean tryToCollect(String server, URI url, String token, String route)
+      throws InterruptedException {
     try {
-      collect(new AdminClient(url, token, Duration.ZERO, obstacle -> {}));
+      collect(new AdminClient(url, token, Duration.ZERO, obstacle -> {}), route);
       return true;
     } catch (StartupException e) {
       silent.add(server);
@@ -80,12 +82,12 @@ final class AuditCommand implements Callable<Integer> {
     }
   }
 
-  private void collect(AdminClient server) throws InterruptedException {
-    for (String path = "/v1/audit"; path != null; ) {
+  private void collect(AdminClient server, String route) throws InterruptedException {
+    for (String path = route; path != null; ) {
       JsonNode page = server.send("GET", path, "").body();
       page.path("entries")
           .forEach(it -> add(JsonMapper.shared().treeToValue(it, AuditEntry.class)));
-      path = page.has("next") ? "/v1/audit?from=" + page.path("next").asString() : null;
+      path = page.has("next") ? route + "&from=" + page.path("next").asString() : null;
     }
   }
 

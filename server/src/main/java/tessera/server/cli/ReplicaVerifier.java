@@ -37,6 +37,7 @@ final class ReplicaVerifier {
 
   private final RemoteOptions remote;
   private final String token;
+  private final String clusterId;
   private final Map<ServerId, URI> urls;
   private final Map<String, Finding> findings = new TreeMap<>();
 
@@ -46,7 +47,9 @@ final class ReplicaVerifier {
   ReplicaVerifier(RemoteOptions remote) throws InterruptedException {
     this.remote = remote;
     this.token = remote.token();
-    this.urls = ArchiveOptions.urlsOf(remote);
+    JsonNode cluster = remote.get("/v1/cluster");
+    this.clusterId = cluster.path("id").asString();
+    this.urls = ArchiveOptions.urlsIn(cluster, remote);
   }
 
   Map<String, Finding> run() throws InterruptedException {
@@ -99,7 +102,7 @@ final class ReplicaVerifier {
   }
 
   private JsonNode replicasOn(ServerId server) {
-    return get(server.name(), "/v1/replicas").path("replicas");
+    return get(server.name(), "/v1/replicas?cluster=" + clusterId).path("replicas");
   }
 
   private Optional<String> hashAt(String server, String board, long seq) {

@@ -36,6 +36,14 @@ final class BackupRoutingTest {
   }
 
   @Test
+  void aServerOfAnotherClusterShowsNeitherItsReplicasNorItsAuditLog() throws Exception {
+    for (String route : List.of("/v1/replicas", "/v1/audit")) {
+      assertThat(server.admin().get(route + "?cluster=c2").code()).isEqualTo(503);
+      assertThat(server.admin().get(route + "?cluster=c1").code()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void theEntranceIsAskedHoweverManyServersAreOutOfReach() throws Exception {
     var dead = new TreeMap<ServerId, URI>();
     for (int i = 0; i < 20; i++) {

@@ -44,6 +44,17 @@ class DeletionTest extends FleetScenario {
   }
 
   @Test
+  void aDeletionSucceedsAgainThroughEveryServerAndThatOfAnUnknownBoardDoesNot() {
+    begin(1, 7);
+    fleet.createBoard("north", D, E, F);
+    order(new Command.Delete("north"), A);
+
+    fleet.serverIds().forEach(via -> order(new Command.Delete("north"), via));
+
+    assertTurnedDown(new Command.Delete("south"), A, Answer.Invalid.Reason.NO_SUCH_BOARD, "south");
+  }
+
+  @Test
   void aMajorityThatIsCutOffFromTheDirectoryConfirmsNothingOnceTheBoardIsGone() {
     begin(2, 7);
     var board = fleet.createBoard("north", D, E, F);

@@ -153,6 +153,24 @@ class SetAsideTest extends FleetScenario {
   }
 
   @Test
+  void aRemovedServerIsListedIfItRunsAndKeepsACopyThatWasDeclaredLost() {
+    loseTwoWithEditsThatTheThirdLacks();
+    await(() -> ask(new Command.Remove(D), A) instanceof Report);
+    await(() -> ask(new Command.Remove(E), A) instanceof Report);
+    await(() -> status(A).servers().size() == 4);
+
+    fleet.restart(D);
+    await(() -> fleet.server(D).metric("set_aside_lost_copies") == 1);
+    fleet.runFor(NOTICED);
+
+    assertThat(status(A).silent()).isEmpty();
+    assertThat(status(A).servers())
+        .filteredOn(server -> server.state().equals("removed"))
+        .extracting(Report.Server::name)
+        .containsExactly(D);
+  }
+
+  @Test
   void aLostDiskThatIsPutBackIntoAServerThatHasRejoinedDoesNotBringBackTheLostOrder() {
     loseTwoWithEditsThatTheThirdLacks();
     SimulatedDisk.Image found = fleet.server(D).disk().image();

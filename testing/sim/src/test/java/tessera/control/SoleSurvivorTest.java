@@ -123,7 +123,10 @@ class SoleSurvivorTest extends FleetScenario {
       assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
     }
     assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
-    assertThat(status(C).servers()).hasSize(story.endsWith("not removed") ? 4 : 3);
+    assertThat(status(C).servers())
+        .hasSize(4)
+        .filteredOn(server -> !server.state().equals("removed"))
+        .hasSize(story.endsWith("not removed") ? 4 : 3);
   }
 
   @Test

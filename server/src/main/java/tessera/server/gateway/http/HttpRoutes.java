@@ -318,12 +318,22 @@ public final class HttpRoutes {
       ClientRequest message = fromUrl();
       RequestValidator.timeoutMillis(message); // A callback must not throw this error.
       Function<Reply, FullHttpResponse> show = reply -> HttpResponses.encoded(reply.answer());
+      inNamedCluster(show, () -> administer(bearer, request, message, show));
+    }
+
+    /**
+     * Refuses a request whose {@code cluster} parameter names another cluster. A listed address may
+     * by now be a stranger's, whose answers would pass for those of the listed server.
+     */
+    private void inNamedCluster(Function<Reply, FullHttpResponse> show, Runnable serve) {
       List<String> wanted = query.get("cluster");
       if (wanted == null) {
-        administer(bearer, request, message, show);
+        serve.run();
         return;
       }
-      // A listed address may by now be another cluster's, whose 404 would pass for a deletion.
+      var refusal =
+          new Answer.Refused(
+              Answer.Refused.Reason.CATCHING_UP, "this server is not of that cluster", 100);
       charged(
           charge ->
               bridge.ask(
@@ -331,14 +341,9 @@ public final class HttpRoutes {
                   charge,
                   own -> {
                     if (wanted.equals(List.of(Long.toHexString(own)))) {
-                      administer(bearer, request, message, show);
+                      serve.run();
                     } else {
-                      respond(
-                          HttpResponses.encoded(
-                              new Answer.Refused(
-                                  Answer.Refused.Reason.CATCHING_UP,
-                                  "this server is not of that cluster",
-                                  100)));
+                      respond(show.apply(new Reply(refusal, null)));
                     }
                   },
                   this::refuse));
@@ -353,6 +358,10 @@ public final class HttpRoutes {
     void audit() {
       bearer().requireAdmin("read the audit log");
       AuditLog.Cursor from = AuditPages.cursorIn(query.get("from"));
+      inNamedCluster(HttpResponses::of, () -> readAudit(from));
+    }
+
+    private void readAudit(AuditLog.Cursor from) {
       charged(
           charge ->
               bridge.<AuditLog.Page>inquire(
@@ -403,6 +412,10 @@ public final class HttpRoutes {
 
     void replicas() {
       bearer().requireAdmin("list this server's replicas");
+      inNamedCluster(HttpResponses::of, this::listReplicas);
+    }
+
+    private void listReplicas() {
       var replicas = new ArrayList<Service.ReplicaInfo>();
       this.<List<Service.ReplicaInfo>>gather(
           (service, found, unused) -> found.accept(service.replicas()),
