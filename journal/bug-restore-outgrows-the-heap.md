@@ -31,4 +31,4 @@ The command parses each board once more, and loads boards together only if they 
 
 ## What is left
 
-Placement does not know the boards' sizes. If a few boards each take over a tenth of a heap, or an affinity gathers the large ones, one server of a nearly full cluster can get more than half of its heap while others have room. That restore is refused, and needs a larger heap.
+Placement does not know the boards' sizes. If a few boards each take over a tenth of a heap, or an affinity gathers the large ones, one server of a nearly full cluster can get more than half of its heap while others have room. That restore is refused, and needs a larger heap. `RestoreOntoSmallHeapsTest.oneBoardThatFillsItsServersGetsThemToItself` is expected to fail.

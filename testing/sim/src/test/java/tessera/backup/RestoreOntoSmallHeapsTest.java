@@ -9,6 +9,7 @@ import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
@@ -61,6 +63,29 @@ class RestoreOntoSmallHeapsTest {
     assertThat(fleet.servers()).allMatch(it -> it.metric("board_state_bytes") < heap / 2);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "placement balances the number of boards, and not their sizes",
+      withExceptions = BackupException.class)
+  void oneBoardThatFillsItsServersGetsThemToItself() {
+    BackupManifest all = PAST.archive().manifest();
+    List<BackupManifest.Entry> boards =
+        IntStream.range(0, BOARDS)
+            .filter(i -> i == 0 || i % 2 == 1)
+            .mapToObj(all.boards()::get)
+            .toList();
+    var archive =
+        new BackupArchive(
+            new BackupManifest(boards), PAST.archive().records(), PAST.archive().apps());
+    fleet = found(6);
+    // The large board fills two fifths of three servers, and the others fit on the other three.
+    setHeap(
+        Collections.max(Restore.rehearse(archive).heapBytes().values()) / 2 * 5L,
+        fleet.serverIds());
+
+    restore(archive, 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void oneThatDoesNotFitIsRefusedAndGoesOnWhenTheHeapIsRaised(int smallServers) {
@@ -84,8 +109,12 @@ class RestoreOntoSmallHeapsTest {
   }
 
   private void restore(int width) {
+    restore(PAST.archive(), width);
+  }
+
+  private void restore(BackupArchive archive, int width) {
     var command = new Command();
-    new Restore(command, PAST.archive(), 1, OptionalLong.empty(), width, done::add).start();
+    new Restore(command, archive, 1, OptionalLong.empty(), width, done::add).start();
     fleet.runUntil(() -> !done.isEmpty() || command.failure != null);
     if (command.failure != null) {
       throw command.failure;
