@@ -19,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.sim.fleet.SimulationFailure;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
