@@ -18,7 +18,7 @@ The exception is now decided for all the boards that moves have tied together on
 1. A board remembers its latest multi-board edit with each other board, by the timestamp that the edit has on all of its boards (`SharedEdits`).
 2. If the working side has such an edit after the `seq` from which the forced side went on, the concession does not end the contest (`Rivalry`). The replica asks a keeper (`SideArbiter`), which needs no working directory.
 3. The keeper follows those edits from board to board, and asks the servers of both sides of each (`SideSurvey`). A board that has conceded too joins the set. Any other board goes on from a side that either has its share or lacks it.
-4. The set gives up its working sides if some share is lost outside it and none is kept outside it (`SideComparison`). Otherwise it keeps them, after the forced sides have conceded once more.
+4. The set gives up its working sides if some share is [lost for good](bug-working-side-given-up-on-a-guess.md) outside it and none is kept outside it (`SideComparison`). Otherwise it keeps them, after the forced sides have conceded once more.
 
 The choice is recorded nowhere. A board that has chosen shows a side that has the edit or lacks it, so a board that meets its rival later follows it.
 
@@ -54,6 +54,7 @@ or if the other board has two sides and must keep the working one because that h
 The comparison also keeps a working side, as it did before the fix, whenever it cannot tell that giving it up would make every move whole:
 
 - The other board's forced side is still cut off, so that the board seems to have one side.
+- The other board's working side is still cut off, and its forced side is unedited or a sole survivor. That side may yet be edited, or the working side may never return.
 - No keeper answers for 20 s, more than 256 boards are tied together, or a board has shared edits with more than 31 others since the sides parted.
 
 Two boards can also differ if servers fail or part again between the comparison and the roster changes that carry it out.

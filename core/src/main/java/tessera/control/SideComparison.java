@@ -1,6 +1,7 @@
 package tessera.control;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
 import tessera.api.SharedEdit;
+import tessera.base.ServerId;
 
 /**
  * Makes one choice for all the boards that multi-board edits have tied together on the working side
@@ -18,15 +20,20 @@ import tessera.api.SharedEdit;
  * <p>Each such edit leads to another board. If that board has conceded too, it belongs to the set.
  * Otherwise it has its own reasons for a side, and that side either has the edit or lacks it. The
  * set gives up its working side only if that leaves no edit half applied, and keeping it would. A
- * board that has already chosen is one of those with its own reasons, so the rest follow it.
+ * board that has already chosen is one of those with its own reasons, so the rest follow it. A
+ * share counts as lost only if no side that has it can still go on.
  */
 final class SideComparison {
   /**
    * What the servers of one board have said.
    *
-   * @param isComplete whether every server that may hold one of its sides has answered
+   * @param silent the servers that may hold one of its sides, and have not answered
    */
-  record Findings(List<Report.Side> sides, boolean isComplete) {}
+  record Findings(List<Report.Side> sides, Set<ServerId> silent) {
+    boolean isComplete() {
+      return silent.isEmpty();
+    }
+  }
 
   private final Function<String, @Nullable Findings> findingsOf;
   private final Set<String> tied = new HashSet<>();
@@ -93,7 +100,7 @@ final class SideComparison {
     if (chosen.isEmpty()) {
       // The board was deleted, or the side that it may yield to does not answer.
       isInFlux |= !other.isComplete() || !other.sides().isEmpty();
-    } else if (!chosen.get(0).isForced()) {
+    } else if (chosen.get(0).lost().isEmpty()) {
       onKept(other.isComplete());
     } else if (chosen.stream()
         .flatMap(side -> side.shared().stream())
@@ -101,10 +108,22 @@ final class SideComparison {
       onKept(true);
     } else if (other.sides().stream().anyMatch(side -> side.concededSeq() != null)) {
       tie(edit.board());
-    } else {
+    } else if (isFinal(chosen, other)) {
       isLostElsewhere = true;
       isInFlux |= !other.isComplete() || chosen.size() < other.sides().size();
+    } else {
+      isInFlux = true;
     }
+  }
+
+  /**
+   * Whether a forced side can no longer give way, because it insists or has no rival left. Servers
+   * that were declared lost and are silent may be at work, and would then get their share back.
+   */
+  private static boolean isFinal(List<Report.Side> forced, Findings findings) {
+    return forced.stream().anyMatch(Report.Side::insists)
+        || (forced.size() == findings.sides().size()
+            && Collections.disjoint(forced.get(0).lost(), findings.silent()));
   }
 
   private void onKept(boolean isCertain) {

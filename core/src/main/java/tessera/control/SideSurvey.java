@@ -33,7 +33,7 @@ final class SideSurvey {
   private static final class Subject {
     final List<Report.Side> sides = new ArrayList<>();
     final Set<ServerId> asked = new HashSet<>();
-    boolean isComplete = true;
+    final Set<ServerId> silent = new HashSet<>();
   }
 
   private final DirectoryMirror mirror;
@@ -83,7 +83,7 @@ final class SideSurvey {
 
   private SideComparison.@Nullable Findings findingsOf(String board) {
     Subject subject = byName.get(board);
-    return subject == null ? null : new SideComparison.Findings(subject.sides, subject.isComplete);
+    return subject == null ? null : new SideComparison.Findings(subject.sides, subject.silent);
   }
 
   private void examine(String board) {
@@ -114,7 +114,7 @@ final class SideSurvey {
           if (given instanceof Report.Sides report) {
             report.sides().forEach(this::onSide);
           } else {
-            groups.stream().map(byGroup::get).forEach(subject -> subject.isComplete = false);
+            groups.stream().map(byGroup::get).forEach(subject -> subject.silent.add(server));
           }
           if (--unanswered == 0) {
             afterRound.run();

@@ -144,7 +144,14 @@ class CodecsTest {
             new Report.Sides(
                 List.of(
                     new Report.Side(
-                        7, 1_799, true, SOME, true, 4L, List.of(new SharedEdit("south", 5, 6))))),
+                        7,
+                        1_799,
+                        SOME,
+                        true,
+                        SOME,
+                        true,
+                        4L,
+                        List.of(new SharedEdit("south", 5, 6))))),
             new Report.SideChoice(true, false),
             new Report.Roll(SITES, SITES),
             new Report.Location("berth-plan", 4, 2, SOME, true, SITES),

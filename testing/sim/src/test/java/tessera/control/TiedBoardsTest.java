@@ -118,6 +118,32 @@ class TiedBoardsTest extends TwoSidesScenario {
   }
 
   @Test
+  void aBoardDoesNotFollowAnUneditedSurvivorWhoseRivalIsStillAway() {
+    beginWith(64);
+    part();
+    edit("first", D, north, east);
+    edit("plain", G, east);
+
+    meetEastBeforeNorth();
+
+    assertThat(boardsWith("first")).containsExactly(north, east);
+    assertThat(boardsWith("plain")).containsExactly(east);
+  }
+
+  @Test
+  void aBoardFollowsAnEditedSurvivorWhoseRivalIsStillAway() {
+    beginWith(64);
+    part();
+    edit("chosen", F, north);
+    edit("first", D, north, east);
+
+    meetEastBeforeNorth();
+
+    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("first")).isEmpty();
+  }
+
+  @Test
   void aBoardFollowsOneWhoseSurvivorDoesNotAnswer() {
     beginWith(64);
     part();
@@ -181,6 +207,14 @@ class TiedBoardsTest extends TwoSidesScenario {
 
   private void reconnect(ServerId server, ServerId... others) {
     List.of(others).forEach(other -> fleet.network().repair(server, other));
+  }
+
+  private void meetEastBeforeNorth() {
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(AGES);
+    meet();
   }
 
   private void meet() {
