@@ -41,3 +41,11 @@ If F's first process freezes in the instant between its report and its flush for
 
 The first version of the fix covered that too, since it acted on any admission. But [a stale proposal](bug-stale-proposal-discounts-a-log.md) may admit a log that has been wiped since,
 so ordinary wipes and restarts, with no second process at all, then stopped a board for good (simulator seed 2513, one of 3,000). That is far more likely than this fork, so that version was not kept.
+
+The board also forks if E's first machine had restarted while it was cut off, since it then no longer calls itself proven. It has not joined either, so no notice stops it, even if the directory works.
+`ReplacedServerTest.norDoTheyIfTheFirstHadRestartedWhileItWasCutOff` is expected to fail. To the others that machine is just a server on a disk from before a wipe, which is the one old disk that a board must bear.
+A version that did not count it was tried, and stopped boards for good in 20 of 4,824 simulator seeds, so it was not kept. Two old disks of three meet here, D's and the one that E's first machine still has.
+
+## The attempt to break it
+
+A tester found the case of the restarted first machine, on real servers. It also means that a restart ends the wait under "Cost" only by giving up this protection, so the former machine must be off first.

@@ -148,6 +148,29 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a first machine that has restarted looks like a server on an old disk",
+      withExceptions = SimulationFailure.class)
+  void norDoTheyIfTheFirstHadRestartedWhileItWasCutOff() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    network.partition(List.of(E));
+    fleet.restart(E);
+    fleet.runFor(AGES);
+    SimulatedServer firstE = freeze(E, false);
+    network.heal();
+    network.confine(firstE, List.of());
+    restart(E);
+    SimulatedServer firstF = replace(F, false);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
   void twoFirstProcessesThatHeedNoticesMakeNoQuorumWithAnOldDisk() {
     begin(THREE);
     confirmVia(D);
