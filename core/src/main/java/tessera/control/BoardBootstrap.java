@@ -176,15 +176,15 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     due.clear();
     for (String name : names) {
       Founding founding = open.get(name);
-      if (founding != null) {
+      if (founding != null && !mirror.isDisowned()) {
         step(requireNonNull(mirror.directory().board(name)), founding);
       }
     }
   }
 
   private void step(BoardEntry board, Founding founding) {
-    if (board.isDisplaced()) {
-      // Its name happens to be one that marks this group as displaced, so it needs another group.
+    if (board.isDisplaced() || isAnothersGroup(board)) {
+      // It needs another group, since this one is in use or is marked as displaced by that name.
       change(
           founding,
           new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
@@ -223,6 +223,12 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
           founding,
           new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
     }
+  }
+
+  /** An old disk of the directory's sole member may have given the number to another board. */
+  private boolean isAnothersGroup(BoardEntry board) {
+    Board replica = boards.get(board.group());
+    return replica != null && replica.isCreated() && !replica.name().equals(board.name());
   }
 
   private void monitorUntilOneIsUp(List<ServerId> roster) {

@@ -92,7 +92,9 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       // Only a later directory can take a deletion back: the mirror was wrong, or edits were lost.
       return mirror.seq() >= deleted.directorySeq() && mirror.directory().boardOf(id) != null;
     }
-    return !mirror.directory().isOrphan(id) || mirror.directory().isWrittenOff(id);
+    return mirror.isDisowned()
+        || !mirror.directory().isOrphan(id)
+        || mirror.directory().isWrittenOff(id);
   }
 
   /**

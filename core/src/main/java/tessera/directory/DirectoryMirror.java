@@ -93,6 +93,7 @@ public final class DirectoryMirror {
   private @Nullable List<ServerId> keepers;
   private long seq;
   private boolean needsSnapshot;
+  private boolean isDisowned;
 
   public DirectoryMirror(int maxKeepers) {
     this.maxKeepers = maxKeepers;
@@ -144,6 +145,33 @@ public final class DirectoryMirror {
     return needsSnapshot;
   }
 
+  /**
+   * Gives up a copy that was fed by an old copy of the directory's sole replica. It may hold edits
+   * that the directory never had, and its {@code seq} may be ahead of the directory's. It is
+   * replaced by the first snapshot that has a later roster of the directory, whatever its {@code
+   * seq}.
+   */
+  public void disown() {
+    isDisowned = true;
+    disagree();
+  }
+
+  /**
+   * Takes note that a barrier found the directory behind where this copy was before it. The copy
+   * may have followed an old disk of a sole member, and nothing else would show that until the
+   * directory has overtaken it.
+   */
+  public void onDirectoryBehind() {
+    if (listsSoleMember() && !needsSnapshot) {
+      disagree();
+    }
+  }
+
+  /** Whether the copy is known to be wrong, so that nothing may be done on its word. */
+  public boolean isDisowned() {
+    return isDisowned;
+  }
+
   public Event.Snapshot toSnapshot() {
     Image image = toImage();
     return image.toEvent(image.text().readAll());
@@ -183,6 +211,14 @@ public final class DirectoryMirror {
   }
 
   private void onSnapshot(Event.Snapshot snapshot) {
+    if (isDisowned) {
+      replaceDisowned(snapshot);
+      return;
+    }
+    if ((needsSnapshot || snapshot.seq() < seq) && isOutgrownBy(snapshot)) {
+      disown();
+      return;
+    }
     // An older snapshot could show a founding again to a founder that has already dissolved that
     // group.
     if (snapshot.seq() < seq) {
@@ -199,6 +235,33 @@ public final class DirectoryMirror {
       adopt(Directory.fromJson(snapshot.stateJson()));
     }
     advance(snapshot.seq(), snapshot);
+  }
+
+  private void replaceDisowned(Event.Snapshot snapshot) {
+    Directory next = wholeCopyIn(snapshot);
+    if (next == null || next.roster().epoch() <= directory.roster().epoch()) {
+      disagree();
+      return;
+    }
+    adopt(next);
+    advance(snapshot.seq(), snapshot);
+  }
+
+  /** Whether the directory has grown, with no loss, from the one member that this copy lists. */
+  private boolean isOutgrownBy(Event.Snapshot snapshot) {
+    Directory next = listsSoleMember() ? wholeCopyIn(snapshot) : null;
+    return next != null
+        && next.roster().era() == 0
+        && next.roster().epoch() > directory.roster().epoch();
+  }
+
+  private boolean listsSoleMember() {
+    return isWhole() && directory.roster().size() == 1 && directory.roster().era() == 0;
+  }
+
+  private static @Nullable Directory wholeCopyIn(Event.Snapshot snapshot) {
+    boolean isExcerpt = DirectoryExcerpt.isFirst(snapshot) || DirectoryExcerpt.isSequel(snapshot);
+    return isExcerpt ? null : Directory.fromJson(snapshot.stateJson());
   }
 
   private void adopt(Directory next) {
@@ -220,10 +283,12 @@ public final class DirectoryMirror {
       }
     }
     for (BoardEntry board : old.boards()) {
-      if (directory.boardOf(board.group()) == null) {
+      BoardEntry now = directory.boardOf(board.group());
+      if (now == null || (isDisowned && !now.name().equals(board.name()))) {
         collector.onBoard(board, null);
       }
     }
+    isDisowned = false;
     for (BoardEntry board : directory.boards()) {
       if (notifiesAll || !board.equals(old.board(board.name()))) {
         collector.onBoard(null, board);

@@ -202,15 +202,19 @@ public final class DirectoryClient {
         catchUps.stream().filter(waiting -> waiting.seq == Long.MAX_VALUE).toList();
     if (!served.isEmpty()) {
       barrierUnderWay = true;
+      long mirroredSeq = mirror.seq();
       requests.increment();
       uplink.submit(
           new Request.Barrier(DirectoryApp.NAME),
           clock.nanos() + CALL_NANOS,
-          answer -> onBarrier(served, answer));
+          answer -> onBarrier(served, mirroredSeq, answer));
     }
   }
 
-  private void onBarrier(List<CatchUp> served, Answer answer) {
+  private void onBarrier(List<CatchUp> served, long mirroredSeq, Answer answer) {
+    if (answer instanceof Answer.Reached reached && reached.seq() < mirroredSeq) {
+      mirror.onDirectoryBehind();
+    }
     for (CatchUp waiting : served) {
       if (answer instanceof Answer.Reached reached) {
         waiting.await(reached.seq());

@@ -44,6 +44,7 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   private int unsavedBytes;
   private long tailBytes;
   private boolean needsCheckpoint;
+  private boolean isErased;
 
   public MirrorStore(DirectoryMirror mirror, Log log, Clock clock) {
     this.mirror = mirror;
@@ -76,6 +77,7 @@ public final class MirrorStore implements DirectoryMirror.Listener {
 
   @Override
   public void onAdvanced(Event event) {
+    isErased = false;
     if (DirectoryMirror.isStep(event) && !needsCheckpoint) {
       unsaved.add(event);
       unsavedBytes +=
@@ -89,6 +91,15 @@ public final class MirrorStore implements DirectoryMirror.Listener {
       save();
     }
     saver.setWithin(SAVE_DELAY_NANOS);
+  }
+
+  /** A restart must not bring back a copy that is known to be wrong. */
+  @Override
+  public void onDisagreement() {
+    if (mirror.isDisowned() && !isErased) {
+      isErased = true;
+      onLost();
+    }
   }
 
   private static int decode(byte[] bytes, List<Event> events) {

@@ -36,6 +36,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
+  private final OldDiskCheck oldDiskCheck;
   private final Consumer<String> fatal;
   private final Clock.Timer poller;
   private final Clock clock;
@@ -50,6 +51,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       DatagramLinks links,
       DirectoryMirror mirror,
       DirectoryClient directory,
+      OldDiskCheck oldDiskCheck,
       Clock clock,
       Consumer<String> fatal) {
     this.self = self;
@@ -57,6 +59,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     this.links = links;
     this.mirror = mirror;
     this.directory = directory;
+    this.oldDiskCheck = oldDiskCheck;
     this.fatal = fatal;
     this.clock = clock;
     this.poller = clock.timer(this::poll);
@@ -73,7 +76,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    * Whether the mirror lists this incarnation, which proves that it is no older than this process.
    */
   public boolean hasJoined() {
-    return self.equals(recorded(self.id()));
+    return !mirror.isDisowned() && self.equals(recorded(self.id()));
   }
 
   long cluster() {
@@ -104,18 +107,33 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private void followHistory() {
     if (history() != knownHistory) {
       knownHistory = history();
-      joined = false;
-      claim = null;
-      links.forgetNameTaken();
+      forgetRegistration();
     }
+  }
+
+  @Override
+  public void onDisagreement() {
+    if (mirror.isDisowned()) {
+      forgetRegistration();
+    }
+  }
+
+  private void forgetRegistration() {
+    joined = false;
+    claim = null;
+    links.forgetNameTaken();
   }
 
   @Override
   public Holder holderOf(ServerId name) {
     ServerEntry entry = recorded(name);
-    return entry == null || mirror.needsSnapshot()
-        ? Holder.UNKNOWN
-        : new Holder(entry.member().incarnation(), history(), mirror.seq());
+    if (mirror.needsSnapshot()) {
+      return Holder.UNKNOWN;
+    }
+    long epoch = mirror.directory().roster().epoch();
+    return entry == null
+        ? new Holder(0, history(), 0, epoch)
+        : new Holder(entry.member().incarnation(), history(), mirror.seq(), epoch);
   }
 
   /** Two sides of the directory may be in one era, so the time of the accepted loss is added. */
@@ -132,6 +150,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    */
   @Override
   public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {
+    if (holder.history() == 0) {
+      oldDiskCheck.onEpochInstalled(holder.epoch());
+    }
     if (hasJoined()
         && holder.incarnation() != self.member().incarnation()
         && holder.seq() > mirror.seq()
@@ -191,6 +212,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   private void poll() {
     ServerEntry recorded = recorded(self.id());
+    if (mirror.isDisowned()) {
+      return; // The next snapshot sets the timer again.
+    }
     if (hasJoined()) {
       if (!joined) {
         joined = true;

@@ -125,6 +125,7 @@ final class LocalReplicaHandler {
             && board.isCreated()
             && !board.group().isLeaving()
             && serverHandler.displacedNameOf(group) == null
+            && !serverHandler.isListedOtherwise(group, board.name())
             && (isWorking(board) || isStalled(board))
         ? board
         : null;

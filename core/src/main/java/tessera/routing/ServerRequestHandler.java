@@ -29,6 +29,9 @@ public interface ServerRequestHandler {
    */
   @Nullable String displacedNameOf(GroupId group);
 
+  /** Whether this server's copy of the directory has the group under any other name. */
+  boolean isListedOtherwise(GroupId group, String name);
+
   /** Streams this server's copy of the directory, after this call returns; null if it has none. */
   Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events);
 

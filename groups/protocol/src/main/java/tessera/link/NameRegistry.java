@@ -20,16 +20,17 @@ public interface NameRegistry {
    * true however late it arrives, and however often.
    *
    * @param history identifies the history within which two values of {@code seq} can be compared
+   * @param epoch the epoch of a roster that the group which keeps the registry has installed
    */
-  record Holder(long incarnation, long history, long seq) {
-    public static final Holder UNKNOWN = new Holder(0, 0, 0);
+  record Holder(long incarnation, long history, long seq, long epoch) {
+    public static final Holder UNKNOWN = new Holder(0, 0, 0, 0);
 
     static Holder read(Decoder in) {
-      return new Holder(in.fixed64(), in.number(), in.number());
+      return new Holder(in.fixed64(), in.number(), in.number(), in.number());
     }
 
     void write(Encoder out) {
-      out.fixed64(incarnation).number(history).number(seq);
+      out.fixed64(incarnation).number(history).number(seq).number(epoch);
     }
   }
 
@@ -39,7 +40,7 @@ public interface NameRegistry {
   default void onNamesakeRunning(Member namesake) {}
 
   /**
-   * Is told whom a peer lists under this server's name.
+   * Is told whom a peer lists under this server's name, before any session with it begins.
    *
    * @param isShutOut whether the peer has given its session with this name to another process
    */

@@ -96,6 +96,15 @@ final class Machines {
     machines.put(former.number, new Machine(former.number, former.name, former.seeds, former.disk));
   }
 
+  /** Starts a server again on a former copy of its disk. */
+  void restartOn(SimulatedDisk.Image image, int number) {
+    Machine former = get(number);
+    former.kill();
+    var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
+    disk.restore(image);
+    machines.put(number, new Machine(number, former.name, former.seeds, disk));
+  }
+
   void restartWith(List<Integer> seeds, int number) {
     Machine former = get(number);
     former.kill();
@@ -205,6 +214,10 @@ final class Machines {
 
     Answer read(String board) {
       return ask(new Request.Read(board, OptionalLong.empty()));
+    }
+
+    SimulatedDisk.Image copyDisk() {
+      return disk.image();
     }
 
     long cluster() {

@@ -1,0 +1,214 @@
+package tessera.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.node.Machines.name;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.api.Service;
+import tessera.directory.DirectoryApp;
+import tessera.sim.world.SimulatedDisk;
+
+/** Six servers have one seed, s1, which comes back on a disk from before the directory grew. */
+final class OldSoleSeedTest {
+  private static final Answer CREATED = new Answer.Created(true);
+  private static final int[] ALL = {1, 2, 3, 4, 5, 6};
+
+  private final Machines machines = new Machines();
+
+  @Test
+  void itFoundsNothingBesideServersThatKnowTheLaterRoster() {
+    SimulatedDisk.Image alone = foundAndGrow();
+    assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(CREATED);
+    machines.cutOff(2, 3);
+    machines.restartOn(alone, 1);
+    machines.runSeconds(5);
+
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertThat(machines.get(1).create("south", 1, 4, 5)).isInstanceOf(Answer.Refused.class);
+    }
+    assertThat(machines.get(1).read("north")).isNotInstanceOf(Answer.Invalid.class);
+
+    machines.heal();
+    assertRejoined();
+    assertThat(machines.get(2).create("east", 4, 5, 6)).isEqualTo(CREATED);
+    assertReadEverywhere("east");
+  }
+
+  /** With a dozen boards of its own, the old directory has a higher seq than the real one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"idle", "a dozen boards", "a dozen boards, restart", "drained"})
+  void itRejoinsWithoutStoppingAfterItHasWorkedAlone(String story) {
+    SimulatedDisk.Image alone = foundAndGrow();
+    boolean isDrained = story.equals("drained");
+    assertThat(machines.get(4).create("north", isDrained ? 4 : 1, 5, 6)).isEqualTo(CREATED);
+    if (isDrained) {
+      assertThat(machines.get(4).ask(new Command.Drain(name(1)))).isInstanceOf(Report.class);
+      machines.await(
+          "s1 is empty", () -> machines.get(4).node.directory().replicasOn(name(1)) == 0);
+    }
+    machines.cutOff(1);
+    machines.restartOn(alone, 1);
+    machines.awaitReady(1);
+    for (int board = 0; story.contains("dozen") && board < 12; board++) {
+      machines.get(1).create("stray" + board, 1, 4, 5);
+    }
+    if (story.endsWith("restart")) {
+      machines.cutOff(2, 3);
+      machines.await("the old log is set aside", () -> lostCopies() == 1);
+      machines.runSeconds(1);
+      machines.restart(1);
+    }
+
+    machines.heal();
+    machines.runSeconds(10);
+
+    assertRejoined();
+    assertThat(machines.get(1).node.directory().board("stray0")).isNull();
+    assertThat(machines.get(1).create("east", isDrained ? 6 : 1, 4, 5)).isEqualTo(CREATED);
+    assertReadEverywhere("east");
+  }
+
+  @Test
+  void aSoundSoleSeedKeepsItsLogThroughRestartsWhileTheDirectoryGrows() {
+    found();
+    assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(CREATED);
+    machines.restart(1);
+    machines.awaitReady(ALL);
+    resizeDirectory();
+    for (int restarts = 0; restarts < 5; restarts++) {
+      machines.restart(1);
+      machines.runSeconds(restarts);
+    }
+
+    machines.awaitReady(ALL);
+    assertThat(lostCopies()).isZero();
+    assertReadEverywhere("north");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, 5", "6, 2, 5", "2, 3, 6"})
+  void aLaterBoardIsNotMistakenForOneThatTheOldDiskMade(int first, int second, int third) {
+    makeSouthBesideStaleServers();
+
+    assertThat(machines.get(2).create("east", first, second, third)).isEqualTo(CREATED);
+
+    assertReadEverywhere("east");
+    for (int number : ALL) {
+      var events = new ArrayList<Event>();
+      Service service = machines.get(number).node.service();
+      service.watch("east", OptionalLong.empty(), false, unused -> {}, events::add);
+      machines.await("the watch begins", () -> !events.isEmpty());
+      assertThat(events.get(0))
+          .isInstanceOfSatisfying(
+              Event.Snapshot.class, snapshot -> assertThat(snapshot.board()).isEqualTo("east"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "servers that have not seen the directory grow cannot expose the old disk",
+      withExceptions = AssertionError.class)
+  void aBoardThatItMadeBesideServersThatMissedTheGrowthIsKept() {
+    makeSouthBesideStaleServers();
+
+    assertReadEverywhere("south");
+  }
+
+  @Test
+  void serversThatFollowedTheOldDiskBeyondTheDirectoryFindTheRealBoards() {
+    SimulatedDisk.Image alone = found();
+    machines.cutOff(4, 5);
+    resizeDirectory();
+    awaitGrowth(1, 2, 3, 6);
+    assertThat(machines.get(2).create("north", 2, 3, 6)).isEqualTo(CREATED);
+    machines.cutOff(1, 4, 5);
+    machines.restartOn(alone, 1);
+    machines.awaitReady(1, 4, 5);
+    machines.restart(5);
+    machines.awaitReady(5);
+    for (int board = 0; board < 20; board++) {
+      assertThat(machines.get(1).create("stray" + board, 1, 4, 5)).isEqualTo(CREATED);
+    }
+
+    machines.heal();
+    machines.runSeconds(10);
+
+    assertRejoined();
+  }
+
+  private void makeSouthBesideStaleServers() {
+    SimulatedDisk.Image alone = found();
+    machines.cutOff(4, 5);
+    resizeDirectory();
+    awaitGrowth(1, 2, 3, 6);
+    machines.cutOff(1, 4, 5);
+    machines.restartOn(alone, 1);
+    machines.awaitReady(1, 4, 5);
+    assertThat(machines.get(1).create("south", 1, 4, 5)).isEqualTo(CREATED);
+    machines.heal();
+    machines.runSeconds(10);
+    machines.awaitReady(ALL);
+  }
+
+  /** Returns a copy of the seed's disk from when it was the directory's only member. */
+  private SimulatedDisk.Image found() {
+    machines.startEmpty(List.of(1), ALL);
+    assertThat(machines.get(1).init()).isEqualTo(CREATED);
+    machines.awaitReady(ALL);
+    machines.runSeconds(1);
+    return machines.get(1).copyDisk();
+  }
+
+  private SimulatedDisk.Image foundAndGrow() {
+    SimulatedDisk.Image alone = found();
+    resizeDirectory();
+    awaitGrowth(ALL);
+    return alone;
+  }
+
+  private void resizeDirectory() {
+    var resize = new Command.Resize(DirectoryApp.NAME, 3);
+    assertThat(machines.get(1).ask(resize)).isInstanceOf(Report.class);
+  }
+
+  private void awaitGrowth(int... numbers) {
+    machines.await(
+        "the directory has grown",
+        () ->
+            IntStream.of(numbers)
+                .allMatch(number -> machines.get(number).node.directory().roster().size() == 3));
+    assertThat(machines.get(1).node.directory().roster().servers())
+        .containsOnly(name(1), name(2), name(3));
+  }
+
+  private int lostCopies() {
+    return machines.get(1).node.stack().groups().lostCopies();
+  }
+
+  private void assertRejoined() {
+    assertThat(machines.get(1).lastWords).isEmpty();
+    machines.awaitReady(ALL);
+    assertThat(lostCopies()).isEqualTo(1);
+    assertReadEverywhere("north");
+  }
+
+  private void assertReadEverywhere(String board) {
+    for (int number : ALL) {
+      assertThat(machines.get(number).read(board))
+          .as("%s through s%d", board, number)
+          .isInstanceOf(Answer.Found.class);
+    }
+  }
+}
