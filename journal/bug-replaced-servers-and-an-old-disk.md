@@ -31,7 +31,7 @@ Restarting that, or `vouch` for the other member, ends the wait. The three membe
 `ReplacedServerTest.aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard` is expected to fail.
 
 One of 1,500 random seeds with replaced servers met that wait (11810); most of their first processes ignore the notices that stop real ones.
-The simulated operator now restarts a discounted successor for which a board still waits 20 s after the faults have ended. The limit of a minute for the recovery is unchanged.
+Such seeds fail. For a while the simulated operator restarted the successor, but a second reader found that this made the test weaker, and it was undone.
 An admission may have one more field (disk format 9 and wire 6).
 
 ## What is left

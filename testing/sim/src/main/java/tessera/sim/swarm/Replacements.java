@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.base.ServerId;
-import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
 
@@ -62,23 +61,6 @@ final class Replacements {
     endAwake();
     asleep.forEach(SimulatedServer::crash);
     asleep.clear();
-    context.fleet.world().after(20 * SECONDS, () -> discounted.forEach(this::restartIfAwaited));
-  }
-
-  /**
-   * Does what the operator's guide says if a board waits for a server that is running. A successor
-   * that was discounted looks like a replaced process, which completes no quorum until it restarts.
-   */
-  private void restartIfAwaited(ServerId server) {
-    if (context.groups().stream()
-        .flatMap(board -> board.replicas().stream())
-        .filter(replica -> replica.copy().server().equals(server))
-        .anyMatch(
-            replica ->
-                replica.group().status() == Group.Status.STALLED
-                    && replica.group().waitingFor().equals(List.of(server)))) {
-      context.fleet.restart(server);
-    }
   }
 
   private void replace(SimulatedServer victim) {
