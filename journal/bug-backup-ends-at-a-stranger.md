@@ -21,3 +21,7 @@ Only the server that `--url` names can refuse the token for good. After a refusa
 ## Cost
 
 None.
+
+## The attempt to break it
+
+On real servers, backups passed over ten kinds of stranger, which answered 401, 403, 404, 500, redirects, or 200 with junk.

@@ -25,3 +25,7 @@ Every commit and release now carries timestamps, which name the format. The form
 
 Up to ten bytes for each 16 edits. If a replica had diverged unnoticed just before the upgrade, its history keeps the wrong hashes.
 The former hash takes time in proportion to the state. It is computed for up to 31 edits at a replay, and for each edit from before the upgrade that a replica has yet to fetch. A commit is about 15 bytes longer.
+
+## The attempt to break it
+
+Seven boards kept their history through an upgrade from `c04ea8f6` after `kill -9`, with moves, a lagging replica, four restarts and a wipe.

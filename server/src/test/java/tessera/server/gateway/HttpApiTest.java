@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -318,6 +319,18 @@ final class HttpApiTest {
 
     assertThat(responses).startsWith("HTTP/1.1 504").endsWith("lists the routes\"}\n");
     assertThat(responses.split("HTTP/1.1 200", -1)).hasSize(3001);
+  }
+
+  @Test
+  void aClientThatHasFinishedSendingGetsTheAnswerToItsLastPipelinedRequest() throws Exception {
+    var late = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, server::execute);
+    server.behaviour =
+        (request, reply) ->
+            late.execute(() -> reply.accept(new Reply(new Answer.Unknown("slow"), null)));
+
+    String responses = raw(request("GET /v1/boards/north", "").repeat(3));
+
+    assertThat(responses.split("HTTP/1.1 ", -1)).hasSize(4);
   }
 
   private String request(String line, String body) {

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -267,7 +268,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** While reading is off, the client's later requests wait in the socket. */
   private void setReading(ChannelHandlerContext context, boolean isReading) {
     stamper.setReading(isReading, System.nanoTime());
-    context.channel().config().setAutoRead(isReading);
+    // Epoll no longer watches a socket whose input has ended, and throws if it is asked to.
+    if (!(context.channel() instanceof DuplexChannel duplex && duplex.isInputShutdown())) {
+      context.channel().config().setAutoRead(isReading);
+    }
   }
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {

@@ -1,0 +1,23 @@
+# A client that pipelined requests and then closed its half got no last answer
+
+## How it showed
+
+The last request was never answered, and the server logged a stack trace, which a stranger could cause without a token.
+
+Found by a tester who tried to break the [fix for the gateway's budget](bug-backup-requests-leak-the-gateways-budget.md), on real servers.
+
+## Cause
+
+The connection switched reading on again when it took up the last request. Epoll no longer watched the socket, since its input had ended, and Netty threw.
+
+## Fix
+
+Reading is left alone once the input has ended.
+
+## Test
+
+`HttpApiTest.aClientThatHasFinishedSendingGetsTheAnswerToItsLastPipelinedRequest`.
+
+## Cost
+
+None.
