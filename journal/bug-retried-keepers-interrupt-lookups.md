@@ -22,3 +22,7 @@ Questions stay with the last source that accepted a watch, until it fails or ano
 ## Cost
 
 While a server retries its keepers, the directory's members go on answering its questions. No server turns to them sooner than before. Its excerpt still stands still during each retry.
+
+## The attempt to break it
+
+With 67 real servers, one that was cut off from its keepers refused one lookup, and then none of 159. Cutting a seed off too, and healing, caused no refusal.
