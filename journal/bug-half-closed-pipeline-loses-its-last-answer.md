@@ -12,11 +12,12 @@ The connection switched reading on again when it took up the last request. Epoll
 
 ## Fix
 
-Reading is left alone once the input has ended.
+Reading is left alone once the input has ended. An upgrade that has waited its turn until then closes the connection.
+The first version of the fix lacked that, and left WebSockets open whose clients had gone.
 
 ## Test
 
-`HttpApiTest.aClientThatHasFinishedSendingGetsTheAnswerToItsLastPipelinedRequest`.
+`HttpApiTest.aClientThatHasFinishedSendingGetsTheAnswerToItsLastPipelinedRequest` and `aConnectionIsClosedIfItsInputEndsWhileAnUpgradeWaitsItsTurn`.
 
 ## Cost
 

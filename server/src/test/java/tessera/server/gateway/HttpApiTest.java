@@ -333,6 +333,21 @@ final class HttpApiTest {
     assertThat(responses.split("HTTP/1.1 ", -1)).hasSize(4);
   }
 
+  @Test
+  void aConnectionIsClosedIfItsInputEndsWhileAnUpgradeWaitsItsTurn() throws Exception {
+    var late = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, server::execute);
+    server.behaviour =
+        (request, reply) ->
+            late.execute(() -> reply.accept(new Reply(new Answer.Unknown("slow"), null)));
+    String upgrade =
+        "GET /v1/ws HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+
+    String responses = raw(request("GET /v1/boards/north", "") + upgrade);
+
+    assertThat(responses).startsWith("HTTP/1.1 ").doesNotContain("hello");
+  }
+
   private String request(String line, String body) {
     return "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
         .formatted(line, admin.token(), body.length(), body);

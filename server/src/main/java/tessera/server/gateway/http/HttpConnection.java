@@ -269,9 +269,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void setReading(ChannelHandlerContext context, boolean isReading) {
     stamper.setReading(isReading, System.nanoTime());
     // Epoll no longer watches a socket whose input has ended, and throws if it is asked to.
-    if (!(context.channel() instanceof DuplexChannel duplex && duplex.isInputShutdown())) {
+    if (!isInputShutdown(context)) {
       context.channel().config().setAutoRead(isReading);
     }
+  }
+
+  private static boolean isInputShutdown(ChannelHandlerContext context) {
+    return context.channel() instanceof DuplexChannel duplex && duplex.isInputShutdown();
   }
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
@@ -328,6 +332,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void upgrade(ChannelHandlerContext context, HttpRequest head) {
+    if (isInputShutdown(context)) {
+      context.close(); // The WebSocket would never be told that its client has gone.
+      return;
+    }
     var request =
         new DefaultFullHttpRequest(
             head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
