@@ -1,5 +1,5 @@
 import { berthPlan, type PlanOp } from "@tessera/client/berth-plan";
-import { expect, test } from "vitest";
+import { describe, expect, test } from "vitest";
 import { draftOf, opsFor, problemWith } from "./quay.ts";
 
 const call = (id: string, berth: string, cranes: string[]) => ({
@@ -75,4 +75,74 @@ test("a form does not overwrite a time zone that a colleague has set since", () 
   const base = quay().state();
   const draft = { ...draftOf(base), timeZone: "UTC" };
   expect(opsFor(draft, base, { ...base, timeZone: "Asia/Singapore" })).toBeUndefined();
+});
+
+describe.each(["berths", "cranes"] as const)(
+  "when 1 of the %s is removed, and 2 and 3 become 1 and 2",
+  (list) => {
+    const booking = (name: string): PlanOp[] => [
+      { op: "book", call: list === "berths" ? call("new", name, []) : call("new", "4", [name]) },
+    ];
+    function renumbering() {
+      const names = [..."1234"];
+      const copy = berthPlan.load({ berths: names, cranes: names, calls: {} });
+      const base = copy.state();
+      const rows = [..."234"].map((was, key) => ({ key, was, name: "124".charAt(key) }));
+      const save = () => opsFor({ ...draftOf(base), [list]: rows }, base, copy.state());
+      function apply(ops: unknown) {
+        expect(ops).toBeInstanceOf(Array);
+        expect(copy.check(ops as PlanOp[])).toBeUndefined();
+        const inverse = copy.inverse(ops as PlanOp[]);
+        copy.apply(ops as PlanOp[], 1);
+        return () => inverse(copy.state());
+      }
+      return { copy, save, apply };
+    }
+
+    test("the form saves nothing if a colleague has booked the one that it removes", () => {
+      const { save, apply } = renumbering();
+      apply(booking("1"));
+      expect(save()).toBeUndefined();
+    });
+
+    test("the undo is rejected if a colleague has booked a reused name", () => {
+      const { save, apply } = renumbering();
+      const undo = apply(save());
+      apply(booking("1"));
+      expect(undo()).toMatchObject({ reason: "changed" });
+    });
+
+    test("and so is the redo", () => {
+      const { save, apply } = renumbering();
+      const redo = apply(apply(save())());
+      apply(booking("2"));
+      expect(redo()).toMatchObject({ reason: "changed" });
+    });
+
+    test.each(["2", "4"])("a call that was at %s before is there again after the undo", (name) => {
+      const { copy, save, apply } = renumbering();
+      apply(booking(name));
+      const before = copy.state();
+      apply(apply(save())());
+      expect(copy.state()).toEqual(before);
+    });
+
+    test("the undo is accepted if a colleague has booked a name that kept its meaning", () => {
+      const { copy, save, apply } = renumbering();
+      const undo = apply(save());
+      apply(booking("4"));
+      apply(undo());
+      expect(copy.state()[list]).toEqual([..."1234"]);
+    });
+  },
+);
+
+// See journal/bug-renumbering-moves-a-ship.md, "What is left".
+test.fails("a swap of names is rejected if a booking of one is ordered just before it", () => {
+  const copy = quay();
+  const base = copy.state();
+  const berths = ["B1", "B3", "B2"].map((name, key) => ({ key, was: `B${key + 1}`, name }));
+  const ops = opsFor({ ...draftOf(base), berths }, base, base) ?? [];
+  copy.apply([{ op: "book", call: { ...call("new", "B3", []), start: 10, end: 19 } }], 1);
+  expect(copy.check(ops)).toBeDefined();
 });

@@ -52,17 +52,32 @@ export function problemWith(draft: QuayDraft): string | undefined {
  * colleague has done since is kept.
  */
 export function opsFor(draft: QuayDraft, base: Plan, now: Plan): PlanOp[] | undefined {
-  const berths = listFor(draft.berths, base.berths, now.berths);
-  const cranes = listFor(draft.cranes, base.cranes, now.cranes);
+  const calls = [...now.calls.values()];
+  const berths = listFor(
+    draft.berths,
+    base.berths,
+    now.berths,
+    calls.map((call) => call.berth),
+  );
+  const cranes = listFor(
+    draft.cranes,
+    base.cranes,
+    now.cranes,
+    calls.flatMap((call) => call.cranes),
+  );
   if (!berths || !cranes) return undefined;
-  const ops: PlanOp[] = reequip(now, { berths, cranes });
+  const ops: PlanOp[] = reequip(
+    now,
+    { berths: berths.names, cranes: cranes.names },
+    { berths: berths.reused, cranes: cranes.reused },
+  );
   const { timeZone } = draft;
   if (timeZone !== (base.timeZone ?? "") && timeZone !== (now.timeZone ?? "")) {
     if (now.timeZone !== base.timeZone) return undefined;
     ops.push({ op: "equip", timeZone, ifTimeZone: now.timeZone ?? "" });
   }
   const [berthOf, craneOf] = [renaming(draft.berths), renaming(draft.cranes)];
-  for (const call of now.calls.values()) {
+  for (const call of calls) {
     const renamed = { ...call, berth: berthOf(call.berth), cranes: call.cranes.map(craneOf) };
     const set = changesBetween(call, renamed);
     if (Object.keys(set).length > 0) ops.push(amend(call, set));
@@ -71,7 +86,12 @@ export function opsFor(draft: QuayDraft, base: Plan, now: Plan): PlanOp[] | unde
 }
 
 /** Rows are merged under their old names, so that a renamed one stays where a colleague put it. */
-function listFor(rows: readonly Row[], base: readonly string[], now: readonly string[]) {
+function listFor(
+  rows: readonly Row[],
+  base: readonly string[],
+  now: readonly string[],
+  inUse: readonly string[],
+) {
   // No name is this long, so a new row cannot be mistaken for something in the plan.
   const idOf = ({ was, key }: Row) => was ?? String(key).padStart(65);
   const ids = mergeLists(base, rows.map(idOf), now);
@@ -80,7 +100,10 @@ function listFor(rows: readonly Row[], base: readonly string[], now: readonly st
   if (!ids || rows.some(isRenamedInVain)) return undefined;
   const nameOf = renaming(rows.map((row) => ({ ...row, was: idOf(row) })));
   const names = ids.map(nameOf);
-  return new Set(names).size === names.length ? names : undefined;
+  const reused = names.filter((name, index) => name !== ids[index] && now.includes(name));
+  // The servers would not notice that a berth with calls is removed if another takes its name.
+  if (inUse.some((name) => !ids.includes(name) && reused.includes(name))) return undefined;
+  return new Set(names).size === names.length ? { names, reused } : undefined;
 }
 
 function renaming(rows: readonly Row[]): (name: string) => string {

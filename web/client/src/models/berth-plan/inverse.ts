@@ -1,7 +1,7 @@
 import type { Conflict, Inverse } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import type { Draft } from "./draft.ts";
-import { mergeLists } from "./merge.ts";
+import { isSame, mergeLists } from "./merge.ts";
 import {
   amend,
   book,
@@ -14,6 +14,7 @@ import {
 } from "./plan.ts";
 
 type Quay = Omit<Plan, "calls">;
+type Names = Pick<Plan, "berths" | "cranes">;
 
 interface Change<T> {
   readonly before: T;
@@ -26,19 +27,24 @@ interface Change<T> {
  * therefore be undone in a row, and undoing a drag keeps another planner's note. Likewise, it keeps
  * what others have done to the lists of berths and cranes.
  */
-export function inverseOf(plan: Plan, draft: Draft): Inverse<Plan, PlanOp> {
+export function inverseOf(plan: Plan, draft: Draft, reused: Names): Inverse<Plan, PlanOp> {
   const changes = [...draft.calls].map(([id, after]) => ({ before: plan.calls.get(id), after }));
   const { berth, crane } = draft.equipment;
-  return undoing(changes, {
-    before: { berths: plan.berths, cranes: plan.cranes, timeZone: plan.timeZone },
-    after: { berths: berth, cranes: crane, timeZone: draft.timeZone },
-  });
+  return undoing(
+    changes,
+    {
+      before: { berths: plan.berths, cranes: plan.cranes, timeZone: plan.timeZone },
+      after: { berths: berth, cranes: crane, timeZone: draft.timeZone },
+    },
+    reused,
+  );
 }
 
 /** A separate function, so that the closure retains only the changed calls and not whole plans. */
 function undoing(
   changes: readonly Change<Call | undefined>[],
   quay: Change<Quay>,
+  reused: Names,
 ): Inverse<Plan, PlanOp> {
   return (now) => {
     const ops: PlanOp[] = [];
@@ -56,16 +62,46 @@ function undoing(
       if (!set) ops.push(cancel(current));
       else if (Object.keys(set).length > 0) ops.push(amend(current, set));
     }
-    const equips = restoring(quay, now);
+    const equips = misplaced(ops, reused, quay.after, now) ?? restoring(quay, now, reused);
     return Array.isArray(equips) ? [...ops, ...equips] : equips;
   };
 }
 
-function restoring({ before, after }: Change<Quay>, now: Quay): PlanOp[] | Conflict {
+/**
+ * The undo gives each reused name back to another berth or crane. Whatever a colleague has done
+ * with such a name since would silently pass to that one, and the servers would see nothing wrong.
+ */
+function misplaced(
+  undo: readonly PlanOp[],
+  reused: Names,
+  left: Names,
+  now: Plan,
+): Conflict | undefined {
+  for (const [kind, list, field] of [
+    ["berth", "berths", "berth"],
+    ["crane", "cranes", "cranes"],
+  ] as const) {
+    if (reused[list].length === 0) continue;
+    if (!isSame(left[list], now[list])) return conflicts.quayChanged(kind);
+    const restored = new Set(
+      undo.flatMap((op) =>
+        op.op === "cancel" || (op.op === "amend" && field in op.set) ? op.id : [],
+      ),
+    );
+    for (const call of now.calls.values()) {
+      const isUser = [call[field]].flat().some((name) => reused[list].includes(name));
+      if (isUser && !restored.has(call.id))
+        return conflicts.changed(call.id, `has been given a renamed ${kind} since`);
+    }
+  }
+  return undefined;
+}
+
+function restoring({ before, after }: Change<Quay>, now: Quay, reused: Names): PlanOp[] | Conflict {
   const berths = mergeLists(after.berths, before.berths, now.berths);
   const cranes = mergeLists(after.cranes, before.cranes, now.cranes);
   if (!berths || !cranes) return conflicts.quayChanged(berths ? "crane" : "berth");
-  const ops = reequip(now, { berths, cranes });
+  const ops = reequip(now, { berths, cranes }, reused);
   if (before.timeZone === after.timeZone) return ops;
   return now.timeZone === after.timeZone
     ? [...ops, { op: "equip", timeZone: before.timeZone ?? "", ifTimeZone: now.timeZone ?? "" }]

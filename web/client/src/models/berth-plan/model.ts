@@ -3,7 +3,7 @@ import { hashOf, Sum } from "../hash.ts";
 import { explain, type Kind } from "./conflicts.ts";
 import { completed, Draft } from "./draft.ts";
 import { inverseOf } from "./inverse.ts";
-import type { Call, Plan, PlanOp } from "./plan.ts";
+import { type Call, type Plan, type PlanOp, reusedBy } from "./plan.ts";
 
 export const berthPlan: Model<Plan, PlanOp> = {
   empty: { berths: [], cranes: [], calls: {} },
@@ -66,7 +66,7 @@ class PlanCopy implements Copy<Plan, PlanOp> {
   }
 
   inverse(ops: readonly PlanOp[]): Inverse<Plan, PlanOp> {
-    return inverseOf(this.#plan, new Draft(this.#plan, ops, 0));
+    return inverseOf(this.#plan, new Draft(this.#plan, ops, 0), reusedBy(ops));
   }
 
   hash(): string {

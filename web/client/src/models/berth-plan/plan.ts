@@ -83,18 +83,33 @@ function textOf(call: Call, name: (typeof AMENDABLE)[number]): string {
 
 type Quay = Pick<Plan, "berths" | "cranes">;
 
+const NO_NAMES: Quay = { berths: [], cranes: [] };
+
 /**
  * Returns the operations that turn one pair of lists into another, order included. New equipment
  * goes last, so whatever is out of order is removed and added again. Its calls are unaffected,
  * since an edit is checked only after its last operation. It is rejected as `changed` if a list
  * that it changes is no longer as in `before`.
+ *
+ * @param reused the names that pass from one berth or crane to another, as in a renumbering. The
+ * lists cannot show that, so the operations record it for the undo: see `reusedBy`.
  */
-export function reequip(before: Quay, after: Quay): Equip[] {
-  const [removeBerths, addBerths] = toRelist(before.berths, after.berths);
-  const [removeCranes, addCranes] = toRelist(before.cranes, after.cranes);
+export function reequip(before: Quay, after: Quay, reused: Quay = NO_NAMES): Equip[] {
+  const [removeBerths, addBerths] = toRelist(before.berths, after.berths, reused.berths);
+  const [removeCranes, addCranes] = toRelist(before.cranes, after.cranes, reused.cranes);
   const ops: Equip[] = [];
   if (removeBerths.length + removeCranes.length > 0) {
     ops.push({ op: "equip", removeBerths, removeCranes });
+  }
+  const { berths, cranes } = reused;
+  if (berths.length + cranes.length > 0) {
+    ops.push({
+      op: "equip",
+      addBerths: berths,
+      removeBerths: berths,
+      addCranes: cranes,
+      removeCranes: cranes,
+    });
   }
   if (addBerths.length + addCranes.length > 0) ops.push({ op: "equip", addBerths, addCranes });
   const guard = {
@@ -104,11 +119,26 @@ export function reequip(before: Quay, after: Quay): Equip[] {
   return ops.map((op, index) => (index === 0 ? { ...op, ...guard } : op));
 }
 
-function toRelist(before: readonly string[], after: readonly string[]): [string[], string[]] {
+/** A name that one operation both adds and removes, which has no other effect, is marked as reused. */
+export function reusedBy(ops: readonly PlanOp[]): Quay {
+  const equips = ops.filter((op) => op.op === "equip");
+  const both = (added: readonly string[] = [], removed: readonly string[] = []) =>
+    added.filter((name) => removed.includes(name));
+  return {
+    berths: equips.flatMap((op) => both(op.addBerths, op.removeBerths)),
+    cranes: equips.flatMap((op) => both(op.addCranes, op.removeCranes)),
+  };
+}
+
+function toRelist(
+  before: readonly string[],
+  after: readonly string[],
+  reused: readonly string[],
+): [string[], string[]] {
   const removed: string[] = [];
   let kept = 0;
   for (const name of before) {
-    if (name === after[kept]) kept++;
+    if (name === after[kept] && !reused.includes(name)) kept++;
     else removed.push(name);
   }
   return [removed, after.slice(kept)];

@@ -1,0 +1,31 @@
+# Renumbering berths, or undoing that, put a colleague's ship on another berth
+
+## How it showed
+
+Ines removed B1 in the quay's form, and renamed B2 to B1 and B3 to B2. Omar booked B1 while the form was open. Her save was confirmed, and his ship stood at the former B2.
+If he booked the new B1 after the save instead, her undo left his ship at the berth that had been closed. Cranes behaved in the same way.
+
+Found by a tester who tried to break the fix for the order of cranes, on real servers.
+
+## Cause
+
+The form and the undo relied on the servers to reject the removal of a berth that has calls. The servers know only names, and the name B1 remained. The operations said no more than that B3 was removed.
+
+## Fix
+
+The form saves nothing if a call uses a row that it removes, and whose name it reuses. Its operations also mark each name that passes to another berth or crane, by adding and removing it in one `equip`, which has no other effect.
+The undo of such an edit is rejected if another call has come to use a marked name, or if that list has changed. It carries the same marks, so a redo is judged in the same way.
+
+## Test
+
+`web/board/src/plan/quay.test.ts`, "when 1 of the berths is removed", and the same for cranes.
+
+## Cost
+
+A renumbering has one more operation, and its undo is rejected more often. No format or protocol has changed.
+
+## What is left
+
+These checks are made against the client's copy. A booking that is ordered just before the save or its undo, but has not reached the client, keeps its name and so changes its berth.
+So does an edit that was prepared before a colleague's renumbering and is ordered after it, such as the undo of an earlier cancellation. The servers still reject every overlap.
+The first case needs a guard in the servers, and the second an identity for berths and cranes apart from their names. Neither has been attempted.
