@@ -23,9 +23,4 @@ The Java client has no undo.
 
 ## Cost
 
-More undos are rejected: those of an element in which a colleague has changed another field, and those that race with any edit of the same array or object. An undo may carry up to 128 KiB of guards.
-
-## What is left
-
-An array that does not fit in those 128 KiB is guarded by its element alone, and a larger element or object not at all, since JSON Patch cannot test a position or an absence. There, a colleague's
-edit that is ordered before the undo, but has not reached the client, can still be overwritten.
+More undos are rejected: those of an element in which a colleague has changed another field, and those that race with any edit of the same array or object. An undo carries those containers, and [is refused if they do not fit](bug-json-undo-drops-its-guards.md).

@@ -97,39 +97,54 @@ describe("undoing an edit of a JSON document", () => {
     );
   });
 
-  // See journal/bug-json-undo-hits-another-element.md, "What is left".
-  test.fails("keeps an unseen member of an object that is too large to test", () => {
-    const copy = json.load({ title: "old", text: "x".repeat(300_000) });
-    const inverse = copy.inverse([remove("/title")]);
-    copy.apply([remove("/title")], 1);
-    const undo = inverse(copy.state(), 128 * 1_024);
-    copy.apply([add("/title", "Omar's")], 2);
-    expect(!Array.isArray(undo) || copy.check(undo)).toBeTruthy();
-  });
+  describe("in a large document", () => {
+    const text = (length: number) => "x".repeat(length);
+    const tasks = (length: number) =>
+      Array.from({ length }, (_, id) => ({ id, text: text(1_000) }));
+    const nested = (depth: number): Json => (depth === 0 ? 0 : [nested(depth - 1)]);
+    const move: PatchOp = { op: "move", from: "/draft", path: "/final" };
+    const [tick, insert] = [add("/0/done", true), add("/0", { id: "Omar's", done: true })];
+    const [untitle, retitle] = [remove("/title"), add("/title", "Omar's")];
 
-  describe("in an array that is too large to test whole", () => {
-    async function tickFirstTask() {
+    test.each<[string, string, Json, PatchOp, PatchOp[]]>([
+      ["confirmed", "a large value is moved", { draft: text(67_000) }, move, []],
+      [
+        "test_failed",
+        "its place is then taken",
+        { draft: text(67_000) },
+        move,
+        [add("/draft", "Omar's")],
+      ],
+      ["confirmed", "the array can just be tested", tasks(240), tick, []],
+      ["test_failed", "that array is then shifted", tasks(240), tick, [insert]],
+      ["too_large", "the array cannot be tested", tasks(300), tick, [insert]],
+      [
+        "too_large",
+        "the object cannot be tested",
+        { title: "old", text: text(300_000) },
+        untitle,
+        [retitle],
+      ],
+      [
+        "too_large",
+        "the object is too deep to test",
+        { title: "old", deep: nested(58) },
+        untitle,
+        [retitle],
+      ],
+    ])("ends as %s if %s", async (end, _, init, mine, unseen) => {
       const world = new World();
-      const tasks = Array.from({ length: 300 }, (_, id) => ({ id, text: "x".repeat(1_000) }));
-      world.cluster.create("notes", json, tasks);
+      world.cluster.create("notes", json, init);
       const client = await world.connect("ines");
       const notes = client.open("notes", json);
       await world.run(20);
-      const edit = notes.edit(add("/0/done", true));
+      const edit = notes.edit(mine);
       await world.run(100);
-      return { world, client, edit };
-    }
-
-    test.each([
-      ["confirmed", replace("/1", 0)],
-      ["rejected", add("/0", { id: "Omar's", done: true })],
-    ])("is %s after an unseen %j", async (status, op) => {
-      const { world, client, edit } = await tickFirstTask();
       const name = { board: "notes", subject: "omar", client: "o", n: 1 };
-      world.cluster.board("notes").apply({ ...name, ops: [op], with: [] });
+      if (unseen.length > 0) world.cluster.board("notes").apply({ ...name, ops: unseen, with: [] });
       const undo = client.undo(edit);
       await world.run(100);
-      expect(undo.state.status).toBe(status);
+      expect("reason" in undo.state ? undo.state.reason : undo.state.status).toBe(end);
     });
   });
 });

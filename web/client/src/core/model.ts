@@ -42,11 +42,8 @@ export interface Copy<State, Op> {
   fork(): Copy<State, Op>;
 }
 
-/**
- * Gives the operations that undo an edit on a later state, or says what has changed since. Guards
- * that would take the operations' JSON beyond `roomBytes` give way to smaller ones.
- */
-export type Inverse<State, Op> = (now: State, roomBytes?: number) => Op[] | Conflict;
+/** Gives the operations that undo an edit on a later state, or says why there are none. */
+export type Inverse<State, Op> = (now: State) => Op[] | Conflict;
 
 /** Why an edit does not apply. */
 export interface Conflict {

@@ -11,7 +11,7 @@ const MAX_UNANSWERED = 10_000;
 /** An edit's provisional version can still be resolved for this many later edits. */
 const MAX_REMEMBERED = 1_000;
 /** The API's limit. A far larger edit gets no answer at all, since its connection is closed. */
-export const MAX_EDIT_BYTES = 256 * 1_024;
+const MAX_EDIT_BYTES = 256 * 1_024;
 
 export interface OutboxOwner {
   /** May add the conflicting objects to a rejection. */

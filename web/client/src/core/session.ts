@@ -5,7 +5,7 @@ import { CLOSED, Fleet } from "./fleet.ts";
 import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Model } from "./model.ts";
-import { MAX_EDIT_BYTES, Outbox } from "./outbox.ts";
+import { Outbox } from "./outbox.ts";
 import { tellEach } from "./signal.ts";
 import { NO_STORE, type Store } from "./store.ts";
 import { TesseraError } from "./wire.ts";
@@ -135,7 +135,7 @@ export class Session implements Client {
         const message = `this copy of ${board} has not seen the edit applied`;
         return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
       }
-      const ops = inverse(now as never, roomPerBoard(edit));
+      const ops = inverse(now as never);
       if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
       if (ops.length > 0) parts.push({ board, ops });
     }
@@ -151,7 +151,7 @@ export class Session implements Client {
       const state = await live?.agreedAt(this.#outbox.seen(board));
       const undoing = undo.undone?.get(board);
       const isKnown = state !== undefined && undoing && undoing.rightAt === undefined;
-      const ops = isKnown ? undoing.inverse(state as never, roomPerBoard(undo)) : [];
+      const ops = isKnown ? undoing.inverse(state as never) : [];
       if (!Array.isArray(ops)) return { status: "rejected", board, ...ops };
       if (ops.length === 0) {
         const message = "other edits came just before the one that it undoes";
@@ -196,9 +196,4 @@ export class Session implements Client {
     if (answer.status !== "ok") throw new TesseraError(answer);
     return answer.events;
   }
-}
-
-/** An undo's guards stay within half of an edit, since one board may need more than its share. */
-function roomPerBoard(edit: Edit): number {
-  return MAX_EDIT_BYTES / 2 / edit.parts.length;
 }

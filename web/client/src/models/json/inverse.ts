@@ -21,18 +21,15 @@ const MAX_GUARD_DEPTH = 56;
  * colleague has inserted or removed one, and `add` overwrites a member that a colleague has made.
  * Each step is therefore first judged against the document as the edit left it. The servers must
  * come to the same judgement, so the step is then guarded by a `test` of the container on which it
- * rested: JSON Patch has no other way to test a position or an absence.
+ * rested: JSON Patch has no other way to test a position or an absence. If those tests make
+ * the undo too large, it fails like any other edit, since a smaller test would not be conclusive.
  */
-export function inverseOf(
-  before: Json,
-  ops: readonly PatchOp[],
-  now: Json,
-  roomBytes: number,
-): PatchOp[] | Conflict {
+export function inverseOf(before: Json, ops: readonly PatchOp[], now: Json): PatchOp[] | Conflict {
   const steps: PatchOp[] = [];
   const [left, current] = [new Tree(before), new Tree(now)];
   left.patch(ops, steps);
-  const guards = new Guards(roomBytes - bytesOf(steps));
+  // Later steps in a container that was tested need no guard.
+  const tested = new Set<string>();
   const undo: PatchOp[] = [];
   for (const step of steps) {
     if (step.op !== "test") {
@@ -42,7 +39,15 @@ export function inverseOf(
         const message = `"${step.path}" has been changed or moved since`;
         return { reason: "changed", message, hit: [{ kind: "path", id: step.path }] };
       }
-      undo.push(...guards.firstThatFits(grounds, root));
+      for (const path of grounds.filter((it) => !tested.has(it))) {
+        const value = stepsOf(path).reduce<Json | undefined>(childOf, root) ?? null;
+        if (isDeeperThan(MAX_GUARD_DEPTH, value)) {
+          const message = `"${path}" is nested too deeply for an undo to test it`;
+          return { reason: "too_large", message, hit: [{ kind: "path", id: path }] };
+        }
+        tested.add(path);
+        undo.push({ op: "test", path, value });
+      }
     }
     const conflict = current.patch([step]);
     if (conflict) return { ...conflict, reason: "changed" };
@@ -53,8 +58,8 @@ export function inverseOf(
 }
 
 /**
- * Returns undefined unless the step means the same in both documents. Otherwise returns the paths
- * whose values show that it does, of which the first is conclusive and the others are smaller.
+ * Returns undefined unless the step means the same in both documents. Otherwise returns the path of
+ * the container whose value shows that it does, if the step rests on one.
  */
 function groundsFor(step: PatchOp, left: Json, now: Json): string[] | undefined {
   const steps = stepsOf(step.path);
@@ -67,10 +72,7 @@ function groundsFor(step: PatchOp, left: Json, now: Json): string[] | undefined 
       const [former, present, index] = [was, is, Number(name)];
       if (isAdded && index === 0) return [];
       const anchors = isAdded ? [index - 1, index] : [index];
-      const anchor = anchors.find((each) => isInPlace(each, former, present));
-      if (anchor === undefined) return undefined;
-      if (isAdded) return [upTo(depth), upTo(depth) + pointer(anchor)];
-      return steps.slice(depth).map((_, more) => upTo(depth + more));
+      return anchors.some((each) => isInPlace(each, former, present)) ? [upTo(depth)] : undefined;
     }
     if (isAdded) return childOf(is, name) === undefined ? [upTo(depth)] : undefined;
     [was, is] = [childOf(was, name), childOf(is, name)];
@@ -95,39 +97,6 @@ function isEqual(a: Json, b: Json): boolean {
   if (a === b) return true;
   if (typeof a !== "object" || typeof b !== "object") return false;
   return String(hashOfValue(a)) === String(hashOfValue(b));
-}
-
-/** Chooses the `test`s of one undo, which must not make it too large to send. */
-class Guards {
-  #roomBytes: number;
-  /** The containers that were tested whole. Later steps in them need no guard. */
-  readonly #tested = new Set<string>();
-  readonly #tooLarge = new Set<string>();
-
-  constructor(roomBytes: number) {
-    this.#roomBytes = roomBytes;
-  }
-
-  firstThatFits(paths: readonly string[], root: Json): PatchOp[] {
-    for (const [rank, path] of paths.entries()) {
-      if (rank === 0 && this.#tested.has(path)) break;
-      if (this.#tooLarge.has(path)) continue;
-      const value = stepsOf(path).reduce<Json | undefined>(childOf, root) ?? null;
-      const guard: PatchOp[] = [{ op: "test", path, value }];
-      const bytes = bytesOf(guard);
-      if (bytes <= this.#roomBytes && !isDeeperThan(MAX_GUARD_DEPTH, value)) {
-        this.#roomBytes -= bytes;
-        if (rank === 0) this.#tested.add(path);
-        return guard;
-      }
-      this.#tooLarge.add(path);
-    }
-    return [];
-  }
-}
-
-function bytesOf(ops: readonly PatchOp[]): number {
-  return new TextEncoder().encode(JSON.stringify(ops)).length;
 }
 
 function isDeeperThan(depth: number, value: Json): boolean {

@@ -42,7 +42,7 @@ class Document implements Copy<Json, PatchOp> {
 
   inverse(ops: readonly PatchOp[]): Inverse<Json, PatchOp> {
     const before = this.state();
-    return (now, roomBytes = Number.POSITIVE_INFINITY) => inverseOf(before, ops, now, roomBytes);
+    return (now) => inverseOf(before, ops, now);
   }
 
   hash(): string {
