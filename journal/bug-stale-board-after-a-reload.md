@@ -13,7 +13,7 @@ The first read asked for at least the highest `seq` that the client had seen, wh
 ## Fix
 
 The first read is a default one, which only the majority answers. If none does, the board becomes `stalled` and shows any replica's copy, and it is read from the majority before it becomes `live`.
-A board that is in doubt refuses default reads, and is loaded from a replica once the majority has said so.
+A board that is in doubt refuses default reads, and is loaded [up to the end of its history](bug-live-too-early-after-a-reload.md).
 
 ## Test
 

@@ -243,6 +243,31 @@ describe("after a reload, a board is never live without the edits that were conf
     await watchFor(4_000);
     expect([...liveSeqs]).toEqual([3]);
   });
+
+  test("if a server says that it is live again before it sends the missed edits", async () => {
+    const { liveSeqs, watchFor } = await reopen();
+    setAll("cut off");
+    await watchFor(4_000);
+
+    const { tamper } = cluster;
+    cluster.tamper = (it) => (it.type === "edit" ? { type: "live", board: "notes" } : tamper(it));
+    setAll("up");
+    await watchFor(4_000);
+    expect([...liveSeqs]).toEqual([3]);
+  });
+
+  test("if the board is in doubt, which a replica that is behind can say too", async () => {
+    const { liveSeqs, watchFor } = await reopen();
+    const { tamper } = cluster;
+    const refusal = { status: "refused", reason: "in_doubt", message: "" };
+    cluster.tamper = (it) => {
+      const isDefault = "state" in it && cluster.requests("read").at(-1)?.atLeast === undefined;
+      return isDefault ? { type: "answer", ref: it.ref, ...refusal } : tamper(it);
+    };
+    await watchFor(1_000);
+
+    expect([...liveSeqs]).toEqual([3]);
+  });
 });
 
 test("a board that is in doubt opens as live, though it refuses default reads", async () => {

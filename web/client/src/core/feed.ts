@@ -1,3 +1,4 @@
+import type { Applied } from "./api.ts";
 import { sleep } from "./environment.ts";
 import type { Fleet } from "./fleet.ts";
 import type { Link } from "./link.ts";
@@ -18,6 +19,8 @@ const MAX_RELOAD_GAP_MILLIS = 30_000;
 /** A watch whose server falls silent this soon may have begun with a snapshot, on a slow link. */
 const BRIEF_WATCH_MILLIS = 15_000;
 const MAX_BRIEF_WATCHES = 3;
+/** How many pages one attempt reads in search of the end of a history that keeps growing. */
+const MAX_HISTORY_PAGES = 16;
 
 export interface FeedOwner {
   /** The `seq` to resume the watch after, or else the minimum `seq` of the snapshot to load. */
@@ -109,21 +112,44 @@ export class Feed {
    * Reads the board, since a watch's own snapshot could be older than what the user has seen.
    */
   async #load(atLeast: number, retries: Retries): Promise<Denial | undefined> {
-    const board = this.#board;
     const mayBeOld = this.#hasMetMajority || this.stalled !== undefined;
-    const answer = await this.#fleet.ask<Ok<Snapshot>>(
-      board,
-      { type: "read", board, atLeast: mayBeOld ? atLeast : undefined },
-      retries,
-    );
-    if (!mayBeOld && isFromMajority(answer)) {
-      this.#hasMetMajority = true;
-      // A board that is in doubt is not stalled, and serves the other kind of read.
-      if (answer.status !== "ok") return this.#load(atLeast, retries);
-    }
+    const answer = await (mayBeOld ? this.#read(retries, atLeast) : this.#readCurrent(retries));
     if (answer.status !== "ok") return answer;
+    if (!mayBeOld) this.#hasMetMajority = true;
     this.#onRead(answer);
     return undefined;
+  }
+
+  #read(retries: Retries, atLeast?: number): Promise<Answer<Ok<Snapshot>>> {
+    const board = this.#board;
+    return this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board, atLeast }, retries);
+  }
+
+  /**
+   * Reads a state that has every edit confirmed before the call. A board that is in doubt refuses a
+   * default read without asking its majority, but gives an empty page of history only after asking.
+   */
+  async #readCurrent(retries: Retries): Promise<Answer<Ok<Snapshot>>> {
+    const board = this.#board;
+    const answer = await this.#read(retries);
+    if (answer.status === "ok" || answer.reason !== "in_doubt") return answer;
+    const copy = await this.#read(retries, 0);
+    if (copy.status !== "ok") return copy;
+    let after = copy.seq;
+    for (let pages = 0; pages < MAX_HISTORY_PAGES; pages++) {
+      const request = { type: "history", board, after } as const;
+      const page = await this.#fleet.ask<Ok<{ events: Applied<unknown>[] }>>(
+        board,
+        request,
+        retries,
+      );
+      if (page.status !== "ok") break;
+      const last = page.events.at(-1);
+      if (last === undefined) return after === copy.seq ? copy : this.#read(retries, after);
+      after = last.seq;
+    }
+    // The next attempt need not wait for the doubt to end.
+    return { ...answer, retryAfterMs: PROBE_GAP_MILLIS };
   }
 
   /** A load and a probe may overtake each other, and the copy must not go back. */
@@ -160,8 +186,9 @@ export class Feed {
 
   readonly #onEvent = (event: Event): void => {
     if (event.type === "stalled") this.#stall(event.reason);
-    else if (event.type === "live") this.#revive();
-    else this.#owner.onEvent(event);
+    else if (event.type !== "live") this.#owner.onEvent(event);
+    // A server says `live` before it sends the edits that an old copy lacks. The probe revives that.
+    else if (this.#hasMetMajority) this.#revive();
   };
 
   #stall(reason: string): void {
@@ -179,12 +206,14 @@ export class Feed {
 
   /** Routes the board to the majority partition. */
   async #probe(): Promise<void> {
-    const board = this.#board;
     const retries = this.#fleet.retries();
     this.#probing = true;
     while (this.stalled !== undefined && !this.#closed) {
-      const answer = await this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board }, retries);
-      if (isFromMajority(answer) && this.stalled !== undefined) {
+      const wasCurrent = this.#hasMetMajority;
+      const answer = await (wasCurrent ? this.#read(retries) : this.#readCurrent(retries));
+      // A board that is in doubt is not stalled.
+      const isServed = answer.status === "ok" || (wasCurrent && answer.reason === "in_doubt");
+      if (isServed && this.stalled !== undefined) {
         this.restart();
         if (!this.#hasMetMajority && answer.status === "ok") this.#onRead(answer);
         this.#hasMetMajority = true;
@@ -197,9 +226,4 @@ export class Feed {
     }
     this.#probing = false;
   }
-}
-
-/** Only the majority can answer a default read, or refuse it because the board is in doubt. */
-function isFromMajority(answer: Answer<Ok<Snapshot>>): boolean {
-  return answer.status === "ok" || answer.reason === "in_doubt";
 }
