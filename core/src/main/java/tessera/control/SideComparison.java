@@ -33,6 +33,10 @@ final class SideComparison {
     boolean isComplete() {
       return silent.isEmpty();
     }
+
+    boolean hasConceded() {
+      return sides.stream().anyMatch(side -> side.concededSeq() != null);
+    }
   }
 
   private final Function<String, @Nullable Findings> findingsOf;
@@ -84,6 +88,42 @@ final class SideComparison {
           .filter(edit -> keptSeq != null && edit.seq() > keptSeq)
           .forEach(edit -> follow(board, edit));
     }
+    List<Report.Side> working =
+        findings.sides().stream().filter(side -> side.concededSeq() != null).toList();
+    chosenLast(findings.sides()).stream()
+        .flatMap(side -> side.carried().stream())
+        .filter(edit -> !working.isEmpty() && !surelyHave(working, edit.board(), edit.timestamp()))
+        .forEach(edit -> followCarried(board, edit));
+  }
+
+  /**
+   * Only the forced side has finished this edit. If the other board keeps its share for good, the
+   * edit is half applied unless the forced side goes on, which counts like a share that is lost. A
+   * side that has prevailed has not heard from the forced one, so it still offers its decision.
+   */
+  private void followCarried(String board, SharedEdit edit) {
+    Findings other = findingsOf.apply(edit.board());
+    if (other == null) {
+      unexamined.add(edit.board());
+      return;
+    }
+    List<Report.Side> chosen = chosenLast(other.sides());
+    if (!surelyHave(chosen, board, edit.timestamp()) || chosen.get(0).hasPrevailed()) {
+      isInFlux |= !other.isComplete();
+    } else if (other.hasConceded()) {
+      tie(edit.board());
+    } else if (isFinal(chosen, other)) {
+      isLostElsewhere = true;
+    } else {
+      isInFlux = true;
+    }
+  }
+
+  /** A share that is undecided has no {@code seq}, and does not count. */
+  private static boolean surelyHave(List<Report.Side> sides, String other, long timestamp) {
+    return sides.stream()
+        .flatMap(side -> side.shared().stream())
+        .anyMatch(edit -> edit.seq() > 0 && edit.covers(other, timestamp));
   }
 
   private void follow(String board, SharedEdit edit) {
@@ -106,7 +146,7 @@ final class SideComparison {
         .flatMap(side -> side.shared().stream())
         .anyMatch(theirs -> theirs.covers(board, edit.timestamp()))) {
       onKept(true);
-    } else if (other.sides().stream().anyMatch(side -> side.concededSeq() != null)) {
+    } else if (other.hasConceded()) {
       tie(edit.board());
     } else if (isFinal(chosen, other)) {
       isLostElsewhere = true;

@@ -48,6 +48,8 @@ public final class TimestampQueue {
   private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
   private final SharedEdits applied = new SharedEdits();
   private long clock;
+  private long clockAtJump;
+  private long carriedCount;
   private int openBytes;
   private long entriesDigest;
   private boolean isSealed;
@@ -126,6 +128,20 @@ public final class TimestampQueue {
     var shared = new ArrayList<>(applied.all());
     pending().forEach(prepared -> shared.addAll(prepared.asPendingShare()));
     return shared.stream().distinct().toList();
+  }
+
+  void onJump() {
+    clockAtJump = clock;
+    carriedCount = 0;
+  }
+
+  /**
+   * Counts the parts that were held when {@code seq} last jumped, and have been applied since. They
+   * were under way before the loss, so they do not show that anybody uses this side of the board.
+   * As with {@link SharedEdits}, no outcome depends on it.
+   */
+  public long carriedCount() {
+    return carriedCount;
   }
 
   public boolean hasSharedEditAfter(long seq) {
@@ -233,13 +249,17 @@ public final class TimestampQueue {
 
   void write(Encoder out) {
     out.number(clock).flag(isSealed).list(byVote.values(), PreparedEdit::write);
-    applied.write(out);
+    applied.write(out.number(clockAtJump).number(carriedCount));
   }
 
   void read(Decoder in, long format) {
     clock = in.number();
     isSealed = in.flag();
     in.list(from -> PreparedEdit.read(from, content)).forEach(this::add);
+    if (format >= 9) {
+      clockAtJump = in.number();
+      carriedCount = in.number();
+    }
     applied.read(in, format, clock, content.seq());
   }
 
@@ -283,6 +303,9 @@ public final class TimestampQueue {
       }
       waiting.remove(prepared);
       applied.onApplied(prepared.part().with(), prepared.timestamp(), prepared.seq());
+      if (!prepared.isFence() && prepared.vote() <= clockAtJump) {
+        carriedCount++;
+      }
       // Any other entry stays, to resend its seq until the decider has recorded it.
       if (prepared.decider() == null) {
         forget(prepared);

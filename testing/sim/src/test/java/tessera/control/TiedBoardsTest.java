@@ -157,6 +157,65 @@ class TiedBoardsTest extends TwoSidesScenario {
     assertThat(boardsWith("first")).isEmpty();
   }
 
+  @Test
+  void aSurvivorThatOnlyFinishesAMoveFromBeforeTheLossIsUnedited() {
+    beginWith(64);
+    Submission move = submit("early", G, east, north);
+    fleet.runUntil(() -> !north.on(F).replica().holds().isEmpty());
+    List.of(D, E).forEach(server -> fleet.network().cut(server, F));
+    fleet.runUntil(() -> east.on(I).replica().seq() > 0);
+    fleet.network().partition(LOST);
+    fleet.runUntil(move::isConfirmed);
+    part();
+    assertThat(stateOf("north", F)).contains("early");
+    edit("plain", D, north);
+    edit("first", D, north, east);
+
+    meet();
+
+    assertThat(boardsWith("plain")).containsExactly(north);
+    assertThat(boardsWith("early")).containsExactly(north, east);
+    assertThat(boardsWith("first")).containsExactly(north, east);
+  }
+
+  /** East's working side has prevailed, and still waits to tell north's how the move ended. */
+  @Test
+  void aWorkingSideGoesOnIfItCanStillFinishAMoveThatItsSurvivorHasFinished() {
+    beginWith(64);
+    submit("early", G, east, north);
+    fleet.runUntil(() -> east.on(G).replica().seq() > 0 || east.on(H).replica().seq() > 0);
+    fleet.network().partition(List.of(D, E));
+    part();
+    assertThat(stateOf("north", F)).contains("early");
+    assertThat(north.on(D).replica().holds()).hasSize(1);
+    edit("plain", D, north);
+    edit("plain", G, east);
+
+    meetEastBeforeNorth();
+
+    assertThat(boardsWith("plain")).containsExactly(north, east);
+    assertThat(boardsWith("early")).containsExactly(north, east);
+  }
+
+  /** The decider has closed its record, so north's working side could never get its share. */
+  @Test
+  void aSurvivorGoesOnIfItAloneHasFinishedAMoveWithABoardThatHasOneSide() {
+    beginWith(64);
+    SimulatedBoard central = fleet.createBoard("central", A, B, C);
+    fleet.runFor(NOTICED);
+    submit("early", A, central, north);
+    fleet.runUntil(() -> Stream.of(A, B, C).anyMatch(id -> central.on(id).replica().seq() > 0));
+    fleet.network().partition(LOST);
+    part();
+    assertThat(north.on(D).replica().holds()).hasSize(1);
+    edit("plain", D, north);
+
+    meet();
+
+    assertThat(stateOf("central", A)).contains("early");
+    assertThat(boardsWith("early")).containsExactly(north);
+  }
+
   /** Giving up east's working side would make the first move whole, and the second half. */
   @Test
   void noEditIsGivenUpIfAMoveWouldBeHalfAppliedAnyway() {
@@ -224,16 +283,18 @@ class TiedBoardsTest extends TwoSidesScenario {
   }
 
   private void edit(String berth, ServerId via, SimulatedBoard... boards) {
-    String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
-    Submission edit =
-        fleet
-            .planner("via " + via)
-            .via(via)
-            .withAttempts(1)
-            .submit(
-                Stream.of(boards).map(board -> board.part(op)).toArray(SimulatedBoard.Part[]::new));
+    Submission edit = submit(berth, via, boards);
     fleet.runUntil(edit::isAnswered);
     assertThat(edit.lastAnswer()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private Submission submit(String berth, ServerId via, SimulatedBoard... boards) {
+    String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
+    return fleet
+        .planner("via " + via)
+        .via(via)
+        .withAttempts(1)
+        .submit(Stream.of(boards).map(board -> board.part(op)).toArray(SimulatedBoard.Part[]::new));
   }
 
   private List<SimulatedBoard> boardsWith(String berth) {

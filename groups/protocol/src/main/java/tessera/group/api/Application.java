@@ -121,8 +121,8 @@ public interface Application {
 
   /**
    * Whether something that was delivered after that {@link #progress} must stand or fall with what
-   * other groups delivered. The group then prevails over a forced chain that lacks it only when it
-   * is {@linkplain Rivalry#decide told to}.
+   * other groups delivered. If either of two rival chains says so, the working one prevails over
+   * the forced one only when it is {@linkplain Rivalry#decide told to}.
    */
   default boolean involvesOthersAfter(long progress) {
     return false;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
+import tessera.group.api.Mandate;
 import tessera.group.api.Rivalry;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
@@ -26,8 +27,9 @@ import tessera.group.schedule.StepTrigger;
  * <p>If one insists, or the time runs out, the operator's choice stands. Nothing here is logged, so
  * a restart has the same effect.
  *
- * <p>If those edits involve other groups, the application decides whether the concessions are taken
- * up. That takes time, in which they may have lapsed, so the servers are then asked once more.
+ * <p>If either chain has since delivered something that involves other groups, the application
+ * decides whether the concessions are taken up. That takes time, in which they may have lapsed, so
+ * the servers are then asked once more.
  */
 final class Contest implements Rivalry {
   private enum Stage {
@@ -56,6 +58,7 @@ final class Contest implements Rivalry {
   private @Nullable Roster contested;
 
   private Stage stage = Stage.CLOSED;
+  private boolean needsDecision;
   private long closingNanos;
   private long nextAskingNanos;
 
@@ -89,6 +92,7 @@ final class Contest implements Rivalry {
   private void ask(Stage asking) {
     stage = asking;
     conceders.clear();
+    needsDecision = false;
     closingNanos = trigger.nowNanos() + PATIENCE_NANOS;
     nextAskingNanos = 0;
   }
@@ -139,17 +143,30 @@ final class Contest implements Rivalry {
   void onStance(ServerId sender, Stance stance) {
     if (stance.kind() == Stance.Kind.CONTESTS) {
       if (stance.later().isOfSameChain(peers.roster()) && edits.areAllDelivered()) {
-        answer = edits.hasNoneInEra() ? Stance.Kind.CONCEDES : Stance.Kind.INSISTS;
+        answer = edits.hasNoneInEra() ? concession() : Stance.Kind.INSISTS;
         answerEndsNanos = trigger.nowNanos() + CONCESSION_NANOS;
       }
     } else if (isOpen() && contested != null && stance.later().isOfSameChain(contested)) {
       contested = contested.orLater(stance.later());
-      if (stance.kind() == Stance.Kind.CONCEDES) {
+      if (isConcession(stance.kind())) {
         conceders.add(sender);
+        needsDecision |= stance.kind() == Stance.Kind.CONCEDES_IF_DECIDED;
       } else {
         stage = Stage.LOST;
       }
     }
+  }
+
+  private Stance.Kind concession() {
+    Mandate mandate = peers.roster().mandate();
+    Long kept = mandate == null ? null : mandate.keptProgress();
+    return kept != null && edits.involveOthersAfter(kept)
+        ? Stance.Kind.CONCEDES_IF_DECIDED
+        : Stance.Kind.CONCEDES;
+  }
+
+  private static boolean isConcession(Stance.@Nullable Kind kind) {
+    return kind == Stance.Kind.CONCEDES || kind == Stance.Kind.CONCEDES_IF_DECIDED;
   }
 
   /** The end of a contest. The roster must be overtaken if it was won, and otherwise adopted. */
@@ -161,7 +178,9 @@ final class Contest implements Rivalry {
       return null;
     }
     boolean isWon = stage != Stage.LOST && conceders.containsAll(contested.servers());
-    if (isWon && stage == Stage.ASKING && edits.involveOthersAfter(keptProgress())) {
+    if (isWon
+        && stage == Stage.ASKING
+        && (needsDecision || edits.involveOthersAfter(keptProgress()))) {
       stage = Stage.CONCEDED;
       closingNanos = trigger.nowNanos() + DECISION_NANOS;
     }
@@ -198,13 +217,13 @@ final class Contest implements Rivalry {
 
   /** Whether this replica must serve no client for now. */
   boolean stopsService() {
-    return isOpen() || currentAnswer() == Stance.Kind.CONCEDES;
+    return isOpen() || isConcession(currentAnswer());
   }
 
   private Stance.@Nullable Kind currentAnswer() {
     if (answer != null && trigger.isPast(answerEndsNanos)) {
       answer = null;
-    } else if (answer == Stance.Kind.CONCEDES && !edits.hasNoneInEra()) {
+    } else if (isConcession(answer) && !edits.hasNoneInEra()) {
       answer = Stance.Kind.INSISTS; // Another member has taken an edit.
     }
     return answer;

@@ -14,7 +14,7 @@ import tessera.group.api.Roster;
 public record Stance(Kind kind, Roster later) implements GroupMessage {
   static final int TAG = 24;
 
-  /** The first comes from the earlier chain, and the next two answer it. */
+  /** The first comes from the earlier chain. A concession or {@code INSISTS} answers it. */
   public enum Kind {
     /** The sender's chain is at work, and has edits that the later one lacks. */
     CONTESTS,
@@ -23,7 +23,9 @@ public record Stance(Kind kind, Roster later) implements GroupMessage {
     /** The sender's chain has edits of its own. */
     INSISTS,
     /** A copy of the later chain has been heard from, so the earlier one must serve nobody. */
-    OUTRANKED
+    OUTRANKED,
+    /** Like {@code CONCEDES}, but the sender has finished work that involves other groups. */
+    CONCEDES_IF_DECIDED
   }
 
   static Stance read(Decoder in) {
