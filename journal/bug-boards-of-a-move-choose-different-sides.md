@@ -55,6 +55,7 @@ The comparison also keeps a working side, as it did before the fix, whenever it 
 
 - The other board's forced side is still cut off, so that the board seems to have one side.
 - The other board's working side is still cut off, and its forced side is unedited or a sole survivor. That side may yet be edited, or the working side may never return.
-- No keeper answers for 20 s, more than 256 boards are tied together, or a board has shared edits with more than 31 others since the sides parted.
+- Some other board of the set has yet to choose after 15 s.
+- No keeper answers for 20 s, a survey takes over 5 s, more than 256 boards are tied together, or a board has shared edits with more than 31 others since the sides parted.
 
 Two boards can also differ if servers fail or part again between the comparison and the roster changes that carry it out.

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,6 +115,22 @@ public final class SideArbiter {
           asking--;
           task.nextAskingNanos = clock.nanos() + PAUSE_NANOS;
           if (answer instanceof Report.SideChoice choice) {
+            onChoice(choice);
+          }
+        });
+  }
+
+  /**
+   * If each board of a large set waited for a survey of its own, the last would run out of time.
+   */
+  private void onChoice(Report.SideChoice choice) {
+    Set<String> tied = Set.copyOf(choice.boards());
+    open.forEach(
+        (group, task) -> {
+          Board replica = boards.get(group);
+          if (replica != null
+              && tied.contains(replica.name())
+              && (task.choice == null || !task.choice.isCertain())) {
             task.choice = choice;
           }
         });

@@ -3,7 +3,6 @@ package tessera.control;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +39,7 @@ final class SideComparison {
   }
 
   private final Function<String, @Nullable Findings> findingsOf;
-  private final Set<String> tied = new HashSet<>();
+  private final Set<String> tied = new LinkedHashSet<>();
   private final Deque<String> unvisited = new ArrayDeque<>();
   private final Set<String> unexamined = new LinkedHashSet<>();
   private boolean isKeptElsewhere;
@@ -62,11 +61,15 @@ final class SideComparison {
     return isSurelyKeptElsewhere ? Set.of() : unexamined;
   }
 
-  /** A board that is not examined may have kept an edit, so nothing is given up for the others. */
+  /**
+   * A board that is not examined, or in flux, may keep an edit, so nothing is given up for the
+   * others.
+   */
   Report.SideChoice choice() {
     return new Report.SideChoice(
-        isKeptElsewhere || !isLostElsewhere || !unexamined.isEmpty(),
-        isSurelyKeptElsewhere || !isInFlux);
+        isKeptElsewhere || !isLostElsewhere || isInFlux || !unexamined.isEmpty(),
+        isSurelyKeptElsewhere || !isInFlux,
+        List.copyOf(tied));
   }
 
   private void tie(String board) {
@@ -150,7 +153,6 @@ final class SideComparison {
       tie(edit.board());
     } else if (isFinal(chosen, other)) {
       isLostElsewhere = true;
-      isInFlux |= !other.isComplete() || chosen.size() < other.sides().size();
     } else {
       isInFlux = true;
     }

@@ -154,7 +154,7 @@ class CodecsTest {
                         4L,
                         List.of(new SharedEdit("south", 5, 6)),
                         List.of(new SharedEdit("west", 7, 8))))),
-            new Report.SideChoice(true, false),
+            new Report.SideChoice(true, false, List.of("north")),
             new Report.Roll(SITES, SITES),
             new Report.Location("berth-plan", 4, 2, SOME, true, SITES),
             new Report.Rosters(Map.of("north", SOME), null),

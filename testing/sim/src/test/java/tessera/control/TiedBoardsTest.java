@@ -13,6 +13,7 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,6 +215,28 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     assertThat(stateOf("central", A)).contains("early");
     assertThat(boardsWith("early")).containsExactly(north);
+  }
+
+  /** A survey takes a round trip for each link of the chain, so one for each board is too slow. */
+  @Test
+  void aLongChainOfBoardsChoosesOneSide() {
+    beginWith(64);
+    List<SimulatedBoard> chain =
+        IntStream.range(0, 250).mapToObj(i -> fleet.createBoard("quay-" + i, D, E, F)).toList();
+    part();
+    edit("chosen", F, chain.get(0));
+    for (int i = 1; i < chain.size(); i++) {
+      edit("moved-" + i, D, chain.get(i - 1), chain.get(i));
+    }
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    for (ServerId from : fleet.serverIds()) {
+      fleet.serverIds().forEach(to -> fleet.network().delay(from, to, 8_000_000));
+    }
+    fleet.runFor(AGES.multipliedBy(2));
+
+    assertThat(chain).noneMatch(board -> stateOf(board.name(), A).contains("moved-"));
   }
 
   /** Giving up east's working side would make the first move whole, and the second half. */
