@@ -15,6 +15,7 @@ To the surveys that were still running, those boards seemed to have lost their s
 ## Fix
 
 The answer names the boards of the set, and a server applies it to all of its replicas among them (`SideArbiter`). An answer that is not certain never gives up a working side (`SideComparison.choice`).
+A survey no longer repeats the comparison after each round, which took time in the square of the chain's length.
 
 ## Test
 

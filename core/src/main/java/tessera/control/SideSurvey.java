@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.SharedEdit;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
@@ -127,6 +128,20 @@ final class SideSurvey {
     if (subject != null) {
       subject.sides.add(side);
       schedule(side.group(), subject, side.servers());
+      examineTiedTo(side);
+    }
+  }
+
+  /** The comparison would name these boards too, but it costs too much to repeat in each round. */
+  private void examineTiedTo(Report.Side side) {
+    Long keptSeq = side.concededSeq();
+    for (SharedEdit edit : side.shared()) {
+      if (keptSeq != null
+          && edit.seq() > keptSeq
+          && byName.size() < MAX_BOARDS
+          && !byName.containsKey(edit.board())) {
+        examine(edit.board());
+      }
     }
   }
 }
