@@ -115,8 +115,11 @@ final class RivalEdits {
     areApart = true;
   }
 
-  void onForced(List<String> boards) {
-    forced.addAll(boards);
+  /** A board that has no replica on that side is written off instead, and keeps its one side. */
+  void onForced(List<String> boards, List<ServerId> side) {
+    fleet.boards().stream()
+        .filter(board -> boards.contains(board.name()) && side.stream().anyMatch(board::isOn))
+        .forEach(board -> forced.add(board.name()));
   }
 
   /**

@@ -213,7 +213,7 @@ final class RivalSides {
     if (answer instanceof Report.Rescue rescue) {
       rescue.boards().forEach(board -> edits.onChosen(board, side));
       if (command instanceof Command.AcceptLoss) {
-        edits.onForced(rescue.boards());
+        edits.onForced(rescue.boards(), side);
       }
     } else if (answer instanceof Answer.Unknown) {
       edits.onChoiceUnknown();
