@@ -340,8 +340,14 @@ final class HttpApiTest {
         (request, reply) ->
             late.execute(() -> reply.accept(new Reply(new Answer.Unknown("slow"), null)));
     String upgrade =
-        "GET /v1/ws HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+        """
+        GET /v1/ws HTTP/1.1\r
+        Upgrade: websocket\r
+        Connection: Upgrade\r
+        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+        Sec-WebSocket-Version: 13\r
+        \r
+        """;
 
     String responses = raw(request("GET /v1/boards/north", "") + upgrade);
 
