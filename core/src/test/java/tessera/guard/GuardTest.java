@@ -44,6 +44,16 @@ class GuardTest {
     assertThat(wordIn(state.toJson())).isEqualTo("third");
   }
 
+  /** A restore may fill a quarter more of the heap than edits may. */
+  @Test
+  void aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored() {
+    state.apply(json("x".repeat(7_000)), 1);
+
+    var restored = (GuardedState) app.restoreJson(state.toJson());
+
+    assertThat(restored.memoryBytes()).isLessThanOrEqualTo(state.memoryBytes() * 5 / 4);
+  }
+
   @Test
   void aHoldThatFailsBeforeItsCommitLeavesNoMarkAndHoldsNothing() {
     assertFailsWithoutAMark(() -> hold("hold"));
