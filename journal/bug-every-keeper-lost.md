@@ -25,3 +25,7 @@ That chain may miss servers. So the recovery also awaits the name `unlisted-serv
 ## Cost
 
 One more command after such a loss. As with any [entry that no copy remembers](bug-one-name-means-two-boards.md#what-is-left), the names of deleted boards, and of boards that lay only on the lost servers, are free afterwards.
+
+## The attempt to break it
+
+Of 70 real servers, 64 were wiped, one board's servers were down, and the rebuilding server was killed just after the command. That board was never denied, and all boards were whole after the `vouch` that `status` advised.

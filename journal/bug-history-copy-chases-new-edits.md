@@ -21,3 +21,7 @@ Such a copy ends at the edit that the board has reached when the copy begins (`C
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Two wiped servers caught up, and served their history afterwards. The crash between the note and the snapshot was not staged on real servers.

@@ -22,3 +22,7 @@ a snapshot is no longer joined to what came after it. The Java client's search o
 ## Cost
 
 A history of large edits takes more requests.
+
+## The attempt to break it
+
+In a browser, 136 edits of 5 MB in all were listed without a gap across paging, a partition and a reload.

@@ -21,3 +21,7 @@ The search retries refusals and silence until the session is closed, as the edit
 ## Cost
 
 The session's later edits of that board wait for the search, and so for the end of the doubt.
+
+## The attempt to break it
+
+On real servers, the search outlasted 60 s in which its board was in doubt.

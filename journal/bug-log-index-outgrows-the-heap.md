@@ -24,3 +24,7 @@ Reclaiming the segments instead would have tied the heap to the moves of large l
 ## Cost
 
 History: a server keeps about seven million records for each GiB of heap, even if its disk holds more. With the usual heap of 4 GiB, that is about what 4 GiB of log hold. Speed: once the limit is reached, all ledgers are visited once for each segment.
+
+## The attempt to break it
+
+Real servers with heaps of 64 MiB took 1.5 million edits, with a server that was away, a restart of all, and a wiped disk. Idle boards kept their states, and no page of history had a gap. All three tests fail with the fix undone.

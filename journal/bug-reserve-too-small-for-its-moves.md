@@ -43,3 +43,7 @@ The reserve also stops growing at a quarter of the log's budget, which is 1 GiB 
 In both cases the server refuses edits until room is made, and loses nothing.
 
 Moving only the frames in the oldest segment would end both, and was not built. It needs a base that mixes copied frames with frames in place, and a recovery that can tell whether those are sound without having seen the base that they belonged to.
+
+## The attempt to break it
+
+Three runs on real servers, with about 17,000 edits of 200 KB, had full disks, kills of one or all servers, and an upgrade from `c04ea8f6`. No confirmed edit was lost. One server stayed full, for a cause that is older than this fix.

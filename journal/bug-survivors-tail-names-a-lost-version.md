@@ -24,3 +24,7 @@ One that has been cut off cannot, and refuses. Any version that it has reached i
 
 The replica that takes an edit of a berth plan parses it once more. If the replica is behind its client, or the version is made up, the edit takes one more round trip.
 A user's app that keeps versions must override `App.latestVersionNamedIn`.
+
+## The attempt to break it
+
+On real servers, a paused and cut-off sequencer was sent a lost version in an amendment, a cancellation and both roles of a move. None was applied after `accept-loss`.

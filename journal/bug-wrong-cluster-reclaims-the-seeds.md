@@ -35,3 +35,7 @@ One more field in the directory's header and in the hello. If a majority of one 
 
 These are parts of the known issue of `init` on wiped seeds. A server that is cut off from its seeds when they stop is not told, and goes on until the old cluster answers at their addresses.
 If the clock at the second founding was behind the time of the first, the clusters change roles. A supervisor that ignores the status restarts the stopped servers, and they serve for some seconds each time.
+
+## The attempt to break it
+
+Wiped seeds founded a second cluster, and the real servers all restarted as the network healed. The seeds stopped, and the real cluster kept its edit.
