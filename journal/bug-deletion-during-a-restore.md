@@ -21,3 +21,7 @@ A deletion is refused until the restore has ended, as a creation is.
 ## Cost
 
 An operator who does not want one of the boards must restore it first.
+
+## The attempt to break it
+
+Real servers refused a deletion during a restore.

@@ -32,3 +32,7 @@ No fix is possible within the API. Take two old clusters with the same backup, o
 The old client's watch or edit is then, byte for byte, one that a new client may send and that must be served. Starting every new board of a restored cluster at the restore's `seq` would end the bug, but the API says that a board starts at 0.
 
 A resend whose `at` is older than the restore could be told apart, during the five minutes before it expires anyway. That is not done: it would compare the clocks of two clusters, and after a restore on a clock that was ahead it would refuse every edit of a new board.
+
+## The attempt to break it
+
+On real servers, 514 deleted names stayed retired through two generations of backup and restore, and the backups of older builds were restored. Watchers that were rightly ahead of a cut-off replica got the next edit.

@@ -21,3 +21,7 @@ After such a rejection the server brings its mirror up to date, and answers 200 
 ## Cost
 
 Deleting an unknown board takes up to two more barriers on the directory. A board that was deleted before its founding had ended leaves no record, and is still 404 the second time.
+
+## The attempt to break it
+
+Repeated and concurrent deletions were all answered with 200 by real servers.

@@ -32,3 +32,8 @@ The command parses each board once more, and loads boards together only if they 
 ## What is left
 
 Placement does not know the boards' sizes. If a few boards each take over a tenth of a heap, or an affinity gathers the large ones, one server of a nearly full cluster can get more than half of its heap while others have room. That restore is refused, and needs a larger heap. `RestoreOntoSmallHeapsTest.oneBoardThatFillsItsServersGetsThemToItself` is expected to fail.
+
+## The attempt to break it
+
+Full clusters of `json` boards and berth plans were restored with equal hashes, one of them through six interruptions with kills and a wipe. A heap that was too small was refused three times without a crash, and the restore finished once it was raised.
+The backups of users' apps [no longer fitted](bug-grown-app-does-not-fit-its-restore.md); that is fixed.

@@ -29,3 +29,5 @@ The former hash takes time in proportion to the state. It is computed for up to 
 ## The attempt to break it
 
 Seven boards kept their history through an upgrade from `c04ea8f6` after `kill -9`, with moves, a lagging replica, four restarts and a wipe.
+
+After the second part of the fix, folders of both older builds, killed amid moves with one replica behind, replayed to the same states, with one history on all servers.

@@ -193,3 +193,18 @@ A second reader judged these. The corrections in bold are that reader's own, and
 | `2c68ac1f`, `ForgedLogTarget` | By reading, the seeds lose only files of zeros, and the check is unchanged. |
 | `cb03dcc0`, the sign-in page | By reading, a list of one text demands exactly one heading with that text, as before. |
 | `7611452b`, `HostileClientsTest` | It was looser. **A refusal now passes only if 5 s have really gone by, and every watch has its snapshot before the edit.** A planted false refusal of one watch fails it. |
+
+## Tests that changed with the testers' finds
+
+Each was judged by someone who had not written the change, by reading unless the verdict says otherwise.
+
+| change | verdict |
+| --- | --- |
+| `0da59d8e`, `BerthPlanTest` and `HostileClientsTest` | The first is about as strict as its original. The second is stricter on refusals, and still holds 15,000 watchers, but sends them in batches of 100, which is a lighter burst. |
+| `e9d45537`, `MistakenLoss` and `Replacements` | The first is stricter than its predecessor. The second is justified by the assumption of one old disk, but takes any old disk for a possible copy, which spares slightly too much. |
+| `118c6393`, the simulated operator | The old test was not wrong, and the new one was weaker. **The change was undone.** |
+| `cbdb2844` and `da171091`, rival sides | As strict as before. The new check of moves is weak, since it excuses runs with several partings, and demands nothing of a side that nobody contests. |
+| The fixtures and markers of `59e273c3` and `c759c599` | No assertion, limit or seed changed, and the three tests whose markers went fail with their fixes undone. |
+| `quay.test.ts`, `planOps`, `ModelCluster` and `ScriptedEnvironment` | None is looser. A fifth of the generated edits now carry a guard, which thins the other cases a little. |
+| `WatchTest` (`f6d84525`) | The old one let a lagging replica pass a barrier, which was wrong. The assertion is unchanged. |
+| `SoleSurvivorTest` (`3cacfc25`) and `Format6Test` (`1ca23e21`) | Both are stricter. |
