@@ -17,16 +17,18 @@ Any `seq` after the jump counted as an edit of the forced side, which therefore 
 A board counts the shares that it held at the jump and has applied since (`TimestampQueue.carriedCount`), and they do not make it edited.
 
 That alone would be unsafe. A decider that has one side only closes its record when the survivor reports its share, and a working side that never heard the commit could then not get it.
-So such a forced side concedes only subject to the comparison (`CONCEDES_IF_DECIDED`). If the working side lacks the share, and the other board keeps its own for good and has not prevailed over a rival, the forced side goes on as it did before (`SideComparison.followCarried`).
+So such a forced side concedes only subject to the comparison (`CONCEDES_IF_DECIDED`). If the working side lacks the share, and the other board keeps its own for good and no longer offers its decision, the forced side goes on as it did before (`SideComparison.followCarried`).
 
 ## Test
 
 `TiedBoardsTest.aSurvivorThatOnlyFinishesAMoveFromBeforeTheLossIsUnedited` and `aWorkingSideGoesOnIfItCanStillFinishAMoveThatItsSurvivorHasFinished`.
-`aSurvivorGoesOnIfItAloneHasFinishedAMoveWithABoardThatHasOneSide` guards the other direction.
+`aSurvivorGoesOnIfItAloneHasFinishedAMoveWithABoardThatHasOneSide` and `aSurvivorGoesOnIfTheDeciderHasTakenItsReport` guard the other direction.
 
 ## Cost
 
 A snapshot has two more numbers (disk format 9). There is a new kind of `Stance`, and the answer to `ShowSides` has two more fields (wire 6).
+
+A working side that never heard the commit is still given up if the decider has closed its record on the survivor's report, since the move would otherwise be half applied.
 
 A decision that only the survivor had logged may be aborted on the working side. If that side goes on, the move is on none of its boards, even if the survivors have confirmed it to a client that sent it again.
 The same was already true of a single-board edit that only the survivor had logged. Both remain in the copies that are set aside.

@@ -101,8 +101,8 @@ final class SideComparison {
 
   /**
    * Only the forced side has finished this edit. If the other board keeps its share for good, the
-   * edit is half applied unless the forced side goes on, which counts like a share that is lost. A
-   * side that has prevailed has not heard from the forced one, so it still offers its decision.
+   * edit is half applied unless the forced side goes on, which counts like a share that is lost.
+   * But while the decider still offers its decision, the working side can finish the edit too.
    */
   private void followCarried(String board, SharedEdit edit) {
     Findings other = findingsOf.apply(edit.board());
@@ -111,7 +111,8 @@ final class SideComparison {
       return;
     }
     List<Report.Side> chosen = chosenLast(other.sides());
-    if (!surelyHave(chosen, board, edit.timestamp()) || chosen.get(0).hasPrevailed()) {
+    if (!surelyHave(chosen, board, edit.timestamp())
+        || chosen.stream().allMatch(side -> side.awaited().contains(board))) {
       isInFlux |= !other.isComplete();
     } else if (other.hasConceded()) {
       tie(edit.board());

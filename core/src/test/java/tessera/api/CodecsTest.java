@@ -148,7 +148,7 @@ class CodecsTest {
                         1_799,
                         SOME,
                         true,
-                        false,
+                        List.of("east"),
                         SOME,
                         true,
                         4L,

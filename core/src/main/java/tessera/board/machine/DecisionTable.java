@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -57,6 +58,18 @@ public final class DecisionTable {
 
   public Collection<CommitRecord> all() {
     return open.values();
+  }
+
+  /** Returns the boards to which some decision is still offered. */
+  public List<String> awaitedBoards() {
+    return all().stream()
+        .flatMap(
+            decided ->
+                decided.votes().stream()
+                    .map(Vote::board)
+                    .filter(board -> !decided.seqs().containsKey(board)))
+        .distinct()
+        .toList();
   }
 
   /** Decides an edit that has no outcome yet. */

@@ -179,22 +179,30 @@ class TiedBoardsTest extends TwoSidesScenario {
     assertThat(boardsWith("first")).containsExactly(north, east);
   }
 
-  /** East's working side has prevailed, and still waits to tell north's how the move ended. */
   @Test
   void aWorkingSideGoesOnIfItCanStillFinishAMoveThatItsSurvivorHasFinished() {
-    beginWith(64);
-    submit("early", G, east, north);
-    fleet.runUntil(() -> east.on(G).replica().seq() > 0 || east.on(H).replica().seq() > 0);
-    fleet.network().partition(List.of(D, E));
-    part();
-    assertThat(stateOf("north", F)).contains("early");
-    assertThat(north.on(D).replica().holds()).hasSize(1);
-    edit("plain", D, north);
-    edit("plain", G, east);
+    partWithNorthInDoubt();
 
-    meetEastBeforeNorth();
+    meet();
 
     assertThat(boardsWith("plain")).containsExactly(north, east);
+    assertThat(boardsWith("early")).containsExactly(north, east);
+  }
+
+  /** East's working side prevails, hears from north's survivor, and closes its record. */
+  @Test
+  void aSurvivorGoesOnIfTheDeciderHasTakenItsReport() {
+    partWithNorthInDoubt();
+    fleet.network().heal();
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(AGES);
+    fleet.crash(G, H);
+    fleet.restart(G);
+    fleet.restart(H);
+    fleet.runFor(AGES);
+
+    meet();
+
     assertThat(boardsWith("early")).containsExactly(north, east);
   }
 
@@ -285,6 +293,19 @@ class TiedBoardsTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(LOST, Command.ALL_BOARDS, true), A);
     fleet.runFor(AGES);
+  }
+
+  /** North's survivor finishes a move whose outcome north's working side cannot hear. */
+  private void partWithNorthInDoubt() {
+    beginWith(64);
+    submit("early", G, east, north);
+    fleet.runUntil(() -> east.on(G).replica().seq() > 0 || east.on(H).replica().seq() > 0);
+    fleet.network().partition(List.of(D, E));
+    part();
+    assertThat(stateOf("north", F)).contains("early");
+    assertThat(north.on(D).replica().holds()).hasSize(1);
+    edit("plain", D, north);
+    edit("plain", G, east);
   }
 
   private void reconnect(ServerId server, ServerId... others) {
