@@ -132,16 +132,31 @@ final class ConnectionPool implements ServerLink.Owner {
   }
 
   /**
-   * Retires a link that keeps refusing, if its address may be a load balancer's. A server that is
+   * Replaces a link that keeps refusing, if its address may be a load balancer's. A server that is
    * cut off keeps its connections open, and only a new one can lead to another server.
    */
   void redialIfBalanced(ServerLink link) {
     long nowNanos = environment.nanos();
-    if (nowNanos - nextRedialNanos >= 0
+    if (!closed
+        && nowNanos - nextRedialNanos >= 0
         && !routingTable.isDirect(link.server())
         && open.remove(link.server(), link)) {
       nextRedialNanos = nowNanos + REPLACEMENT_GAP_NANOS;
       retireSoon(link, "it keeps refusing");
+      // Routes lead to the servers' own addresses, which may be out of reach from here.
+      connect(link.server());
+    }
+  }
+
+  /** No route leads to a load balancer, so one is dialed when no server's own address answers. */
+  private void fallBackToBalancer() {
+    List<ServerHealth> balancers = routingTable.possibleBalancers();
+    if (!closed
+        && !balancers.isEmpty()
+        && !isFull()
+        && balancers.stream().noneMatch(open::containsKey)
+        && open.values().stream().noneMatch(ServerLink::wasGreeted)) {
+      connect(balancers.get(environment.random().nextInt(balancers.size())));
     }
   }
 
@@ -254,6 +269,9 @@ final class ConnectionPool implements ServerLink.Owner {
       long nowNanos = environment.nanos();
       long delayMillis = reconnects.onFailure(nowNanos, 0, environment.random());
       nextConnectNanos = nowNanos + MILLISECONDS.toNanos(delayMillis);
+      if (routingTable.isDirect(link.server())) {
+        fallBackToBalancer();
+      }
     }
   }
 

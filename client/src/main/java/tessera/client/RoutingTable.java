@@ -96,6 +96,10 @@ final class RoutingTable {
     return Collections.frequency(byName.values(), server) == 1;
   }
 
+  List<ServerHealth> possibleBalancers() {
+    return seeds.stream().filter(seed -> !isDirect(seed)).toList();
+  }
+
   boolean holds(ServerHealth server, String board) {
     return roster(board).contains(server);
   }

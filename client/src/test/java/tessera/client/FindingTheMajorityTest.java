@@ -44,6 +44,36 @@ final class FindingTheMajorityTest {
   }
 
   @Test
+  void aSessionReturnsToItsLoadBalancerThoughTheServersOwnAddressesRefuseIt() {
+    Session session = world.openSessionThatReachesOnlyTheBalancer();
+    CompletableFuture<Outcome> outcome = session.edit(Edit.on("east", "[]"));
+
+    while (!outcome.isDone()) {
+      Request attempt = world.next();
+      if (world.server("s1").sockets.indexOf(attempt.socket()) >= 2) {
+        attempt.confirm("east", 1);
+      } else {
+        attempt.fail("refused", "no_majority");
+      }
+    }
+
+    assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  @Test
+  void aSessionReturnsToALoadBalancerThatWasDown() {
+    world.server("s1").kill();
+    Session session = world.openSessionThatReachesOnlyTheBalancer();
+    CompletableFuture<Outcome> outcome = session.edit(Edit.on("east", "[]"));
+    world.pass(15_000);
+
+    world.server("s1").down = false;
+    world.next().confirm("east", 1);
+
+    assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  @Test
   void aStalledWatchIsLiveAgainOnABoardThatIsInDoubt() {
     var events = new ArrayList<Event>();
     world.session.watch("east", events::add);

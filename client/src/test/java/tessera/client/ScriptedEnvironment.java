@@ -190,6 +190,18 @@ final class ScriptedEnvironment implements Environment {
     return openSession(new RoutingTable(List.of(URI.create("http://s1:1")), nanos()));
   }
 
+  /** The same, but the client has learned that "east" is on s2 and s3, which it cannot reach. */
+  Session openSessionThatReachesOnlyTheBalancer() {
+    var table = new RoutingTable(List.of(URI.create("http://s1:1")), nanos());
+    var urls = new LinkedHashMap<String, URI>();
+    for (String name : List.of("s2", "s3")) {
+      urls.put(name, URI.create("http://" + name + ":1"));
+      server(name).kill();
+    }
+    table.learn(new Placement(urls, Map.of("east", List.of("s2", "s3"))));
+    return openSession(table);
+  }
+
   private Session openSession(RoutingTable table) {
     Session.Owner owner =
         task -> {
