@@ -13,19 +13,19 @@ The form and the undo relied on the servers to reject the removal of a berth tha
 
 ## Fix
 
-The form saves nothing if a call uses a row that it removes, and whose name it reuses. Its operations also mark each name that passes to another berth or crane, by adding and removing it in one `equip`, which has no other effect.
+The form saves nothing if a call uses a row that it removes, and whose name it reuses. Its operations also mark each name that passes to another berth or crane, by adding and removing it in one `equip` that guards the list.
+The servers reject such an edit as `unequipped` if a call that it does not write has a marked name, which covers a booking that has not yet reached the client.
 The undo of such an edit is rejected if another call has come to use a marked name, or if that list has changed. It carries the same marks, so a redo is judged in the same way.
 
 ## Test
 
-`web/board/src/plan/quay.test.ts`, "when 1 of the berths is removed", and the same for cranes.
+`web/board/src/plan/quay.test.ts`, "when 1 of the berths is removed", and the same for cranes. `BerthPlanTest` covers the servers' check.
 
 ## Cost
 
-A renumbering has one more operation, and its undo is rejected more often. No format or protocol has changed.
+A renumbering has one more operation, and its undo is rejected more often. The meaning of the mark belongs to disk format 9, as the guards do, so older logs replay as before.
 
 ## What is left
 
-These checks are made against the client's copy. A booking that is ordered just before the save or its undo, but has not reached the client, keeps its name and so changes its berth.
-So does an edit that was prepared before a colleague's renumbering and is ordered after it, such as the undo of an earlier cancellation. The servers still reject every overlap.
-The first case needs a guard in the servers, and the second an identity for berths and cranes apart from their names. Neither has been attempted.
+An edit that was prepared before a colleague's renumbering and is ordered after it, such as the undo of an earlier cancellation, gets the berth or crane that has the name by then.
+The servers still reject every overlap. A fix needs an identity for berths and cranes apart from their names, which the API does not have, and has not been attempted.

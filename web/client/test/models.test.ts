@@ -170,3 +170,11 @@ test("a berth plan names the first crane that an edit removes from under a call,
 
   expect(conflict?.hit).toContainEqual({ kind: "crane", id: "C2" });
 });
+
+test("a berth plan undoes an edit that happens to add and remove one name twice", () => {
+  const copy = berthPlan.load(berthPlan.empty);
+  const op: PlanOp = { op: "equip", addBerths: ["B1"], removeBerths: ["B1"] };
+  const inverse = copy.inverse([op, op]);
+  copy.apply([op, op], 1);
+  expect(inverse(copy.state())).toEqual([]);
+});

@@ -137,12 +137,23 @@ describe.each(["berths", "cranes"] as const)(
   },
 );
 
-// See journal/bug-renumbering-moves-a-ship.md, "What is left".
-test.fails("a swap of names is rejected if a booking of one is ordered just before it", () => {
+test("a swap of names is rejected if a booking of one is ordered just before it", () => {
   const copy = quay();
   const base = copy.state();
   const berths = ["B1", "B3", "B2"].map((name, key) => ({ key, was: `B${key + 1}`, name }));
   const ops = opsFor({ ...draftOf(base), berths }, base, base) ?? [];
   copy.apply([{ op: "book", call: { ...call("new", "B3", []), start: 10, end: 19 } }], 1);
-  expect(copy.check(ops)).toBeDefined();
+  expect(copy.check(ops)).toMatchObject({ reason: "unequipped" });
+});
+
+// See journal/bug-renumbering-moves-a-ship.md, "What is left".
+test.fails("the undo of a cancellation is rejected if a colleague has since swapped its berth's name", () => {
+  const copy = quay();
+  const cancellation: PlanOp[] = [{ op: "cancel", id: "b" }];
+  const inverse = copy.inverse(cancellation);
+  copy.apply(cancellation, 1);
+  const base = copy.state();
+  const berths = ["B1", "B3", "B2"].map((name, key) => ({ key, was: `B${key + 1}`, name }));
+  copy.apply(opsFor({ ...draftOf(base), berths }, base, base) ?? [], 2);
+  expect(inverse(copy.state())).not.toMatchObject([{ call: { berth: "B2" } }]);
 });

@@ -1,7 +1,7 @@
 import type { Conflict } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import { isSame } from "./merge.ts";
-import type { Call, Equip, NewCall, Plan, PlanOp } from "./plan.ts";
+import { type Call, type Equip, type NewCall, type Plan, type PlanOp, reusedBy } from "./plan.ts";
 
 const KINDS = ["berth", "crane"] as const;
 
@@ -21,6 +21,8 @@ export class Draft {
   readonly #plan: Plan;
   /** The names that the edit removes, in the order of their first removal. */
   readonly #removed = { berth: new Set<string>(), crane: new Set<string>() };
+  /** The names that pass to another berth or crane, which no untouched call may keep. */
+  readonly #reused = { berth: new Set<string>(), crane: new Set<string>() };
 
   constructor(plan: Plan, ops: readonly PlanOp[], seq: number) {
     this.#plan = plan;
@@ -68,6 +70,9 @@ export class Draft {
     if (op.ifBerths && !isSame(op.ifBerths, berths)) return conflicts.quayChanged("berth");
     if (op.ifCranes && !isSame(op.ifCranes, cranes)) return conflicts.quayChanged("crane");
     if ((op.ifTimeZone ?? timeZone) !== timeZone) return conflicts.quayChanged("timeZone");
+    const reused = reusedBy([op]);
+    for (const name of reused.berths) this.#reused.berth.add(name);
+    for (const name of reused.cranes) this.#reused.crane.add(name);
     if (op.timeZone !== undefined) this.timeZone = op.timeZone || undefined;
     return (
       this.#change("berth", op.addBerths ?? [], op.removeBerths ?? []) ??
@@ -96,7 +101,9 @@ export class Draft {
   }
 
   #checkRemovals(kind: conflicts.Kind): Conflict | undefined {
-    const gone = [...this.#removed[kind]].filter((name) => !this.equipment[kind].includes(name));
+    const gone = [...this.#removed[kind]].filter(
+      (name) => this.#reused[kind].has(name) || !this.equipment[kind].includes(name),
+    );
     return firstOf(gone, (name) => {
       const [holder] = this.#untouched((call) => needs(call, kind).includes(name));
       return holder && conflicts.unequipped(holder.id, kind, name);

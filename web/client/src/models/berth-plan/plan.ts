@@ -92,7 +92,7 @@ const NO_NAMES: Quay = { berths: [], cranes: [] };
  * that it changes is no longer as in `before`.
  *
  * @param reused the names that pass from one berth or crane to another, as in a renumbering. The
- * lists cannot show that, so the operations record it for the undo: see `reusedBy`.
+ * lists cannot show that, so the operations record it: see `reusedBy`.
  */
 export function reequip(before: Quay, after: Quay, reused: Quay = NO_NAMES): Equip[] {
   const [removeBerths, addBerths] = toRelist(before.berths, after.berths, reused.berths);
@@ -116,17 +116,25 @@ export function reequip(before: Quay, after: Quay, reused: Quay = NO_NAMES): Equ
     ...(removeBerths.length + addBerths.length > 0 && { ifBerths: before.berths }),
     ...(removeCranes.length + addCranes.length > 0 && { ifCranes: before.cranes }),
   };
-  return ops.map((op, index) => (index === 0 ? { ...op, ...guard } : op));
+  const isMarking = (op: Equip) => op.addBerths && op.removeBerths;
+  return ops.map((op, index) => (index === 0 || isMarking(op) ? { ...op, ...guard } : op));
 }
 
-/** A name that one operation both adds and removes, which has no other effect, is marked as reused. */
+/**
+ * An operation that guards a list marks a name as reused by both adding and removing it. The servers
+ * then reject the edit unless it writes every call that has the name.
+ */
 export function reusedBy(ops: readonly PlanOp[]): Quay {
   const equips = ops.filter((op) => op.op === "equip");
   const both = (added: readonly string[] = [], removed: readonly string[] = []) =>
     added.filter((name) => removed.includes(name));
   return {
-    berths: equips.flatMap((op) => both(op.addBerths, op.removeBerths)),
-    cranes: equips.flatMap((op) => both(op.addCranes, op.removeCranes)),
+    berths: [
+      ...new Set(equips.flatMap((op) => (op.ifBerths ? both(op.addBerths, op.removeBerths) : []))),
+    ],
+    cranes: [
+      ...new Set(equips.flatMap((op) => (op.ifCranes ? both(op.addCranes, op.removeCranes) : []))),
+    ],
   };
 }
 

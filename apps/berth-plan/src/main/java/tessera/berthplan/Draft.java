@@ -128,6 +128,12 @@ final class Draft {
     if (equip.timeZone() != null) {
       timeZone = equip.timeZone();
     }
+    if (equip.guard().berths() != null) {
+      berths.noteReuse(equip.addBerths(), equip.removeBerths());
+    }
+    if (equip.guard().cranes() != null) {
+      cranes.noteReuse(equip.addCranes(), equip.removeCranes());
+    }
     return equip
         .guard()
         .check(plan)

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class EquipmentDraft {
   private Set<Utf8Text> removed = UNCHANGED;
 
   private Set<Utf8Text> added = UNCHANGED;
+
+  /** The names that pass to another piece, so that no call may keep one unless it is written. */
+  private Set<Utf8Text> reused = UNCHANGED;
 
   /** Provisional numbers for the pieces that the plan lacks, beyond those of the others. */
   private final Map<Utf8Text, Integer> newNumbers = new HashMap<>();
@@ -81,6 +85,14 @@ final class EquipmentDraft {
         : Optional.empty();
   }
 
+  /** A guarded operation marks a name as reused by both adding and removing it. */
+  void noteReuse(List<Utf8Text> toAdd, List<Utf8Text> toRemove) {
+    if (reused.isEmpty()) {
+      reused = new HashSet<>();
+    }
+    toAdd.stream().filter(new HashSet<>(toRemove)::contains).forEach(reused::add);
+  }
+
   /** Checks that the written calls' pieces exist, and notes their numbers for the later steps. */
   Optional<Rejection> checkEquipped(List<Call> written) {
     for (Call call : written) {
@@ -105,7 +117,7 @@ final class EquipmentDraft {
     }
     for (Utf8Text name : removed) {
       int holder =
-          has(name)
+          has(name) && !reused.contains(name)
               ? NONE
               : equipment.firstHolder(
                   equipment.numberOf(name), Long.MIN_VALUE, Long.MAX_VALUE, superseded);

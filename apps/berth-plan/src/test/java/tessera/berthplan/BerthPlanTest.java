@@ -287,6 +287,20 @@ class BerthPlanTest {
   }
 
   @Test
+  void aNameIsReusedOnlyIfTheEditWritesEveryCallThatHasIt() {
+    assertThat(edit(book("a", "B2", 0, 1))).isEqualTo(APPLIED);
+    String reuse =
+        "{'op':'equip','removeBerths':['B2']},"
+            + "{'op':'equip','addBerths':['B2'],'removeBerths':['B2']%s},"
+            + "{'op':'equip','addBerths':['B2']}";
+    String guarded = reuse.replace("%s", ",'ifBerths':['B1','B2']");
+
+    assertThat(edit(guarded)).isEqualTo("unequipped");
+    assertThat(edit(reuse.replace("%s", ""))).as("as in an older log").isEqualTo(APPLIED);
+    assertThat(edit(guarded + ",{'op':'amend','id':'a','set':{'berth':'B1'}}")).isEqualTo(APPLIED);
+  }
+
+  @Test
   void aGuardOfTheQuayAndAChangeToItHoldEachOther() {
     String guarded = "{'op':'equip','ifBerths':['B1','B2'],'ifTimeZone':''}";
     plan.hold(json("[" + book("a", "B1", 0, 1) + "]"));
