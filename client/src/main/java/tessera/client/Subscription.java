@@ -27,6 +27,10 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   private static final long PROBE_GAP_MILLIS = 1_000;
   private static final long SECOND_OPINION_NANOS = SECONDS.toNanos(10);
+
+  /** A longer gap between two answers of {@code unauthorized} was an outage, and counts as this. */
+  private static final long MAX_OPINION_GAP_NANOS = SECONDS.toNanos(4);
+
   private static final String NO_HOLDS = "[]";
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
@@ -43,8 +47,11 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private boolean probing;
   private boolean ended;
 
-  /** When a server first turned the token down, unless the watch has been accepted since. */
+  /** When a server last turned the token down, unless the watch has been accepted since. */
   private @Nullable Long turnedDownNanos;
+
+  /** For how long servers had been turning it down by then. */
+  private long askedNanos;
 
   /** Whether to use the board's route, which finds the majority, instead of any member. */
   private boolean followsRoute;
@@ -128,10 +135,12 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   /** One server's clock or keys may be at fault, and not the token, so others are asked too. */
   private boolean awaitsSecondOpinion() {
     long nowNanos = pool.environment.nanos();
-    if (turnedDownNanos == null) {
-      turnedDownNanos = nowNanos;
-    }
-    return nowNanos - turnedDownNanos < SECOND_OPINION_NANOS;
+    askedNanos =
+        turnedDownNanos == null
+            ? 0
+            : askedNanos + Math.min(nowNanos - turnedDownNanos, MAX_OPINION_GAP_NANOS);
+    turnedDownNanos = nowNanos;
+    return askedNanos < SECOND_OPINION_NANOS;
   }
 
   @Override

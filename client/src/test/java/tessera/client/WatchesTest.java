@@ -47,6 +47,20 @@ final class WatchesTest {
   }
 
   @Test
+  void anOutageDoesNotUseUpTheTimeInWhichAWatchAsksOtherServers() {
+    accept().listener.onClosed("reset");
+    world.next().answer(UNAUTHORIZED);
+    world.servers.forEach(ScriptedEnvironment.FakeServer::kill);
+    world.pass(15_000);
+    world.requests.clear();
+    world.servers.forEach(server -> server.down = false);
+
+    world.next().answer(UNAUTHORIZED);
+
+    assertThat(told).doesNotContain("Ended");
+  }
+
+  @Test
   void aWatchEndsIfEveryServerKeepsTurningItsTokenDown() {
     ScriptedEnvironment.Socket old = accept();
     world.servers.forEach(server -> server.helloAnswer = UNAUTHORIZED);
