@@ -71,7 +71,9 @@ public final class GroupCreator {
               .filter(server -> !server.equals(self))
               .distinct()
               .toList();
-      var creation = new Creation(id, roster, others, new HashMap<>());
+      // Members that disagreed on their ranks would keep proposing the same view numbers.
+      var ranked = new Roster(roster.servers().stream().sorted().toList());
+      var creation = new Creation(id, ranked, others, new HashMap<>());
       creations.put(id, creation);
       keepAsking(creation);
     }

@@ -34,6 +34,10 @@ final class GrownGroupTest {
   private final World world = new World(ScenarioSeed.replacing(1), null);
   private final Map<String, Program> running = new HashMap<>();
   private String cutOff = "";
+
+  /** What each program multicasts as soon as its application is opened, if anything. */
+  private String greeting = "";
+
   private List<ServerId> founders = ALL.subList(0, 1);
 
   @Test
@@ -88,6 +92,38 @@ final class GrownGroupTest {
     runSeconds(20);
 
     assertThat(all).allMatch(program -> program.group == null);
+  }
+
+  @Test
+  void aPowerLossAtAnyMomentOfTheFoundingCostsOnlyTime() {
+    founders = ALL;
+    greeting = "early";
+    for (int millis = 0; millis < 100; millis += 2) {
+      ALL.forEach(server -> start(server.name()));
+      runFor(MILLISECONDS.toNanos(millis));
+      for (ServerId server : ALL) {
+        SimulatedDisk disk = requireNonNull(running.get(server.name())).disk;
+        disk.crash();
+        start(server.name(), disk);
+      }
+      runSeconds(5);
+
+      assertThat(running.values()).as("after %d ms", millis).allMatch(each -> !each.text.isEmpty());
+      running.clear();
+      runSeconds(1);
+    }
+  }
+
+  @Test
+  void theOrderInWhichEachServerListsTheFoundersDoesNotMatter() {
+    for (ServerId server : ALL) {
+      founders = Stream.concat(Stream.of(server), ALL.stream()).distinct().toList();
+      start(server.name());
+    }
+    runSeconds(5);
+
+    assertThat(running.values()).allMatch(each -> each.views > 0);
+    assertThat(running.values().stream().map(each -> each.group().roster()).distinct()).hasSize(1);
   }
 
   @Test
@@ -174,7 +210,11 @@ final class GrownGroupTest {
   }
 
   private void runSeconds(int seconds) {
-    long limitNanos = world.nanos() + SECONDS.toNanos(seconds);
+    runFor(SECONDS.toNanos(seconds));
+  }
+
+  private void runFor(long nanos) {
+    long limitNanos = world.nanos() + nanos;
     while (world.timeline().step(limitNanos)) {
       // Each program schedules its own next turn.
     }
@@ -213,6 +253,9 @@ final class GrownGroupTest {
     private Application open(Group opened) {
       group = opened;
       text = "";
+      if (!greeting.isEmpty()) {
+        world.after(0, () -> opened.multicast(greeting.getBytes(UTF_8)));
+      }
       return this;
     }
 

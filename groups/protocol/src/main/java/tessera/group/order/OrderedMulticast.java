@@ -167,7 +167,7 @@ public final class OrderedMulticast {
       }
     }
     if (data.tokenPosition() != 0) {
-      sequencer().onOffer(memberIndex, data, mayLog());
+      sequencer().onOffer(memberIndex, data, mayLog() && isFounded());
     }
   }
 
@@ -179,8 +179,9 @@ public final class OrderedMulticast {
       holdBackQueue.assemble();
     }
     followToken();
+    boolean wasFounded = isFounded();
     if (sequencer != null || holdsToken()) {
-      sequencer().orderWaiting(hasRoom);
+      sequencer().orderWaiting(hasRoom && wasFounded);
     }
     noticeNewMessages();
     if (holdBackQueue != null) {
@@ -194,9 +195,23 @@ public final class OrderedMulticast {
       repair().step();
     }
     stability.step();
+    if (sequencer != null && !wasFounded && isFounded()) {
+      sequencer.orderWaiting(hasRoom);
+    }
     if (sequencer != null) {
       sequencer.askQuorum();
     }
+  }
+
+  /**
+   * Whether the group's first message may be ordered. If it were logged before a majority had been
+   * flushed, a power loss would leave too few intact logs to recover it, and no right to found the
+   * group again. Named founders are exempt, since their caller starts again with a new group.
+   */
+  private boolean isFounded() {
+    return groupLog.isSafe(1)
+        || groupLog.logged().hasMessages()
+        || viewMembers.viewNumber() == LogEntry.ViewStart.FOUNDING_VIEW;
   }
 
   /**
