@@ -26,4 +26,3 @@ None.
 ## The attempt to break it
 
 After 29,000 abusive HTTP and WebSocket connections under faults, the budgets for requests, unsent bytes and watches returned to zero. That run found [another bug](bug-half-closed-pipeline-loses-its-last-answer.md).
-In two of three runs the count of connections stayed one too high, which was not traced.

@@ -22,3 +22,7 @@ The first version of the fix lacked that, and left WebSockets open whose clients
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Every answer arrived in 720 such pipelines, over plain TCP and TLS, except after a `close_notify` of TLS 1.2, which by that standard drops them. After a fuzz of 10,000 connections, none was left open.

@@ -23,3 +23,7 @@ The wiped member then learns the real roster from its peers.
 ## Cost
 
 The application of a new group is opened only once all servers have answered. Servers that name different rosters for a new group wait until they are restarted with the same.
+
+## The attempt to break it
+
+[The same attempt](bug-library-founds-a-grown-group-again.md#the-attempt-to-break-it) covered this fix.

@@ -24,3 +24,7 @@ It asks the roster's own servers [too](bug-library-believes-a-wrong-roster.md).
 
 A new group begins a round trip later, and only once all servers of the list are running, also those outside its roster. That wait cannot be avoided, since a wiped server
 cannot tell a peer that has never run from one that is cut off with the group's data. The links have one more protocol.
+
+## The attempt to break it
+
+In 38 creations that were cut short by kills, 17 of them with a wipe, no group was founded twice or with two rosters. The tester found [a hang](bug-power-loss-during-a-founding.md) and [a stall](bug-founders-in-another-order.md), which are fixed.

@@ -49,3 +49,5 @@ A version that did not count it was tried, and stopped boards for good in 20 of 
 ## The attempt to break it
 
 A tester found the case of the restarted first machine, on real servers. It also means that a restart ends the wait under "Cost" only by giving up this protection, so the former machine must be off first.
+
+Another ran 30 rounds of wipes, restarts and pauses on the final rule, with never two processes of one name. No board stopped, and folders of disk format 8 were read.
