@@ -268,21 +268,27 @@ which test shows it, and what the fix cost.
 
 ### Open
 
-- [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
+- [A resend is confirmed for a move of which a board has lost its share](bug-resend-confirms-a-lost-share.md)
 
 ### Fixed, except for a case that the README lists as a known issue
 
-- [Boards outgrew the heap, at once or at the next restart](bug-boards-outgrow-the-heap.md)
-- [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
+- [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
 - [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
-- [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
+- [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
 - [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
+- [After a restore, a name that the backup lacked could mean a second board](bug-names-that-a-backup-lacks.md)
+- [An old disk from when its server was alone forked the group](bug-old-disk-of-a-sole-member.md)
 - [One name meant two boards after a loss of the directory](bug-one-name-means-two-boards.md)
 - [The timeouts of pipelined HTTP requests added up](bug-pipelined-timeouts-add-up.md)
 - [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
+- [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
+- [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
+- [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
+- [A restore that did not fit killed the new servers](bug-restore-outgrows-the-heap.md)
+- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
@@ -297,20 +303,26 @@ which test shows it, and what the fix cost.
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
+- [No backup could be made while a listed address refused the token](bug-backup-ends-at-a-stranger.md)
 - [A backup believed a server of another cluster, and saved no board](bug-backup-of-another-cluster.md)
+- [Backups and restores used up the gateway's budget for good](bug-backup-requests-leak-the-gateways-budget.md)
 - [A backup gave up before it had tried its `--url`](bug-backup-skips-its-url.md)
 - [A backup that had succeeded could not be restored](bug-backup-too-large-to-restore.md)
 - [A `--backup` token copied boards without an audit record](bug-backup-without-audit-record.md)
 - [A board named `recovered-1.north` took no edits](bug-board-named-recovered.md)
+- [Boards outgrew the heap, at once or at the next restart](bug-boards-outgrow-the-heap.md)
 - [Requests were refused for a wait that they never had](bug-busy-socket-is-refused.md)
 - [Copies of a ledger that was carried forward piled up](bug-carried-logs-pile-up.md)
+- [After slow syncs the log outgrew four times its boards](bug-checkpoint-falls-behind-its-pace.md)
 - [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
 - [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
 - [A flood of connections took the descriptors that were kept for the log](bug-connections-take-descriptors.md)
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
+- [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
+- [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
@@ -328,20 +340,27 @@ which test shows it, and what the fix cost.
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
 - [Foreign pages got past the origin check](bug-foreign-pages.md)
 - [Forgetting many clients froze every replica](bug-forgetting-many-clients.md)
+- [Founders that listed each other in different orders took half a minute to begin](bug-founders-in-another-order.md)
 - [A board with one full disk stalled although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
 - [The gateway's other buffers](bug-gateway-buffers.md)
+- [The backup of a user's app did not fit the servers that it came from](bug-grown-app-does-not-fit-its-restore.md)
 - [The side that was chosen last lost its edits to an old status](bug-grown-survivor-overruled.md)
+- [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
 - [Held `json` patches crashed servers at every restart](bug-held-json-patches.md)
 - [A server that changed its advertised address caused a storm of hellos](bug-hello-storm-at-a-former-address.md)
+- [A copy of history could chase a busy board for ever](bug-history-copy-chases-new-edits.md)
 - [A copy of the history outran its disk](bug-history-copy-outruns-its-disk.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
 - [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
+- [The page's history left out edits](bug-history-panel-has-gaps.md)
 - [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
+- [The Java client gave an edit up although the history was kept](bug-history-search-times-out.md)
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
 - [A new server that listed its seeds by host names could not join](bug-host-names-keep-a-server-out.md)
+- [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
 - [`init` founded a second cluster although a running one claimed its seeds](bug-init-passes-a-seeds-objection.md)
 - [`init` through a server with other seeds recorded a wrong roster for the directory](bug-init-records-a-wrong-directory.md)
 - [The TypeScript client resent an invalid edit for ever](bug-invalid-edit-resent.md)
@@ -351,9 +370,16 @@ which test shows it, and what the fix cost.
 - [The Java client kept to a board's former roster](bug-java-former-roster.md)
 - [One exception from the supplier of tokens killed a Java session](bug-java-token-supplier-throws.md)
 - [The oracle of a JSON Patch test threw on a lawful move](bug-json-patch-oracle.md)
+- [A large `json` undo was sent without its guards](bug-json-undo-drops-its-guards.md)
+- [A `json` undo erased a colleague's edit](bug-json-undo-hits-another-element.md)
 - [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
+- [The library accepted a roster that it could not count](bug-library-accepts-a-huge-roster.md)
+- [A wiped member of a library's group believed the roster that `createGroup` named](bug-library-believes-a-wrong-roster.md)
+- [The library founded a group again after its first servers had lost their disks](bug-library-founds-a-grown-group-again.md)
 - [The library's recipe for changing a roster killed members, and three smaller faults](bug-library-recipe-and-calls.md)
+- [After a reload, a board was still briefly live without the planner's edits](bug-live-too-early-after-a-reload.md)
+- [The index of the log outgrew the heap](bug-log-index-outgrows-the-heap.md)
 - [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
 - [Replicas could have different logical clocks after an upgrade from disk format 6](bug-logical-clocks-differ-after-format-6.md)
 - [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
@@ -362,33 +388,46 @@ which test shows it, and what the fix cost.
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
+- [A move that was under way at a mistaken `accept-loss` cost the working side](bug-move-under-way-counts-as-an-edit.md)
+- [A restart lost the servers that `accept-loss` was told to wait for](bug-named-servers-are-forgotten.md)
 - [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
 - [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)
+- [A Java session never returned to its load balancer](bug-never-back-to-the-load-balancer.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)
 - [One lost disk stalled a growing board whose newcomer had failed too](bug-newcomer-counts-as-a-lost-disk.md)
 - [A flood of connections could take the descriptors that the log needs](bug-no-descriptor-for-the-log.md)
 - [Under a faked clock, the log's first segment was never created](bug-no-segment-under-a-faked-clock.md)
 - [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
+- [A sole seed's old disk gave out group numbers again](bug-old-seed-gives-out-group-numbers-again.md)
+- [One server that turned a token down ended a Java watch](bug-one-server-ends-a-watch.md)
+- [An undo, or the quay's form, erased a colleague's order of cranes](bug-order-of-cranes-is-overwritten.md)
+- [After an outage, one server that turned a token down still ended a Java watch](bug-outage-uses-up-a-second-opinion.md)
 - [One writer's outcomes filled every replica's heap](bug-outcomes-fill-the-heap.md)
 - [Another use of the former seeds' machines stopped a healthy fleet](bug-outdated-seeds-stop-a-healthy-fleet.md)
 - [Commands exited with 0 although their output was not written](bug-output-not-written.md)
 - [Members that had met a later choice refused clients for good, and `vouch` was refused](bug-outranked-members-wait-for-good.md)
+- [A replica that was already outranked never gave way to a side of its own era](bug-outranked-replica-never-tells.md)
 - [A replica that had overruled a survivor in vain stayed out for good](bug-overruling-in-vain.md)
 - [The TypeScript client hid its own confirmed edit](bug-own-confirmed-edit-hidden.md)
 - [Padded tokens ran a server out of memory](bug-padded-tokens.md)
+- [Interrupted snapshots from many donors could fill the heap](bug-partial-snapshots-fill-the-heap.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
+- [A power loss during the founding of a library's group stopped it for good](bug-power-loss-during-a-founding.md)
 - [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
+- [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
+- [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
 - [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
 - [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
 - [A server with a full disk kept a retired secret valid](bug-retired-secret-on-a-full-disk.md)
+- [A server that had lost its keepers refused again every ten seconds](bug-retried-keepers-interrupt-lookups.md)
 - [A server that came back to a roster did not discount its first process](bug-returning-learner-is-not-admitted.md)
 - [Two sides of a cluster went on for good on a whole network](bug-rival-sides-never-meet.md)
 - [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
@@ -398,20 +437,25 @@ which test shows it, and what the fix cost.
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
 - [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
+- [Two sides of a board did not meet while both of their directories were down](bug-sides-without-a-directory-never-meet.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
 - [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
 - [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
+- [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
 - [A proposal from a stale member made a good log count as lost](bug-stale-proposal-discounts-a-log.md)
 - [A subject's stalled boards delayed its healthy ones](bug-stalled-boards-delay-their-subject.md)
 - [A newcomer's stalled disk stopped a board that had one member down](bug-stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
+- [`status` did not report the lost copies of a removed server](bug-status-omits-removed-servers.md)
+- [A client behind a load balancer stayed with a server that was cut off](bug-stuck-behind-a-load-balancer.md)
 - [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
 - [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
 - [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
+- [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)
 - [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
 - [A link with a token replaced the signed-in planner](bug-token-in-a-link.md)
 - [A board stalled when its sequencer died just after it had changed the roster](bug-token-passed-in-an-unheard-view.md)
@@ -427,10 +471,13 @@ which test shows it, and what the fix cost.
 - [Unread error answers killed a server, without a token](bug-unread-error-answers.md)
 - [One unreadable journal of the audit log refused every later action](bug-unreadable-audit-journal.md)
 - [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
+- [The upgrade to disk format 9 erased the history of `json` boards with arrays](bug-upgrade-erases-history.md)
+- [`verify` and `audit` believed a server of another cluster](bug-verify-and-audit-believe-a-stranger.md)
 - [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
+- [Tied boards gave up their working sides although nobody had edited a survivor](bug-working-side-given-up-on-a-guess.md)
 - [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
 - [The reclaiming of seeds stopped the wrong cluster](bug-wrong-cluster-reclaims-the-seeds.md)
 - [A wrong state was not compared while edits kept coming](bug-wrong-state-under-steady-load.md)
