@@ -122,7 +122,10 @@ final class RecoveryCheck {
 
   private void noteRemoved(Report.Fleet status) {
     removed = new HashSet<>(fleet.serverIds());
-    status.servers().forEach(server -> removed.remove(server.name()));
+    // A removed server is listed only if it keeps copies that were declared lost.
+    status.servers().stream()
+        .filter(server -> !server.state().equals("removed"))
+        .forEach(server -> removed.remove(server.name()));
   }
 
   /**
