@@ -12,16 +12,15 @@ Such a state counted for five times the JSON of its base, and twice the edits si
 
 ## Fix
 
-The edits count four times.
+None. Counting the edits four times was tried, and cured this. But a tester then showed that boards which never grow could refuse their edits for good, and that an upgrade pushed a healthy cluster into that state.
+Edits leave the count only when an accepted edit makes a new base, and at the limit none is accepted. That is worse than a restore that asks for a larger heap, so the change was undone.
+
+The same trap exists with the present count, once the JSON of such boards exceeds a thirteenth of the limit, and a larger heap ends it. A fix for both would let a board that is short of memory log a new base. That has not been tried.
 
 ## Test
 
-`GuardTest.aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored`.
+`GuardTest.aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored`, which is expected to fail.
 
 ## Cost
 
-A busy board of a user's app counts for up to 21 times its JSON instead of 13, so a server refuses edits for lack of memory with fewer such boards than before.
-
-## What is left
-
-An app whose state grows by more than the size of its edits can still need a larger heap for its restore.
+None.

@@ -14,6 +14,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
@@ -46,6 +47,9 @@ class GuardTest {
 
   /** A restore may fill a quarter more of the heap than edits may. */
   @Test
+  @ExpectedToFail(
+      value = "edits count for less than the base that a restore makes of them",
+      withExceptions = AssertionError.class)
   void aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored() {
     state.apply(json("x".repeat(7_000)), 1);
 
