@@ -21,3 +21,7 @@ No first message is ordered until a view is safe (`OrderedMulticast.isFounded`).
 ## Cost
 
 A message that is sent before a group's first view takes one more round trip.
+
+## The attempt to break it
+
+The first version ordered the waiting message without asking for a sync, so a group of one delivered it up to 10 s late. `GrownGroupTest.aMessageThatWaitedForTheFoundingIsDeliveredAtOnce` shows that, and it is fixed.

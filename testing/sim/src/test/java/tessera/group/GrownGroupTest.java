@@ -115,6 +115,18 @@ final class GrownGroupTest {
   }
 
   @Test
+  void aMessageThatWaitedForTheFoundingIsDeliveredAtOnce() {
+    greeting = "early";
+    Program founder = start("a");
+    founder.disk.slowDown(MILLISECONDS.toNanos(30));
+    start("b");
+    start("c");
+    runSeconds(3);
+
+    assertThat(founder.text).isEqualTo("early");
+  }
+
+  @Test
   void theOrderInWhichEachServerListsTheFoundersDoesNotMatter() {
     for (ServerId server : ALL) {
       founders = Stream.concat(Stream.of(server), ALL.stream()).distinct().toList();

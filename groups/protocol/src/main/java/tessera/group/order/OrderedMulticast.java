@@ -196,7 +196,7 @@ public final class OrderedMulticast {
     }
     stability.step();
     if (sequencer != null && !wasFounded && isFounded()) {
-      sequencer.orderWaiting(hasRoom);
+      trigger.nudge(); // Messages may have waited for this.
     }
     if (sequencer != null) {
       sequencer.askQuorum();
