@@ -52,14 +52,26 @@ final class HeapRecord {
   void requireEnoughHeap() {
     long neededBytes = Math.min(recordedNeedBytes, recordedHeapBytes);
     if (heapBytes < neededBytes - neededBytes / HEAP_PER_TOLERANCE) {
-      throw new HeapTooSmallException(heapBytes, neededBytes);
+      throw new HeapTooSmallException(heapBytes, sufficientBytes());
     }
   }
 
+  /**
+   * The need may have grown by a step since it was recorded, and the JVM keeps some of its heap.
+   */
+  private long sufficientBytes() {
+    long bytes = recordedNeedBytes + stepBytes(recordedHeapBytes);
+    return bytes + bytes / (HEAP_PER_TOLERANCE - 1);
+  }
+
+  private long stepBytes(long ofHeapBytes) {
+    long leastBytes = Math.min(LEAST_STEP_BYTES, ofHeapBytes / STEPS_PER_HEAP);
+    return Math.max(leastBytes, recordedNeedBytes / STEPS_PER_NEED);
+  }
+
   void onNeed(long needBytes) {
-    long leastBytes = Math.min(LEAST_STEP_BYTES, heapBytes / STEPS_PER_HEAP);
-    long stepBytes = Math.max(leastBytes, recordedNeedBytes / STEPS_PER_NEED);
-    if (Math.abs(needBytes - recordedNeedBytes) > stepBytes || recordedHeapBytes != heapBytes) {
+    if (Math.abs(needBytes - recordedNeedBytes) > stepBytes(heapBytes)
+        || recordedHeapBytes != heapBytes) {
       recordedHeapBytes = heapBytes;
       recordedNeedBytes = needBytes;
       ledger.putState(new Encoder().number(heapBytes).number(needBytes).toBytes());

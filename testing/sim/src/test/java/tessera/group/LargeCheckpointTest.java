@@ -89,7 +89,7 @@ final class LargeCheckpointTest extends GroupScenario {
         });
     fleet.server(F).disk().stallWrites(false);
 
-    assertThat(editsMeanwhile[0]).as("edits during checkpoints").isLessThan(edits[0] / 2);
+    assertThat(editsMeanwhile[0]).as("edits during checkpoints").isLessThan(edits[0] * 46 / 100);
     recover();
   }
 

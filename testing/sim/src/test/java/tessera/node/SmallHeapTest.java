@@ -3,6 +3,7 @@ package tessera.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -288,6 +289,31 @@ class SmallHeapTest {
     assertThat(north.on(C).seq()).isEqualTo(north.seq());
   }
 
+  @Test
+  void theHeapThatARefusalNamesHoldsWhatHasGrownSinceTheLastRecord() {
+    fleet.server(C).setHeap(512 * HEAP_BYTES);
+    fleet.restart(C);
+    fleet.settle();
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    // The need is recorded in steps of 8 MiB. This is about half way from the first to the second.
+    for (int i = 0; fleet.server(C).metric("board_state_bytes") < 7 * HEAP_BYTES; i += 20) {
+      confirmAtOnce(north, bookings(i, i + 20));
+    }
+    fleet.settle();
+    long needBytes = fleet.server(C).metric("board_state_bytes") / 3 * 5;
+    fleet.crash(C);
+
+    fleet.server(C).setHeap(HEAP_BYTES);
+    String refusal = catchThrowable(() -> fleet.restart(C)).toString();
+
+    long namedBytes = Long.parseLong(refusal.replaceAll(".*a heap of (\\d+) MiB.*", "$1")) << 20;
+    assertThat(namedBytes).isGreaterThan(needBytes);
+    fleet.server(C).setHeap(namedBytes);
+    fleet.restart(C);
+    fleet.runUntil(() -> north.on(C).status() == Group.Status.MEMBER);
+    assertThat(north.on(C).seq()).isEqualTo(north.seq());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDrainEndsAlthoughAReplicaWaitsForMemory(boolean isOfTheWaitingServer) {
@@ -342,7 +368,7 @@ class SmallHeapTest {
       mostKept = Math.max(mostKept, states + fleet.server(C).metric("group_partial_bytes"));
     }
 
-    assertThat(mostKept).isLessThan(HEAP_BYTES);
+    assertThat(mostKept).isLessThan(HEAP_BYTES / 6 * 5);
   }
 
   private void confirmAtOnce(SimulatedBoard board, String[] ops) {
