@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.log.Extent;
@@ -101,6 +102,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public boolean reserveForMove(long bytes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean reserve(long bytes) {
     throw new UnsupportedOperationException();
   }
@@ -157,6 +163,9 @@ final class MemoryHistory implements Log, Ledger {
   public void onCheckpointWanted(@Nullable Runnable checkpointer) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public void onShrinkWanted(@Nullable BooleanSupplier shrinker) {}
 
   @Override
   public void onDivisionWanted(Runnable divider) {

@@ -80,7 +80,10 @@ public final class CopiedHistory {
     group.holdLeavers(isUnfinished());
   }
 
-  /** Adds later edits, and returns whether the log had room. A gap drops the earlier ones. */
+  /**
+   * Adds later edits, and returns whether the log had room for any. It leaves out those that would
+   * eat into the log's reserve. A gap drops the earlier ones.
+   */
   public boolean add(List<Event.Edit> events) {
     if (!log.hasRoom()) {
       return false;
@@ -90,6 +93,9 @@ public final class CopiedHistory {
       var out = new Encoder(ENVELOPE_BYTES + event.opsJson().length);
       EventCodec.writeEdit(event, out);
       ledger.append(jumps.ordinalOf(event.seq()), out);
+      if (!log.hasRoom()) {
+        break;
+      }
     }
     return true;
   }

@@ -2,6 +2,7 @@ package tessera.log;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -80,6 +81,13 @@ public interface Ledger {
    * {@link #referTo}. That writes next to nothing, so it is also asked on a full disk.
    */
   void onDivisionWanted(Runnable divider);
+
+  /**
+   * Sets the callback that is asked to make this ledger much smaller, on a full disk. It returns
+   * whether it is trying, and the ledger is not asked to move meanwhile. An owner that ends must
+   * pass null.
+   */
+  void onShrinkWanted(@Nullable BooleanSupplier shrinker);
 
   /**
    * Rewrites the checkpoint and the records after it, over many turns, for an owner that is asked

@@ -35,6 +35,10 @@ final class LedgerCarrier {
     return new Copy(ledger, cursorOver(contents));
   }
 
+  boolean isIdle() {
+    return costInFlight == 0 && waiting.isEmpty();
+  }
+
   private void startSteps() {
     while (costInFlight < stepBytes && !waiting.isEmpty()) {
       waiting.remove().startStep();

@@ -60,6 +60,9 @@ public interface Log {
    */
   boolean reserve(long bytes);
 
+  /** Works like {@link #reserve}, for a write that takes the place of a ledger's move. */
+  boolean reserveForMove(long bytes);
+
   /** Counts the bytes of the records that have been appended to any ledger since the start. */
   long recordBytes();
 

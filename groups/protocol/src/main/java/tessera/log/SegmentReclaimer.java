@@ -12,6 +12,9 @@ import tessera.runtime.Clock;
  * outlives that data, and no recovery can resurrect it. Ledgers that pin the oldest segment are
  * rewritten at the end of the log a few at a time, so that edits never wait behind thousands of
  * checkpoints.
+ *
+ * <p>A move may be a copy of a long log, which gains nothing or has no room. On a full disk, a
+ * ledger's owner is therefore first asked to shrink it. If no segment is freed, all owners are.
  */
 final class SegmentReclaimer {
   /** Every ledger's index drops a deleted segment before this many more segments are deleted. */
@@ -19,8 +22,12 @@ final class SegmentReclaimer {
 
   private static final int MOVES_PER_STEP = 2;
 
+  /** Moves have the reserve to themselves for this many retries, since it is sized for them. */
+  private static final int RETRIES_BEFORE_SHRINKING = 3;
+
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
+  private final LedgerCarrier carrier;
   private final SegmentPins pins;
 
   private final LogSettings settings;
@@ -36,18 +43,21 @@ final class SegmentReclaimer {
   private final ArrayDeque<StoredLedger> round = new ArrayDeque<>();
 
   private long nextRoundNanos;
+  private long nextShrinkNanos = Clock.NEVER;
 
   private final List<StoredLedger> ledgers = new ArrayList<>();
 
   SegmentReclaimer(
       SegmentAllocator segments,
       GroupCommitWriter writer,
+      LedgerCarrier carrier,
       SegmentPins pins,
       LogSettings settings,
       Clock clock,
       Metrics metrics) {
     this.segments = segments;
     this.writer = writer;
+    this.carrier = carrier;
     this.pins = pins;
 
     this.settings = settings;
@@ -64,6 +74,9 @@ final class SegmentReclaimer {
 
   /** Is called after a change that may require or allow reclamation. */
   void wake() {
+    if (!segments.isFull()) {
+      nextShrinkNanos = Clock.NEVER;
+    }
     if (segments.hasTooMany()) {
       timer.setWithin(settings.reclaimPauseNanos());
     }
@@ -76,8 +89,30 @@ final class SegmentReclaimer {
     long oldest = segments.oldest();
     if (oldest < writer.syncedFloor()) {
       free(oldest);
-    } else if (pins.oldestSegment() <= oldest && hasEnoughGarbage()) {
-      moveSome(oldest);
+    } else if (pins.oldestSegment() <= oldest) {
+      if (hasEnoughGarbage()) {
+        moveSome(oldest);
+      }
+      if (segments.isFull()) {
+        shrinkIfStuck();
+      }
+    }
+  }
+
+  /** Asks the oldest ledgers first, and for about a segment's worth at a time. */
+  private void shrinkIfStuck() {
+    if (nextShrinkNanos == Clock.NEVER || !carrier.isIdle()) {
+      nextShrinkNanos = clock.nanos() + RETRIES_BEFORE_SHRINKING * settings.retryNanos();
+    } else if (clock.nanos() >= nextShrinkNanos) {
+      nextShrinkNanos = clock.nanos() + settings.retryNanos();
+      long bytesLeft = segments.segmentBytes();
+      for (StoredLedger ledger : pins.pinning(Long.MAX_VALUE)) {
+        long bytes = ledger.contentBytes();
+        bytesLeft -= ledger.shrink() ? bytes : 0;
+        if (bytesLeft <= 0) {
+          return;
+        }
+      }
     }
   }
 
@@ -89,6 +124,7 @@ final class SegmentReclaimer {
     reclaimed.increment();
     round.clear();
     nextRoundNanos = 0;
+    nextShrinkNanos = Clock.NEVER;
     wake();
   }
 
@@ -126,14 +162,22 @@ final class SegmentReclaimer {
     for (int i = 0; (i < MOVES_PER_STEP || bytesLeft > 0) && !round.isEmpty(); i++) {
       StoredLedger ledger = round.remove();
       bytesLeft -= ledger.baseBytes() - LedgerContents.BASE_OVERHEAD_BYTES;
-      if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.bytesToMove())) {
-        moves.increment();
-        segments.lendReserveTo(ledger::moveForward);
+      if (pins.isPinning(ledger, oldest)) {
+        segments.lendReserveTo(() -> move(ledger));
       }
       if (writer.backlogBytes() >= enough) {
         break;
       }
     }
     wake();
+  }
+
+  private void move(StoredLedger ledger) {
+    if ((segments.isFull() || segments.isRetrying()) && ledger.shrink()) {
+      moves.increment();
+    } else if (writer.canAfford(ledger.bytesToMove())) {
+      moves.increment();
+      ledger.moveForward();
+    }
   }
 }

@@ -53,7 +53,7 @@ public final class SegmentedLog implements Log {
             metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
-    reclaimer = new SegmentReclaimer(segments, writer, pins, settings, clock, metrics);
+    reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, settings, clock, metrics);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
     metrics.gauge("log_disk_full", "1 while the disk is full.", () -> isDiskFull() ? 1 : 0);
@@ -144,6 +144,11 @@ public final class SegmentedLog implements Log {
   @Override
   public boolean reserve(long bytes) {
     return writer.reserve(bytes);
+  }
+
+  @Override
+  public boolean reserveForMove(long bytes) {
+    return writer.reserve(bytes, 0);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -34,6 +35,7 @@ final class StoredLedger implements Ledger {
   private final SegmentPins pins;
   private final SegmentAllocator segments;
   private @Nullable Runnable checkpointer;
+  private @Nullable BooleanSupplier shrinker;
   private boolean isDivisible;
   private LedgerCarrier.@Nullable Copy copy;
   private boolean hasOwnersPieces;
@@ -167,6 +169,16 @@ final class StoredLedger implements Ledger {
   public void onDivisionWanted(Runnable divider) {
     checkpointer = divider;
     isDivisible = true;
+  }
+
+  @Override
+  public void onShrinkWanted(@Nullable BooleanSupplier shrinker) {
+    this.shrinker = shrinker;
+  }
+
+  /** Returns whether the owner is trying to make the ledger smaller. */
+  boolean shrink() {
+    return shrinker != null && shrinker.getAsBoolean();
   }
 
   @Override

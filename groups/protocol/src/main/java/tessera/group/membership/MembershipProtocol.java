@@ -1,6 +1,7 @@
 package tessera.group.membership;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.group.api.Configuration;
@@ -10,6 +11,7 @@ import tessera.group.message.Admissions;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.PrefixSummary;
+import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
@@ -99,6 +101,22 @@ public final class MembershipProtocol implements MembershipPhase.Next {
       publish();
     }
     publish();
+  }
+
+  /**
+   * Returns the view in which a replica that has fallen behind may fetch a snapshot, or {@code
+   * DELIVERED} if it is in none. The result is empty during a view change.
+   */
+  public OptionalLong viewToCatchUpIn() {
+    if (hardState.isDeclaredLost()) {
+      return OptionalLong.empty();
+    }
+    if (phase instanceof WorkingPhase working && working.multicast().isBehind()) {
+      return OptionalLong.of(working.start().viewNumber());
+    }
+    return phase instanceof SeekingPhase
+        ? OptionalLong.of(StateTransferMessage.Fetch.DELIVERED)
+        : OptionalLong.empty();
   }
 
   public void close() {

@@ -63,8 +63,17 @@ final class GapRepair {
       if (viewMembers.isStraggler(viewMembers.own())) {
         transferReceiver.fetchViewWithPermit(holders, viewMembers.viewNumber());
       } else {
-        transferReceiver.fetchView(holders, viewMembers.viewNumber());
+        transferReceiver.fetchGap(holders, viewMembers.viewNumber(), this::haveOthersAMajority);
       }
     }
+  }
+
+  private boolean haveOthersAMajority() {
+    return viewMembers.isMajority(
+        viewMembers.where(
+            other ->
+                other != viewMembers.own()
+                    && viewMembers.isPresent(other)
+                    && viewMembers.hasRoom(other)));
   }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
@@ -121,6 +123,13 @@ public final class StateTransferReceiver {
     }
   }
 
+  /** Works like {@link #fetchView}, for a member that its group may or may not be waiting for. */
+  public void fetchGap(List<GroupPeer> donors, long view, BooleanSupplier isDispensable) {
+    if (!donors.isEmpty()) {
+      begin(donors, view, false).isDispensable = isDispensable;
+    }
+  }
+
   /**
    * Works like {@link #fetchView}, for a lagging member that nobody is waiting for. It needs a
    * catch-up permit, so that a slow server is not given work for all of its groups at once.
@@ -152,6 +161,27 @@ public final class StateTransferReceiver {
     if (!donors.isEmpty()) {
       begin(donors, view, true);
     }
+  }
+
+  /**
+   * Ends any transfer, fetches a snapshot and nothing more, and installs it if its size passes the
+   * test. It takes no permit, because transfers that wait for room may hold them all.
+   */
+  void replaceLog(List<GroupPeer> donors, long view, IntPredicate shrinksLog) {
+    end();
+    begin(donors, view, true).shrinksLog = shrinksLog;
+  }
+
+  boolean mayReplaceLog() {
+    boolean lacksRoom =
+        transfer != null
+            && transfer.shrinksLog != null
+            && !resources.log().reserveForMove(transfer.answerBytes);
+    return !lacksRoom && !memoryWait.isWaiting() && !delivery.isDisputed();
+  }
+
+  boolean isReplacingLog() {
+    return transfer != null && transfer.shrinksLog != null && !transfer.awaitsRoom;
   }
 
   /**
@@ -242,10 +272,15 @@ public final class StateTransferReceiver {
    * for may use the reserve, and none may write more than the log has segments for.
    */
   private boolean hasDiskRoomFor(Transfer current, StateTransferMessage answer) {
-    if (current.hasPermit && !current.hasChunks && !resources.log().hasRoom()) {
+    boolean mayWait =
+        current.hasPermit || (resources.log().isDiskFull() && current.isDispensable.getAsBoolean());
+    if (mayWait && !current.hasChunks && !resources.log().hasRoom()) {
       return false;
     }
     current.answerBytes = (long) partial.bytes() + answer.weight();
+    if (current.shrinksLog != null) {
+      return resources.log().reserveForMove(current.answerBytes);
+    }
     if (answer instanceof StateTransferMessage.Chunk chunk && chunk.more()) {
       // The segments are created meanwhile, so that the snapshot need not be fetched twice.
       resources.log().reserve(current.answerBytes + current.answerBytes / 2);
@@ -396,14 +431,16 @@ public final class StateTransferReceiver {
 
   private void onSnapshot(Transfer current, GroupSnapshot snapshot) {
     Viewstamp end = snapshot.prefix().end();
+    boolean mustInstall = delivery.needsSnapshot() || current.shrinksLog != null;
     boolean isTooOld =
         end.position() < groupLog.deliveredPosition()
-            || (delivery.needsSnapshot() && groupLog.hasSpilledAfter(end.position()));
-    if (isTooOld) {
+            || (mustInstall && groupLog.hasSpilledAfter(end.position()));
+    if (isTooOld
+        || (current.shrinksLog != null && !current.shrinksLog.test(snapshot.state().length))) {
       fail();
       return;
     }
-    if (groupLog.holds(end) && !delivery.needsSnapshot()) {
+    if (groupLog.holds(end) && !mustInstall) {
       groupLog.markSafe(end.position());
     } else if (memoryWait.admitsSnapshot(snapshot.state()) && delivery.install(snapshot)) {
       hardState.observeView(end.view());
@@ -411,7 +448,9 @@ public final class StateTransferReceiver {
       fail();
       return;
     }
-    if (current.hasHadSnapshot) {
+    if (current.shrinksLog != null) {
+      end();
+    } else if (current.hasHadSnapshot) {
       // The donor's log goes round faster than a snapshot arrives, so a third would be no better.
       // As a member, this replica is sent the new entries while it fetches what comes before them.
       finish(current);

@@ -1,6 +1,8 @@
 package tessera.group.state;
 
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.group.peer.GroupPeer;
@@ -25,6 +27,14 @@ final class Transfer {
   boolean hasHadSnapshot;
   boolean hasPermit;
   boolean isPersistent;
+
+  /** Says whether the group can go on without this transfer, which then spares a full disk. */
+  BooleanSupplier isDispensable = () -> false;
+
+  /**
+   * Judges the snapshot's size, if the transfer is only to replace the log ({@link LogShrinker}).
+   */
+  @Nullable IntPredicate shrinksLog;
 
   Transfer(GroupPeer donor, long view) {
     this.donor = donor;

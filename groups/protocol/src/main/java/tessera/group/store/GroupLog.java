@@ -380,6 +380,7 @@ public final class GroupLog extends RingBuffer<LogEntry> {
     forgetSpilledFrom(0);
     clearMemory();
     ledger.onCheckpointWanted(null);
+    ledger.onShrinkWanted(null);
     ledger.erase();
   }
 

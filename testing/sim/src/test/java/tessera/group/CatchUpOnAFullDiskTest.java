@@ -1,0 +1,65 @@
+package tessera.group;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.group.api.Group;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.SimulatedServer;
+
+/** Tests a server whose disk is filled by the entries that it fetches, of boards that are tiny. */
+final class CatchUpOnAFullDiskTest extends GroupScenario {
+  private static final int EDITS = 96;
+  private static final int NOTES_PER_EDIT = 20;
+  private static final int NOTE_BYTES = 4_000;
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "6, false", "6, true"})
+  void aLogThatNobodyCanConfirmGivesWayToASnapshot(int boardCount, boolean restarts) {
+    begin(THREE);
+    var boards = new ArrayList<>(List.of(board));
+    while (boards.size() < boardCount) {
+      boards.add(fleet.createBoard("quay-" + boards.size(), D, E, F));
+    }
+    SimulatedServer server = fleet.server(F);
+    long missedBytes = (long) EDITS * NOTES_PER_EDIT * NOTE_BYTES;
+    server.disk().setCapacity(server.disk().usedBytes() + missedBytes / 2);
+    fleet.crash(F);
+    for (int i = 0; i < EDITS; i++) {
+      rewrite(boards.get(i % boardCount));
+    }
+
+    fleet.restart(F);
+    fleet.runUntil(() -> server.metric("log_disk_full") == 1);
+    if (restarts) {
+      fleet.crash(F);
+      fleet.restart(F);
+    }
+    fleet.runFor(ofSeconds(40));
+
+    assertThat(server.metric("log_disk_full")).isZero();
+    assertThat(boards).allMatch(each -> each.on(F).status() == Group.Status.MEMBER);
+    fleet.crash(E);
+    boards.forEach(this::rewrite);
+    recover();
+  }
+
+  private void rewrite(SimulatedBoard target) {
+    var ops = new ArrayList<>(List.of(book("aurora", "B1", 0, 10)));
+    ops.addAll(Collections.nCopies(NOTES_PER_EDIT, annotate("aurora", NOTE_BYTES)));
+    ops.add(cancel("aurora"));
+    fleet.runUntil(
+        fleet.planner("ines").via(D).submit(target, ops.toArray(String[]::new))::isConfirmed);
+  }
+}
