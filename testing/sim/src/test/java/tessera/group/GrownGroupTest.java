@@ -121,7 +121,10 @@ final class GrownGroupTest {
     founder.disk.slowDown(MILLISECONDS.toNanos(30));
     start("b");
     start("c");
-    runSeconds(3);
+    for (int turn = 0; founder.views == 0 && turn < 5_000; turn++) {
+      runFor(TURN_NANOS);
+    }
+    runFor(MILLISECONDS.toNanos(200));
 
     assertThat(founder.text).isEqualTo("early");
   }
