@@ -268,11 +268,16 @@ which test shows it, and what the fix cost.
 
 ### Open
 
+- [The backup of a user's app did not fit the servers that it came from](bug-grown-app-does-not-fit-its-restore.md)
 - [A resend is confirmed for a move of which a board has lost its share](bug-resend-confirms-a-lost-share.md)
+- [A survivor applies its share of a move that the lost servers had aborted](bug-survivor-applies-an-aborted-move.md)
+- [The wrong side sometimes goes on when the sides of a mistaken `accept-loss` meet](bug-wrong-side-after-a-heal.md)
+- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 
 ### Fixed, except for a case that the README lists as a known issue
 
 - [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
+- [A server that caught up on a small disk stayed full for good](bug-catching-up-fills-the-disk.md)
 - [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
 - [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
 - [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
@@ -288,7 +293,6 @@ which test shows it, and what the fix cost.
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
 - [A restore that did not fit killed the new servers](bug-restore-outgrows-the-heap.md)
-- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
@@ -344,7 +348,6 @@ which test shows it, and what the fix cost.
 - [A board with one full disk stalled although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
 - [The gateway's other buffers](bug-gateway-buffers.md)
-- [The backup of a user's app did not fit the servers that it came from](bug-grown-app-does-not-fit-its-restore.md)
 - [The side that was chosen last lost its edits to an old status](bug-grown-survivor-overruled.md)
 - [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
@@ -389,6 +392,7 @@ which test shows it, and what the fix cost.
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
 - [A move that was under way at a mistaken `accept-loss` cost the working side](bug-move-under-way-counts-as-an-edit.md)
+- [The heap that a refusal named could be too small](bug-named-heap-too-small.md)
 - [A restart lost the servers that `accept-loss` was told to wait for](bug-named-servers-are-forgotten.md)
 - [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
 - [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)

@@ -59,3 +59,8 @@ The comparison also keeps a working side, as it did before the fix, whenever it 
 - No keeper answers for 20 s, a survey takes over 5 s, more than 256 boards are tied together, or a board has shared edits with more than 31 others since the sides parted.
 
 Two boards can also differ if servers fail or part again between the comparison and the roster changes that carry it out.
+
+## The attempt to break it
+
+Testers broke the first version in three ways, which are fixed. In nine later runs on 16 pinned boards, with moves under way at the cut, no edited survivor was taken for unedited and no move was half applied.
+With boards that are not pinned, [a whole tied set followed one board that had wrongly lost](bug-wrong-side-after-a-heal.md). That is open.

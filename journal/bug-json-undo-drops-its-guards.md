@@ -22,3 +22,7 @@ That also closes the known issue about containers of over 128 KiB.
 ## Cost
 
 An edit within an array of over about 256 KiB cannot be undone, nor can the removal of a member from an object of that size. No format or protocol has changed.
+
+## The attempt to break it
+
+Undos near 256 KiB, near the greatest depth, and in races each restored the document or left it unchanged.

@@ -39,3 +39,7 @@ Boards have three servers or more, so in Tessera only the directory of a sole se
 - The directory may give such a board's group number to another. Neither is served under the other's name, but the groups are not kept apart if the other board already exists, or is later moved, on a server that has the stray replica. Drain and wipe those servers.
 - Of the servers that followed the old disk, one that holds only an excerpt is not corrected until the directory's `seq` has overtaken its own.
 - A mirror proves nothing if the directory never grew, or has since been through `accept-loss`. In the first case the old disk is a majority of the directory, which the promises exclude, and the seed may stop with the untrue message that its name was taken. In the second, only the directory's members can tell it.
+
+## The attempt to break it
+
+No sound directory was set aside, and no sound mirror dropped, in twelve growths with kills and pauses, a drain, a second cluster with the same secret, a restore and an upgrade, all on real servers.

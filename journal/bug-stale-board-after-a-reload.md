@@ -22,3 +22,7 @@ A board that is in doubt refuses default reads, and is loaded [up to the end of 
 ## Cost
 
 Opening a board takes a round among its replicas. On a minority side, or while the board is in doubt, the copy appears some seconds later than it did.
+
+## The attempt to break it
+
+After the later fixes, no old copy was ever live on real servers. With a round trip of 50 ms and 25 edits a second, a board that is in doubt opens as `stalled`, and so read-only. At 10 edits a second it opens live.

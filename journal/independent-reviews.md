@@ -208,3 +208,6 @@ Each was judged by someone who had not written the change, by reading unless the
 | `quay.test.ts`, `planOps`, `ModelCluster` and `ScriptedEnvironment` | None is looser. A fifth of the generated edits now carry a guard, which thins the other cases a little. |
 | `WatchTest` (`f6d84525`) | The old one let a lagging replica pass a barrier, which was wrong. The assertion is unchanged. |
 | `SoleSurvivorTest` (`3cacfc25`) and `Format6Test` (`1ca23e21`) | Both are stricter. |
+| `RivalEdits` (`ee2f8d13`) | The old check was wrong. The new one is slightly looser than it need be, since one board that was written off excuses every move of a run. Over 3,000 seeds that excused 6 of 149 checks, none of which hid a half move between two forced boards. |
+| `quay.test.ts` (`f4e29e97`) and `undo.test.ts` (`b5488537`) | Both are stricter on safety. An undo in an array of 300 KB, which had to be confirmed, must now be refused. That is a recorded cost. |
+| `RecoveryCheck` (`c1409394`) | The old check took a server for removed only if `status` omitted it, which `3cacfc25` rightly changed. The new one is as strict. In all eight seeds that had failed, the unready server had been removed. |
