@@ -29,3 +29,8 @@ Availability: after a start on a full disk, a replica waits up to three seconds 
 ## What is left
 
 The snapshot needs a peer that works in a view and is not copying history itself, and room for one state. Without such a peer the log is copied as before, and if those copies use the reserve up, the server refuses edits until room is made.
+
+## The attempt to break it
+
+Seven runs on small disks, with 23,173 confirmed edits and 31 kills, lost nothing. Only 13 of the kills came while a disk was full, and none with a loss of power.
+In two runs a server that had been killed while full was still full 30 s after the load had ended. That was not traced, and may be [the reserve that crashes use up](bug-reserve-too-small-for-its-moves.md#what-is-left).

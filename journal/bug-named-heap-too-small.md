@@ -21,3 +21,7 @@ The refusal adds one step, and the eighth that a JVM may keep (`HeapRecord`). Wh
 ## Cost
 
 The heap that is named is at least a fifth larger than before.
+
+## The attempt to break it
+
+A real server became ready with exactly the heap that the refusal named.

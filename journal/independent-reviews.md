@@ -211,3 +211,4 @@ Each was judged by someone who had not written the change, by reading unless the
 | `RivalEdits` (`ee2f8d13`) | The old check was wrong. The new one is slightly looser than it need be, since one board that was written off excuses every move of a run. Over 3,000 seeds that excused 6 of 149 checks, none of which hid a half move between two forced boards. |
 | `quay.test.ts` (`f4e29e97`) and `undo.test.ts` (`b5488537`) | Both are stricter on safety. An undo in an array of 300 KB, which had to be confirmed, must now be refused. That is a recorded cost. |
 | `RecoveryCheck` (`c1409394`) | The old check took a server for removed only if `status` omitted it, which `3cacfc25` rightly changed. The new one is as strict. In all eight seeds that had failed, the unready server had been removed. |
+| `LargeCheckpointTest` and `SmallHeapTest` (`c748bfd6`) | Their limits are tighter, so that they fail without their fixes. They pass on seeds 1 to 4 with room to spare. |
