@@ -12,6 +12,7 @@ import {
   type PlanOp,
   reequip,
 } from "./plan.ts";
+import { mayHavePassed, type Reuses, reusesAfter } from "./reuses.ts";
 
 type Quay = Omit<Plan, "calls">;
 type Names = Pick<Plan, "berths" | "cranes">;
@@ -37,6 +38,7 @@ export function inverseOf(plan: Plan, draft: Draft, reused: Names): Inverse<Plan
       after: { berths: berth, cranes: crane, timeZone: draft.timeZone },
     },
     reused,
+    reusesAfter(plan, reused),
   );
 }
 
@@ -45,6 +47,7 @@ function undoing(
   changes: readonly Change<Call | undefined>[],
   quay: Change<Quay>,
   reused: Names,
+  reuses: Reuses,
 ): Inverse<Plan, PlanOp> {
   return (now) => {
     const ops: PlanOp[] = [];
@@ -62,7 +65,10 @@ function undoing(
       if (!set) ops.push(cancel(current));
       else if (Object.keys(set).length > 0) ops.push(amend(current, set));
     }
-    const equips = misplaced(ops, reused, quay.after, now) ?? restoring(quay, now, reused);
+    const equips =
+      misplaced(ops, reused, quay.after, now) ??
+      renumbered(ops, quay.after, reuses, now) ??
+      restoring(quay, now, reused);
     return Array.isArray(equips) ? [...ops, ...equips] : equips;
   };
 }
@@ -93,6 +99,23 @@ function misplaced(
       if (isUser && !restored.has(call.id))
         return conflicts.changed(call.id, `has been given a renamed ${kind} since`);
     }
+  }
+  return undefined;
+}
+
+/** The undo must not give a call a name that has since passed to another berth or crane. */
+function renumbered(
+  undo: readonly PlanOp[],
+  names: Names,
+  reuses: Reuses,
+  now: Plan,
+): Conflict | undefined {
+  const hasPassed = (list: keyof Names, name: string) =>
+    mayHavePassed(list, name, { names, reuses }, now);
+  for (const op of undo) {
+    const { berth, cranes } = op.op === "book" ? op.call : op.op === "amend" ? op.set : {};
+    if (berth !== undefined && hasPassed("berths", berth)) return conflicts.quayChanged("berth");
+    if (cranes?.some((crane) => hasPassed("cranes", crane))) return conflicts.quayChanged("crane");
   }
   return undefined;
 }

@@ -4,6 +4,7 @@ import { explain, type Kind } from "./conflicts.ts";
 import { completed, Draft } from "./draft.ts";
 import { inverseOf } from "./inverse.ts";
 import { type Call, type Plan, type PlanOp, reusedBy } from "./plan.ts";
+import { recordReuses, reusesAfter } from "./reuses.ts";
 
 export const berthPlan: Model<Plan, PlanOp> = {
   empty: { berths: [], cranes: [], calls: {} },
@@ -61,7 +62,9 @@ class PlanCopy implements Copy<Plan, PlanOp> {
         .minus(hashOfTimeZone(this.#plan.timeZone))
         .plus(hashOfTimeZone(timeZone));
     }
+    const reuses = reusesAfter(this.#plan, reusedBy(ops));
     this.#plan = { berths, cranes, calls, timeZone };
+    recordReuses(this.#plan, reuses);
     this.#ownCalls = calls;
   }
 
