@@ -71,7 +71,7 @@ final class OldDiskFormatTest {
    * servers of {@code south}. {@code boards.json} has what the old build last answered.
    */
   @ParameterizedTest
-  @ValueSource(ints = {7, 8})
+  @ValueSource(ints = {7, 8, 9})
   void aLogWithRejectionsAndAnAcceptedLossReplaysToTheSameBoards(
       int format, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
     try (var cluster = new ProcessCluster(dir, 3, SECRET);
