@@ -30,5 +30,4 @@ A snapshot has two more numbers (disk format 9). There is a new kind of `Stance`
 
 A working side that never heard the commit is still given up if the decider has closed its record on the survivor's report, since the move would otherwise be half applied.
 
-A decision that only the survivor had logged may be aborted on the working side. If that side goes on, the move is on none of its boards, even if the survivors have confirmed it to a client that sent it again.
-The same was already true of a single-board edit that only the survivor had logged. Both remain in the copies that are set aside.
+A single-board edit that only the survivor had logged is given up if the working side goes on, and remains in the copies that are set aside. A decision that only the survivor had logged [is no longer applied](bug-survivor-applies-an-aborted-move.md).

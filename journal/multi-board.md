@@ -4,7 +4,7 @@
 until the deciding board (the first by name) answers, and that one retry recovers from every lost message or crash.
 **Commit:** `5080d84`. **Status:** partly superseded by [wrong-clocks](wrong-clocks.md): outcomes no longer have a
 wall-clock expiry, and a tombstone covers each attempt's `at` instead. [multi-board-rivals](multi-board-rivals.md)
-measured the protocol against two alternatives.
+measured the protocol against two alternatives. A commit has since gained a fourth round, [its ratification](bug-survivor-applies-an-aborted-move.md).
 
 ## The problem
 

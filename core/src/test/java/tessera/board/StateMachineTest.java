@@ -197,6 +197,59 @@ final class StateMachineTest {
     assertThat(north.ask(reminder)).isEqualTo(Answer.Verdict.RELEASE);
   }
 
+  @Test
+  void aCommitIsNeitherAppliedNorAnnouncedUntilItIsRatified() {
+    deliver(decideInFormat10(1));
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+
+    assertThat(restored.board.machine().deliver(remind(1, nowMillis, 5, 0), 0))
+        .isEqualTo(Answer.Verdict.WAIT);
+    assertThat(restored.tally()).isZero();
+
+    // No coordinator is left, so the sequencer ratifies it.
+    passTicksOn(restored);
+    assertThat(restored.tally()).isEqualTo(1);
+    assertThat(restored.board.machine().deliver(remind(1, nowMillis, 5, 0), 0))
+        .isEqualTo(Answer.Verdict.commitAt(5));
+  }
+
+  @Test
+  void aCommitThatALossFindsUnratifiedIsDropped() {
+    north.deliver(decideInFormat10(1).toBytes(), Application.NO_TICKET);
+    north.decree();
+    north.installView();
+
+    passTicksOn(north);
+
+    assertThat(north.tally()).isZero();
+    assertThat(north.board.openMultiBoardEntries()).isZero();
+    assertThat(deliver(remind(1, nowMillis, 5, 0))).isEqualTo(Answer.Verdict.RELEASE);
+  }
+
+  @Test
+  void votesFromBeforeALossDecideNothingAfterIt() {
+    BoardMessage late = decideInFormat10(1);
+    north.decree();
+    north.installView();
+
+    assertThat(deliver(BoardMessage.read(late.toBytes()))).isInstanceOf(Answer.Unknown.class);
+    assertThat(north.board.openMultiBoardEntries()).isZero();
+  }
+
+  private static void passTicksOn(ScriptedReplica replica) {
+    for (int tick = 0; tick < 3; tick++) {
+      replica.pass(Duration.ofMillis(200));
+      replica.settle();
+      replica.deliverAll();
+    }
+  }
+
+  private BoardMessage decideInFormat10(long n) {
+    BoardMessage.Decide former = decide(n, nowMillis, new Vote("south", 5));
+    return new BoardMessage.Decide(former.own(), former.votes(), null, north.board.seq());
+  }
+
   private void voteAndApply(long n, long settled) {
     long vote = ((Answer.Voted) deliver(ask(n, "1"))).timestamp();
     north.ask(new MultiBoardStep.Commit("north", id(n), vote, vote));
@@ -215,7 +268,7 @@ final class StateMachineTest {
   }
 
   /** North decides an edit that adds one to its tally. */
-  private static BoardMessage decide(long n, long atMillis, Vote vote) {
+  private static BoardMessage.Decide decide(long n, long atMillis, Vote vote) {
     var own =
         new BoardMessage.Edit(id(n), atMillis, 0, new Timestamps(0, 0, 0), "1".getBytes(UTF_8));
     return new BoardMessage.Decide(own, List.of(vote), null);

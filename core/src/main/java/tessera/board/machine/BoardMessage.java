@@ -141,15 +141,29 @@ public sealed interface BoardMessage {
    *
    * @param own the edit, with this board's part
    * @param objection the no vote with the highest priority, or null if every other board voted yes
+   * @param beganAtSeq this board's {@code seq} before the votes were asked for, or {@link
+   *     #OF_FORMAT_9}
    */
-  record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection)
+  record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection, long beganAtSeq)
       implements BoardMessage {
+    /** Marks a message of disk format 9 or earlier, whose commit needs no ratification. */
+    static final long OF_FORMAT_9 = -1;
+
+    public Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection) {
+      this(own, votes, objection, OF_FORMAT_9);
+    }
+
     static Decide read(Decoder in) {
       Edit own = Edit.read(in);
       List<Vote> votes = in.list(Vote::read);
       Answer.Rejected objection =
           in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
-      return new Decide(own.withLastFlag(in), votes, objection);
+      return new Decide(
+          own.withLastFlag(in), votes, objection, in.remaining() > 0 ? in.number() : OF_FORMAT_9);
+    }
+
+    boolean isOfFormat9() {
+      return beganAtSeq == OF_FORMAT_9;
     }
 
     @Override
@@ -159,7 +173,7 @@ public sealed interface BoardMessage {
 
     @Override
     public Decide asFinal() {
-      return new Decide(own.asFinal(), votes, objection);
+      return new Decide(own.asFinal(), votes, objection, beganAtSeq);
     }
 
     @Override
@@ -168,7 +182,9 @@ public sealed interface BoardMessage {
       if (objection != null) {
         AnswerCodec.write(objection, out);
       }
-      return own.endWithFlag(out);
+      return isOfFormat9()
+          ? own.endWithFlag(out)
+          : out.flag(own.isTentative()).number(beganAtSeq).toBytes();
     }
   }
 

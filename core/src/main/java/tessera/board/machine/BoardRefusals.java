@@ -90,6 +90,11 @@ public final class BoardRefusals {
         "one of its boards has lost edits since; their histories tell where it is applied");
   }
 
+  /** The answer to an attempt at a multi-board edit whose decider has had a loss since it began. */
+  public static Answer overtakenByLoss() {
+    return new Answer.Unknown("its first board has lost edits while it was under way");
+  }
+
   public static Answer sealed() {
     return catchingUp("is being deleted", LATER_MILLIS);
   }

@@ -24,6 +24,10 @@ public record CommitRecord(
     return highest;
   }
 
+  public long ownVote() {
+    return votes.get(0).timestamp();
+  }
+
   /** Returns a hash of what was decided. */
   long digest() {
     var stream = Digests.streamOf(id);

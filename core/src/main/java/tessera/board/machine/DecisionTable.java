@@ -18,6 +18,10 @@ import tessera.base.Encoder;
  * before it is announced, and the first outcome for an edit is final. All of the edit's boards
  * therefore learn the same outcome.
  *
+ * <p>A commit takes effect, here and on the voters, only at a second entry that <em>ratifies</em>
+ * it. The survivor of an accepted loss delivers entries that a majority may have overruled, but a
+ * ratification is sent only after the decision was delivered, so it proves that none did.
+ *
  * <p>This is replicated state: it changes only in the group's order.
  */
 public final class DecisionTable {
@@ -48,6 +52,12 @@ public final class DecisionTable {
         : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
   }
 
+  /** Whether the commit may be announced. */
+  public boolean isRatified(CommitRecord commitRecord) {
+    PreparedEdit own = timestampQueue.find(commitRecord.ownVote(), commitRecord.id());
+    return own == null || own.isCommitted();
+  }
+
   long digest() {
     return digest;
   }
@@ -75,7 +85,11 @@ public final class DecisionTable {
   /** Decides an edit that has no outcome yet. */
   Answer decide(BoardMessage.Decide decide, long position) {
     BoardMessage.Edit edit = decide.own();
-
+    // A survivor resends what it could not send before a loss. The lost servers may have aborted
+    // the edit meanwhile, and released these votes.
+    if (!decide.isOfFormat9() && content.mayHaveJumpedSince(decide.beganAtSeq())) {
+      return BoardRefusals.overtakenByLoss();
+    }
     Answer own =
         open.size() < TimestampQueue.MAX_OPEN
             ? timestampQueue.prepare(EditPart.of(decide, position), null)
@@ -111,6 +125,8 @@ public final class DecisionTable {
     CommitRecord commitRecord = recall(remind.id(), remind.atMillis());
     if (commitRecord == null) {
       abortUnlessDecided(remind);
+    } else if (!isRatified(commitRecord)) {
+      return Answer.Verdict.WAIT;
     } else if (commitRecord.votes().contains(new Vote(remind.voter(), remind.vote()))) {
       if (remind.seq() == 0) {
         return Answer.Verdict.commitAt(commitRecord.timestamp());
@@ -118,6 +134,20 @@ public final class DecisionTable {
       record(commitRecord, remind.voter(), remind.seq());
     }
     return Answer.Verdict.RELEASE;
+  }
+
+  /**
+   * Commits this board's own part. A decision that an accepted loss found unratified is dropped
+   * instead, as if it had been among the lost entries.
+   */
+  void ratify(PreparedEdit own) {
+    CommitRecord commitRecord = requireNonNull(find(own.part().id()));
+    if (timestampQueue.isFromBeforeJump(own)) {
+      remove(commitRecord);
+      timestampQueue.release(own.vote());
+    } else {
+      timestampQueue.commit(own.vote(), commitRecord.timestamp());
+    }
   }
 
   /** This board has applied its own part of an edit that it decided. */
@@ -138,6 +168,11 @@ public final class DecisionTable {
     digest += commitRecord.digest();
   }
 
+  private void remove(CommitRecord commitRecord) {
+    open.remove(commitRecord.id());
+    digest -= commitRecord.digest();
+  }
+
   private Answer commit(BoardMessage.Decide decide, long ownVote) {
     BoardMessage.Edit edit = decide.own();
     var votes = new ArrayList<>(decide.votes());
@@ -145,7 +180,9 @@ public final class DecisionTable {
     var commitRecord =
         new CommitRecord(edit.id(), edit.atMillis(), edit.settled(), votes, new TreeMap<>());
     add(commitRecord);
-    timestampQueue.commit(ownVote, commitRecord.timestamp());
+    if (decide.isOfFormat9()) {
+      timestampQueue.commit(ownVote, commitRecord.timestamp());
+    }
     return Answer.Verdict.commitAt(commitRecord.timestamp());
   }
 
@@ -171,8 +208,7 @@ public final class DecisionTable {
       commitRecord.seqs().put(board, seq);
     }
     if (commitRecord.isComplete()) {
-      open.remove(commitRecord.id());
-      digest -= commitRecord.digest();
+      remove(commitRecord);
       dedupTable.remember(
           commitRecord.id(),
           commitRecord.atMillis(),

@@ -77,6 +77,11 @@ public final class PreparedEdit {
     return timestamp != 0;
   }
 
+  /** Whether this is the decider's own part, and its decision has yet to be ratified. */
+  public boolean awaitsRatification() {
+    return decider == null && !isFence() && !isCommitted();
+  }
+
   long timestamp() {
     return timestamp;
   }

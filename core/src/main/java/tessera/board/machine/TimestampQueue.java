@@ -135,6 +135,11 @@ public final class TimestampQueue {
     carriedCount = 0;
   }
 
+  /** Whether the entry was made before {@code seq} last jumped. */
+  boolean isFromBeforeJump(PreparedEdit prepared) {
+    return prepared.vote() <= clockAtJump;
+  }
+
   /**
    * Counts the parts that were held when {@code seq} last jumped, and have been applied since. They
    * were under way before the loss, so they do not show that anybody uses this side of the board.
@@ -303,7 +308,7 @@ public final class TimestampQueue {
       }
       waiting.remove(prepared);
       applied.onApplied(prepared.part().with(), prepared.timestamp(), prepared.seq());
-      if (!prepared.isFence() && prepared.vote() <= clockAtJump) {
+      if (!prepared.isFence() && isFromBeforeJump(prepared)) {
         carriedCount++;
       }
       // Any other entry stays, to resend its seq until the decider has recorded it.

@@ -1,5 +1,6 @@
 package tessera.board.multiboard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ import tessera.runtime.Clock;
  * timer runs only while there are any, and it escalates with their age:
  *
  * <ul>
- *   <li>First, they are shown to watchers, and the sequencer sends reminders to their deciders.
+ *   <li>First, they are shown to watchers, and the sequencer sends reminders to their deciders. It
+ *       also ratifies this board's own decisions, whose coordinator may have failed.
  *   <li>Next, the reminders ask for an abort, and a fence whose reader has vanished is released.
  *   <li>Finally, the other members take turns at reminding, and the board is <em>in doubt</em>. It
  *       may never abort unilaterally, as the decider may have committed, so it refuses requests
@@ -60,7 +62,7 @@ public final class InDoubtResolver {
   /** There is one for each decider that has reminders due or under way. */
   private final Map<String, ReminderSchedule> schedules = new HashMap<>();
 
-  private final Set<Long> releasing = new TreeSet<>();
+  private final Set<Long> finishing = new TreeSet<>();
   private boolean isInDoubt;
 
   public InDoubtResolver(
@@ -140,7 +142,7 @@ public final class InDoubtResolver {
         || timestampQueue
             .pending()
             .takeWhile(prepared -> isOlder(prepared, DOUBT_TICKS))
-            .anyMatch(prepared -> !prepared.isCommitted());
+            .anyMatch(prepared -> !prepared.isCommitted() && !prepared.awaitsRatification());
   }
 
   private boolean isOlder(PreparedEdit prepared, int ticks) {
@@ -159,7 +161,7 @@ public final class InDoubtResolver {
             .toList()) {
       PreparedEdit.Decider decider = prepared.decider();
       if (decider == null) {
-        releaseIfAbandoned(prepared);
+        finishIfAbandoned(prepared);
       } else if (needsReminder(prepared)) {
         due.computeIfAbsent(decider.board(), unused -> new ArrayList<>())
             .add(reminderOf(prepared, decider));
@@ -196,17 +198,23 @@ public final class InDoubtResolver {
         .of(prepared, isOlder(prepared, OVERDUE_TICKS) ? 0 : decider.view());
   }
 
-  /** The entry is a fence, or this board's own part of an edit that it has committed. */
-  private void releaseIfAbandoned(PreparedEdit prepared) {
-    if (!prepared.isCommitted()
+  /** The entry is a fence, or this board's own part of an edit that it has decided. */
+  private void finishIfAbandoned(PreparedEdit prepared) {
+    if (prepared.awaitsRatification()) {
+      if (finishing.add(prepared.vote())) {
+        participant.ratify(
+            requireNonNull(board.machine().decisions().find(prepared.part().id())),
+            unused -> finishing.remove(prepared.vote()));
+      }
+    } else if (!prepared.isCommitted()
         && isOlder(prepared, OVERDUE_TICKS)
-        && releasing.add(prepared.vote())) {
+        && finishing.add(prepared.vote())) {
       counters.fencesAbandoned().increment();
       participant.multicast(
           new BoardMessage.Asked(
               new MultiBoardStep.Release(board.name(), prepared.part().id(), prepared.vote(), 0),
               board.timestamps()),
-          unused -> releasing.remove(prepared.vote()));
+          unused -> finishing.remove(prepared.vote()));
     }
   }
 }

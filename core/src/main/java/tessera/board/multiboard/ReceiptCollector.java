@@ -89,6 +89,7 @@ public final class ReceiptCollector {
 
   private Stream<Missing> missing() {
     return board.machine().decisions().all().stream()
+        .filter(board.machine().decisions()::isRatified)
         .flatMap(
             commit ->
                 commit.votes().stream()
