@@ -63,4 +63,4 @@ Two boards can also differ if servers fail or part again between the comparison 
 ## The attempt to break it
 
 Testers broke the first version in three ways, which are fixed. In nine later runs on 16 pinned boards, with moves under way at the cut, no edited survivor was taken for unedited and no move was half applied.
-With boards that are not pinned, [a whole tied set followed one board that had wrongly lost](bug-wrong-side-after-a-heal.md). That is open.
+With boards that are not pinned, [a whole tied set followed one board that had wrongly lost](bug-wrong-side-after-a-heal.md). That board lost for other reasons, which are fixed.

@@ -9,6 +9,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,6 +41,62 @@ class RivalSidesTest extends TwoSidesScenario {
     assertThat(add("chosen", C)).isInstanceOf(Answer.Confirmed.class);
     assertThat(add("working", A)).isInstanceOf(Answer.Confirmed.class);
 
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "chosen");
+  }
+
+  /** D's side lost F by its first command, and its roster only remembers the second. */
+  @Test
+  void aSoleSurvivorIsNotOverruledByASideThatHasAcceptedTwoLosses() {
+    beginUnchecked(FleetLayout.of(8));
+    SimulatedBoard board = fleet.createBoard("north", D, E, F, G, H);
+    add("before", D);
+    fleet.runFor(NOTICED);
+    fleet.crash(E, H);
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(E, F, H), "north", true), D);
+    fleet.runFor(NOTICED);
+    fleet.crash(G);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(E, F, G, H), "north", true), D);
+    fleet.restart(G);
+    await(() -> board.on(D).replica().group().roster().size() > 1);
+    order(new Command.AcceptLoss(List.of(A, B, C, D, E, G, H), "north", true), F);
+    fleet.runFor(NOTICED);
+    assertThat(add("chosen", F)).isInstanceOf(Answer.Confirmed.class);
+
+    fleet.network().repair(D, F);
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
+    fleet.restart(E, H);
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "chosen");
+  }
+
+  /** D joins the first side, whose other servers then yield to C's before D is heard of again. */
+  @Test
+  void aSoleSurvivorIsNotOverruledByASideThatNeverHadIt() {
+    beginWithNorthOnTheSeeds(5);
+    fleet.network().partition(List.of(C, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, D), Command.ALL_BOARDS, true), C);
+    order(new Command.Drain(C), A);
+    fleet.runFor(AGES);
+    assertThat(add("earlier", C)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.network().heal();
+    fleet.network().partition(List.of(D));
+    fleet.runFor(AGES);
+    order(new Command.AcceptLoss(List.of(A, B, C, E), "north", true), D);
+    fleet.runFor(NOTICED);
+    assertThat(add("chosen", D)).isInstanceOf(Answer.Confirmed.class);
+
+    fleet.network().repair(A, D);
+    fleet.runFor(NOTICED);
     fleet.network().heal();
     fleet.runFor(AGES);
 

@@ -225,6 +225,30 @@ class TiedBoardsTest extends TwoSidesScenario {
     assertThat(boardsWith("early")).containsExactly(north);
   }
 
+  /** North's working side has applied nothing new, because an earlier move is in doubt there. */
+  @Test
+  void aWorkingSideGoesOnIfItsOnlyNewShareIsStillWaitingForItsTurn() {
+    beginWith(64);
+    SimulatedBoard central = fleet.createBoard("central", A, B, C);
+    fleet.runFor(NOTICED);
+    submit("early", A, central, north);
+    fleet.runUntil(() -> Stream.of(D, E).anyMatch(id -> !north.on(id).replica().holds().isEmpty()));
+    fleet.network().partition(LOST);
+    LOST.forEach(server -> fleet.server(server).suspend());
+    part();
+    LOST.forEach(fleet::resume);
+    fleet.runFor(Duration.ofMillis(800));
+    submit("first", G, east, north);
+    edit("plain", G, east);
+    fleet.runFor(NOTICED);
+    assertThat(north.on(D).replica().holds()).hasSize(2);
+
+    meet();
+
+    assertThat(boardsWith("plain")).containsExactly(east);
+    assertThat(boardsWith("first")).containsExactly(north, east);
+  }
+
   /** A survey takes a round trip for each link of the chain, so one for each board is too slow. */
   @Test
   void aLongChainOfBoardsChoosesOneSide() {

@@ -106,6 +106,14 @@ public interface Application {
   }
 
   /**
+   * Whether {@link #progress} has jumped over that number when an era began, so that only a rival
+   * chain can have reached it.
+   */
+  default boolean hasSkipped(long progress) {
+    return false;
+  }
+
+  /**
    * Whether nothing worth keeping has been delivered since the latest view that {@linkplain
    * View#beginsEra began an era}. The group then gives way if the servers that it took for lost
    * have worked on.

@@ -22,7 +22,8 @@ import tessera.group.schedule.StepTrigger;
  * Makes a mistaken forced reconfiguration harmless if nobody has edited its side. A working replica
  * that has edits which the forced chain lacks does not yield to it at once. It stops serving, and
  * asks that chain's servers. Each of them that has had no edit stops serving too, and concedes. If
- * all do, no edit was or will be confirmed there, and the working chain overtakes theirs.
+ * all do, no edit was or will be confirmed there, and the working chain overtakes theirs. They add
+ * no server meanwhile, since that one would not have conceded.
  *
  * <p>If one insists, or the time runs out, the operator's choice stands. Nothing here is logged, so
  * a restart has the same effect.
@@ -137,13 +138,13 @@ final class Contest implements Rivalry {
         && peers.isMajority(GroupPeer::isAlive)
         && Collections.disjoint(peers.roster().lost(), told.servers())
         && !edits.hasNoneInEra()
-        && told.mayLack(edits.progressIfCurrent());
+        && told.mayLack(edits.hasShareToApply() ? Long.MAX_VALUE : edits.progressIfCurrent());
   }
 
   void onStance(ServerId sender, Stance stance) {
     if (stance.kind() == Stance.Kind.CONTESTS) {
       if (stance.later().isOfSameChain(peers.roster()) && edits.areAllDelivered()) {
-        answer = edits.hasNoneInEra() ? concession() : Stance.Kind.INSISTS;
+        answer = edits.hasNoneInChain() ? concession() : Stance.Kind.INSISTS;
         answerEndsNanos = trigger.nowNanos() + CONCESSION_NANOS;
       }
     } else if (isOpen() && contested != null && stance.later().isOfSameChain(contested)) {
@@ -217,13 +218,17 @@ final class Contest implements Rivalry {
 
   /** Whether this replica must serve no client for now. */
   boolean stopsService() {
-    return isOpen() || isConcession(currentAnswer());
+    return isOpen() || hasConceded();
+  }
+
+  boolean hasConceded() {
+    return isConcession(currentAnswer());
   }
 
   private Stance.@Nullable Kind currentAnswer() {
     if (answer != null && trigger.isPast(answerEndsNanos)) {
       answer = null;
-    } else if (isConcession(answer) && !edits.hasNoneInEra()) {
+    } else if (isConcession(answer) && !edits.hasNoneInChain()) {
       answer = Stance.Kind.INSISTS; // Another member has taken an edit.
     }
     return answer;

@@ -2,10 +2,7 @@ package tessera.group.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
@@ -43,9 +40,6 @@ final class RivalChains {
 
   private final GroupPeers peers;
   private final StepTrigger trigger;
-
-  /** The peers whose roster this replica refuses, or which refuse this replica's. */
-  private final Set<ServerId> estranged = new HashSet<>();
 
   /** The latest refused roster, until a renewal has overtaken it. */
   private @Nullable Roster rival;
@@ -136,9 +130,9 @@ final class RivalChains {
    * Overrules a sole survivor that this chain has since replaced by an ordinary roster change. The
    * servers that it took for lost are at work, and it has never found another to work with. Only
    * the server itself can say that it is still alone. A chain that has no edit which the survivor
-   * lacks has nothing to lose, and gives way.
+   * lacks has nothing to lose, and gives way. So does one that the survivor never belonged to.
    */
-  void overruleIfReplaced(ServerId sender, Roster theirs, LongSupplier progress) {
+  void overruleIfReplaced(ServerId sender, Roster theirs, LocalEdits edits) {
     Roster own = peers.roster();
     if (theirs.servers().equals(List.of(sender))
         && theirs.era() > own.era()
@@ -148,7 +142,8 @@ final class RivalChains {
         && !own.lost().contains(sender)
         && peers.isMajority(
             peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)
-        && !theirs.hasKept(progress.getAsLong())) {
+        && edits.isOriginOf(theirs)
+        && !theirs.hasKept(edits.progressIfCurrent())) {
       boolean isInDoubt = claim == null || isClaimInDoubt;
       prevailOver(theirs);
       isClaimInDoubt = isInDoubt;
@@ -238,21 +233,16 @@ final class RivalChains {
     return due;
   }
 
-  /** Notes the roster that a peer goes by, after this replica has had the chance to adopt it. */
-  void onRosterOf(ServerId peer, Roster theirs) {
+  /**
+   * Whether this replica refuses a peer's roster, or that peer refuses this one's. It is asked
+   * after this replica has had the chance to adopt the roster.
+   */
+  boolean isAtOddsWith(Roster theirs) {
     Roster own = peers.roster();
     boolean isRefused =
         theirs.epoch() > own.epoch()
             || theirs.affirmedMillis() > own.affirmedMillis()
             || (theirs.epoch() == own.epoch() && theirs.affirmedMillis() < own.affirmedMillis());
-    if (isRefused && !theirs.isOfSameChain(own)) {
-      estranged.add(peer);
-    } else {
-      estranged.remove(peer);
-    }
-  }
-
-  boolean isEstranged(ServerId peer) {
-    return !estranged.isEmpty() && estranged.contains(peer);
+    return isRefused && !theirs.isOfSameChain(own);
   }
 }

@@ -57,6 +57,7 @@ public final class GroupPeer implements Links.Source {
   private boolean isClosed;
   private MemberStatus memberStatus;
   private boolean isHeard;
+  private boolean isEstranged;
 
   /** The configuration last sent to the peer, or null if the next status must be sent in full. */
   private @Nullable Configuration sentConfiguration;
@@ -127,15 +128,27 @@ public final class GroupPeer implements Links.Source {
   }
 
   public boolean isAlive() {
-    return !isClosed && neighbour.verdict() == Liveness.Verdict.ALIVE;
+    return !isClosed && !isEstranged && neighbour.verdict() == Liveness.Verdict.ALIVE;
   }
 
   /**
-   * Returns whether the peer is suspected or gone. This is not the opposite of {@link #isAlive}: a
-   * server without a failure-detector verdict is neither.
+   * Returns whether the peer is suspected, estranged or gone. This is not the opposite of {@link
+   * #isAlive}: a server without a failure-detector verdict is neither.
    */
   public boolean isSuspected() {
-    return neighbour.verdict() == Liveness.Verdict.SUSPECTED || isGone();
+    return neighbour.verdict() == Liveness.Verdict.SUSPECTED || isEstranged || isGone();
+  }
+
+  /**
+   * Returns whether the peer goes by a rival chain of rosters. It then counts as failed, although
+   * its server is alive. Otherwise it could keep the token for good, and never use it.
+   */
+  public boolean isEstranged() {
+    return isEstranged;
+  }
+
+  public void setEstranged(boolean isEstranged) {
+    this.isEstranged = isEstranged;
   }
 
   public boolean isGone() {

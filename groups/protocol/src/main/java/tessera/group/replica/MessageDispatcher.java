@@ -23,7 +23,8 @@ record MessageDispatcher(
   void onMessage(ServerId sender, GroupMessage message) {
     if (message instanceof Stance stance) {
       components.reconfiguration().onStance(sender, stance);
-      if (stance.kind() == Stance.Kind.CONTESTS) {
+      // A fellow contester would answer in kind, and so on without a pause.
+      if (stance.kind() == Stance.Kind.CONTESTS && components.reconfiguration().rivalry() == null) {
         owner.sendNotice(sender, components.id());
       }
       return;
@@ -38,10 +39,9 @@ record MessageDispatcher(
     if (from == null && isUnaware) {
       owner.sendNotice(sender, components.id());
     }
-    boolean isEstranged =
-        components.reconfiguration().isEstranged(sender)
-            && !(message instanceof MemberStatus.Query);
-    if (from == null || isEstranged || components.hardState().isDeclaredLost()) {
+    if (from == null
+        || (from.isEstranged() && !(message instanceof MemberStatus.Query))
+        || components.hardState().isDeclaredLost()) {
       counters.staleMessages.increment();
     } else {
       dispatch(from, message);

@@ -26,6 +26,17 @@ final class SwarmTest {
   }
 
   @Test
+  void aMistakenLossCostsNoEditIfNobodyUsesTheSurvivors()
+      throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(3, failed -> {});
+    long first = SeedRun.FIRST_WITH_IDLE_SURVIVORS;
+
+    runner.run(first, first + SEEDS / 30, Runtime.getRuntime().availableProcessors());
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
+
+  @Test
   void rivalSidesMeetWithMovesAndWrongClocks() throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
     long first = SeedRun.FIRST_WITH_RIVAL_EXTRAS;

@@ -1,0 +1,100 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.control.FleetSettings;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.World;
+
+/**
+ * Has an operator declare servers lost that are only cut off or frozen. Clients use those alone, so
+ * when the sides meet, no confirmed edit may be lost and no move half applied.
+ */
+final class IdleSurvivors {
+  private static final Duration MEETING = Duration.ofSeconds(40);
+
+  private final SimulatedFleet fleet;
+  private final RandomChoices random;
+  private final RivalEdits edits;
+
+  IdleSurvivors(World world, RandomChoices random) {
+    this.random = random;
+    var layout = new FleetLayout(random.between(3, 7), 3, random.oneIn(2));
+    var hasty = new FleetSettings(random.scaled(2 * SECONDS, 20 * SECONDS), 1 * SECONDS);
+    this.fleet = SimulatedFleet.unchecked(world, random.oneIn(2) ? layout.with(hasty) : layout);
+    this.edits = new RivalEdits(fleet);
+    fleet.expectRivalOrders();
+  }
+
+  SimulatedFleet fleet() {
+    return fleet;
+  }
+
+  void run() {
+    fleet.foundCluster();
+    for (int left = random.between(2, 8); left > 0; left--) {
+      int size = random.oneIn(2) ? 3 : random.between(3, Math.min(5, fleet.servers().size()));
+      fleet.runUntil(fleet.requestBoard("board-" + left, size, List.of())::isCreated);
+    }
+    edits.demandFromNowOn();
+    editThrough(fleet.serverIds());
+
+    List<ServerId> survivors =
+        random.some(random.between(1, fleet.servers().size() / 2), fleet.serverIds());
+    List<ServerId> lost = fleet.serverIds().stream().filter(id -> !survivors.contains(id)).toList();
+    fleet.network().partition(survivors);
+    if (random.oneIn(2)) {
+      lost.forEach(fleet::pause);
+    }
+    fleet.runFor(Duration.ofSeconds(random.between(2, 5)));
+    var command = new Command.AcceptLoss(lost, Command.ALL_BOARDS, true);
+    fleet.runUntil(fleet.order(command, random.pick(survivors), 1)::isAnswered);
+    runForUpTo(30 * SECONDS);
+    lost.forEach(fleet::resume);
+    editThrough(lost);
+
+    meet(survivors, lost);
+    edits.check();
+  }
+
+  /** Ends with a pause, so that no edit is under way that could yet reach a survivor. */
+  private void editThrough(List<ServerId> servers) {
+    for (int left = random.between(1, 40); left > 0; left--) {
+      List<SimulatedBoard> boards = random.some(random.between(1, 2), fleet.boards());
+      edits.book(boards, random.pick(servers));
+      runForUpTo(200 * MILLIS);
+    }
+    fleet.runFor(Duration.ofSeconds(random.between(3, 12)));
+  }
+
+  /** The wires are mended one by one, and may then be slow. */
+  private void meet(List<ServerId> survivors, List<ServerId> lost) {
+    long spanNanos = random.scaled(1 * MILLIS, 3 * SECONDS);
+    for (ServerId survivor : survivors) {
+      for (ServerId other : lost) {
+        fleet.world().after(random.below(spanNanos), () -> mend(survivor, other));
+      }
+    }
+    fleet.runFor(MEETING);
+    fleet.heal();
+  }
+
+  private void mend(ServerId one, ServerId other) {
+    fleet.network().repair(one, other);
+    if (random.oneIn(2)) {
+      fleet.network().delay(one, other, random.scaled(1 * MILLIS, 100 * MILLIS));
+      fleet.network().delay(other, one, random.scaled(1 * MILLIS, 100 * MILLIS));
+    }
+  }
+
+  private void runForUpTo(long nanos) {
+    fleet.runFor(Duration.ofNanos(random.scaled(1 * MILLIS, nanos)));
+  }
+}
