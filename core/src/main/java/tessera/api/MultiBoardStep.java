@@ -51,6 +51,7 @@ public sealed interface MultiBoardStep extends Request {
       case 5 -> new Commit(board, EditId.read(in), in.number(), in.number());
       case 6 -> new Release(board, EditId.read(in), in.number(), in.number());
       case 7 -> new Inquire(board, EditId.read(in));
+      case 8 -> new Verify(board, EditId.read(in), in.number());
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -137,6 +138,19 @@ public sealed interface MultiBoardStep extends Request {
     @Override
     public void write(Encoder out) {
       id.write(out.number(7).string(board));
+    }
+  }
+
+  /**
+   * Asks a voter whether it still has the part that it applied at this {@code seq}. The answer is
+   * {@link Answer.Reached} if it does, and {@link Answer.Invalid} if an accepted loss may have
+   * taken the part. It changes nothing, and is never logged.
+   */
+  record Verify(String board, EditId id, long seq) implements MultiBoardStep {
+    @Override
+    public void write(Encoder out) {
+      id.write(out.number(8).string(board));
+      out.number(seq);
     }
   }
 

@@ -103,6 +103,7 @@ class CodecsTest {
             new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
             new MultiBoardStep.Fence("south", ID),
             new MultiBoardStep.Inquire("south", ID),
+            new MultiBoardStep.Verify("south", ID, 7),
             new MultiBoardStep.Commit("south", 5, 8),
             new MultiBoardStep.Release("south", 5),
             new MultiBoardStep.Commit("south", new EditId("ines", "tab", 3), 5, 8),

@@ -30,6 +30,10 @@ public final class AppliedParts {
     return outcome == null ? MultiBoardStep.NO_SEQ : outcome.seq();
   }
 
+  boolean isSettled(EditId id) {
+    return dedupTable.isSettled(nameOf(id));
+  }
+
   void remember(PreparedEdit applied, long settled, Timestamps timestamps) {
     EditId name = nameOf(applied.part().id());
     dedupTable.advance(timestamps);
@@ -45,7 +49,7 @@ public final class AppliedParts {
     if (seq != MultiBoardStep.NO_SEQ) {
       return BoardRefusals.applied(ask.board(), seq);
     }
-    return dedupTable.isSettled(nameOf(ask.id()))
+    return isSettled(ask.id())
         ? BoardRefusals.aborted(ask.board(), "its client has settled it")
         : null;
   }

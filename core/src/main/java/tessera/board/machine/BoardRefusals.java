@@ -47,6 +47,13 @@ public final class BoardRefusals {
         LATER_MILLIS);
   }
 
+  public static Answer unverifiedShare(String board) {
+    return new Refused(
+        Refused.Reason.NO_MAJORITY,
+        "an earlier attempt was applied, but board " + board + " has not said that it still has it",
+        LATER_MILLIS);
+  }
+
   public static Answer overloaded(String why) {
     return new Refused(Refused.Reason.OVERLOADED, why, LATER_MILLIS);
   }

@@ -109,6 +109,11 @@ public final class TimestampQueue {
     return byId.containsKey(id);
   }
 
+  boolean isAppliedAt(EditId id, long seq) {
+    PreparedEdit prepared = byId.get(id);
+    return prepared != null && prepared.seq() == seq;
+  }
+
   boolean isCommitted(EditId id) {
     PreparedEdit prepared = byId.get(id);
     return prepared != null && prepared.isCommitted();

@@ -34,17 +34,23 @@ final class ExactlyOnce implements Observer {
     /** Where each group first delivered it. */
     final Map<GroupId, Long> positions = new HashMap<>();
 
-    /** The parts that were applied in an order that is lost, by board and {@code seq}. */
-    final Set<Map.Entry<String, Long>> lostParts = new HashSet<>();
+    /**
+     * The parts that were applied in an order that is lost, by board and {@code seq}, each with the
+     * attempts that had been sent by then.
+     */
+    final Map<Map.Entry<String, Long>, Set<Integer>> lostParts = new HashMap<>();
 
     boolean wasHeld;
     @Nullable Answer outcome;
 
-    /** A decider goes on giving the {@code seq} of a part that its voter has lost since. */
-    boolean explains(Map<String, Long> claimed) {
+    /** Only an attempt from before a loss may be given the {@code seq} of a part that it took. */
+    boolean explains(Call call, Map<String, Long> claimed) {
       return claimed.keySet().containsAll(appliedAt.keySet())
           && claimed.entrySet().stream()
-              .allMatch(part -> appliedAt.entrySet().contains(part) || lostParts.contains(part));
+              .allMatch(
+                  part ->
+                      appliedAt.entrySet().contains(part)
+                          || lostParts.getOrDefault(part, Set.of()).contains(call.id()));
     }
   }
 
@@ -81,7 +87,7 @@ final class ExactlyOnce implements Observer {
       if (fate.appliedAt.getOrDefault(board, 0L) > seq) {
         long lostSeq = requireNonNull(fate.appliedAt.remove(board));
         if (reference.isCaughtByLoss(entry.getKey())) {
-          fate.lostParts.add(Map.entry(board, lostSeq));
+          fate.lostParts.put(Map.entry(board, lostSeq), Set.copyOf(fate.attempts));
         }
       }
       if (fate.positions.getOrDefault(group, 0L) > position) {
@@ -149,7 +155,7 @@ final class ExactlyOnce implements Observer {
       Map<String, Long> claimed =
           answer instanceof Answer.Confirmed confirmed ? confirmed.seqs() : Map.of();
       require(
-          claimed.equals(fate.appliedAt) || (!claimed.isEmpty() && fate.explains(claimed)),
+          claimed.equals(fate.appliedAt) || (!claimed.isEmpty() && fate.explains(call, claimed)),
           PROMISE,
           "%s got %s, but was applied at %s",
           call,

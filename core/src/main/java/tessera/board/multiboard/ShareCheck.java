@@ -1,0 +1,72 @@
+package tessera.board.multiboard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.board.machine.BoardRefusals;
+
+/**
+ * Asks the voters whether they still have their parts, before a decider confirms an edit by {@code
+ * seq}s that it remembers. An accepted loss may have taken one since, which the decider never
+ * hears.
+ */
+public final class ShareCheck {
+  private static final long VERIFY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The reasons with which a voter says that it does not know of its part. */
+  private static final List<Answer.Invalid.Reason> DISOWNED =
+      List.of(Answer.Invalid.Reason.EXPIRED, Answer.Invalid.Reason.SETTLED);
+
+  private final Answer.Confirmed remembered;
+  private final Consumer<Answer> done;
+  private Answer answer;
+  private int unanswered = 1;
+
+  /** The answer is the confirmation, "invalid" if a part is lost, or else a refusal. */
+  public ShareCheck(Answer.Confirmed remembered, Consumer<Answer> done) {
+    this.remembered = remembered;
+    this.done = done;
+    this.answer = remembered;
+  }
+
+  /** Asks every board of the edit but those that are known to have their parts. */
+  public void begin(EditId id, Set<String> known, StepSender stepSender) {
+    remembered
+        .seqs()
+        .forEach(
+            (board, seq) -> {
+              if (!known.contains(board)) {
+                unanswered++;
+                stepSender.send(
+                    new MultiBoardStep.Verify(board, id, seq),
+                    VERIFY_NANOS,
+                    given -> onAnswer(board, given));
+              }
+            });
+    countDown();
+  }
+
+  private void onAnswer(String voter, Answer given) {
+    if (given.equals(BoardRefusals.writtenOff(voter))) {
+      answer = BoardRefusals.partlyLost();
+    } else if (given instanceof Answer.Invalid invalid && DISOWNED.contains(invalid.reason())) {
+      answer = given;
+    } else if (answer.equals(remembered)
+        && !(given instanceof Answer.Reached)
+        && !BoardRefusals.saysDeleted(given, voter)) {
+      answer = BoardRefusals.unverifiedShare(voter);
+    }
+    countDown();
+  }
+
+  private void countDown() {
+    if (--unanswered == 0) {
+      done.accept(answer);
+    }
+  }
+}
