@@ -1,8 +1,8 @@
-# The backup of a user's app did not fit the servers that it came from
+# Boards of a user's app that had filled the heap could neither shrink nor be restored
 
 ## How it showed
 
-Boards of a user's app were grown by edits until three servers were nearly full. Their backup was refused by three servers with the same heap. Nothing was lost.
+Boards of a user's app were grown by edits until three servers were nearly full. Their backup was refused by three servers with the same heap. At the limit they also refused every edit for good, even one that would have shrunk them. Nothing was lost.
 
 Found by a tester who tried to break the [fix for restores that outgrow the heap](bug-restore-outgrows-the-heap.md), on real servers.
 
@@ -10,17 +10,22 @@ Found by a tester who tried to break the [fix for restores that outgrow the heap
 
 Such a state counted for five times the JSON of its base, and twice the edits since. A restore makes a base of everything, so the same state could count for 1.9 times as much, and a restore has only a quarter more room than edits.
 
+A server cannot tell from an edit whether it enlarges a user's app, so every edit needed room. Edits leave the count only when an accepted edit makes a new base, and at the limit none was accepted.
+
 ## Fix
 
-None. Counting the edits four times was tried, and cured this. But a tester then showed that boards which never grow could refuse their edits for good, and that an upgrade pushed a healthy cluster into that state.
-Edits leave the count only when an accepted edit makes a new base, and at the limit none is accepted. That is worse than a restore that asks for a larger heap, so the change was undone.
+A state now counts for at least four times its present JSON (`ReplayLog`), so a restore adds at most a quarter. The JSON is measured only when the edits since the last measurement could matter. A board that does not grow therefore counts as before.
+Counting all edits four times had been tried first, and was undone, because it pushed such boards over the limit.
 
-The same trap exists with the present count, once the JSON of such boards exceeds a thirteenth of the limit, and a larger heap ends it. A fix for both would let a board that is short of memory log a new base. That has not been tried.
+An edit that has no room is multicast with the flag `mayNotGrow`. Each replica applies it, and undoes it if the JSON has become longer (`GuardedState.applyUnlessItGrows`). It is then refused, and leaves no outcome. Otherwise the state gets a new base, which drops the edits that were kept. A refused edit does that too, if it saves memory.
+The verdict depends only on the log, and on no replica's heap, so all replicas and all replays agree.
 
 ## Test
 
-`GuardTest.aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored`, which is expected to fail.
+`UsersAppMemoryTest`, and `GuardTest.aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored`.
 
 ## Cost
 
-None.
+Format: the flag is new in wire 7 and disk format 10. Speed: the state is written about three more times between two bases. At the limit, each edit costs every replica about as much as saving and restoring the state, even if it is refused. A server therefore tries one edit of a board at a time, and refuses the others meanwhile.
+
+Availability: a board that its edits have grown counts for up to 1.7 times as much as before, so a nearly full server can need a larger heap after the upgrade. Multi-board edits still need room, as they do in the built-in apps. A board that shrinks while there is room gives its memory back only at its next base.

@@ -36,4 +36,4 @@ Placement does not know the boards' sizes. If a few boards each take over a tent
 ## The attempt to break it
 
 Full clusters of `json` boards and berth plans were restored with equal hashes, one of them through six interruptions with kills and a wipe. A heap that was too small was refused three times without a crash, and the restore finished once it was raised.
-The backups of users' apps [no longer fitted](bug-grown-app-does-not-fit-its-restore.md); that is still open.
+The backups of users' apps [no longer fitted](bug-grown-app-does-not-fit-its-restore.md), which has been fixed since.

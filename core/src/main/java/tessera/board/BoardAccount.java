@@ -3,6 +3,7 @@ package tessera.board;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -11,11 +12,13 @@ import tessera.app.SizedState;
 import tessera.app.State;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
+import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.group.api.EraAware;
 import tessera.group.api.Group;
+import tessera.guard.GuardedState;
 
 /** One replica's part of the {@link BoardMemory}. It decides whether an edit has room. */
 final class BoardAccount {
@@ -63,6 +66,9 @@ final class BoardAccount {
 
   /** How many of those edits may {@linkplain #multiplies multiply} the state. */
   private int multiplyingEdits;
+
+  /** Whether an edit that {@linkplain BoardMessage.Edit#mayNotGrow may not grow} is in flight. */
+  private boolean isTrying;
 
   /** What is reserved on each server to which the board is moving. */
   private final Map<ServerId, Long> arrivals = new HashMap<>(0);
@@ -187,11 +193,45 @@ final class BoardAccount {
   }
 
   /**
-   * Runs the action with room reserved for these operations until it answers, or else refuses.
-   *
-   * @param isHeld whether they are a part of a multi-board edit
+   * Submits an edit with room reserved for it until it is answered, or else refuses. Only applying
+   * an edit shows whether it enlarges a user's app, so without room the group tries it. That takes
+   * as long as saving the state, and is done for one edit at a time.
    */
   void withRoomFor(
+      BoardStateMachine current,
+      BoardMessage.Edit edit,
+      Consumer<Answer> answer,
+      BiConsumer<BoardMessage, Consumer<Answer>> submit) {
+    if (runIfRoomFor(current, edit.opsJson(), false, answer, done -> submit.accept(edit, done))) {
+      return;
+    }
+    if (isTrying || !(current.content().state() instanceof GuardedState)) {
+      answer.accept(refuseGrowth());
+      return;
+    }
+    isTrying = true;
+    reserve(0, 0, false, 1);
+    submit.accept(
+        edit.withoutGrowth(),
+        given -> {
+          isTrying = false;
+          reserve(0, 0, false, -1);
+          answer.accept(given.equals(BoardRefusals.noRoomToGrow()) ? refuseGrowth() : given);
+        });
+  }
+
+  /** Works like {@link #withRoomFor}, for a part of a multi-board edit. */
+  void withRoomToHold(
+      BoardStateMachine current,
+      byte[] opsJson,
+      Consumer<Answer> answer,
+      Consumer<Consumer<Answer>> action) {
+    if (!runIfRoomFor(current, opsJson, true, answer, action)) {
+      answer.accept(refuseGrowth());
+    }
+  }
+
+  private boolean runIfRoomFor(
       BoardStateMachine current,
       byte[] opsJson,
       boolean isHeld,
@@ -209,10 +249,7 @@ final class BoardAccount {
     if (needed > 0
         && needed + (own + needed) / SIZE_PER_FREE_BYTE + unseenGrowth(needed, multiplies)
             > memory.states().roomOn(group)) {
-      answer.accept(
-          refuse(
-              "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers"));
-      return;
+      return false;
     }
     reserve(growth, hold, multiplies, 1);
     action.accept(
@@ -220,6 +257,7 @@ final class BoardAccount {
           reserve(growth, hold, multiplies, -1);
           answer.accept(given);
         });
+    return true;
   }
 
   /**
@@ -273,6 +311,11 @@ final class BoardAccount {
   /** The directory must always take changes, since deleting and moving boards makes room. */
   private static boolean isDirectory(BoardStateMachine of) {
     return of.content().state() instanceof EraAware;
+  }
+
+  private Answer refuseGrowth() {
+    counters.overloads().increment();
+    return BoardRefusals.noRoomToGrow();
   }
 
   private Answer refuse(String why) {

@@ -120,7 +120,9 @@ final class DeliveryMemory {
       return message instanceof BoardMessage.Create create ? initializer.bytesOf(create) : 0;
     }
     if (message instanceof BoardMessage.Edit edit) {
-      return growthBy(edit.opsJson(), false);
+      return edit.mayNotGrow()
+          ? excessOf(BoardAccount.OUTCOME_BYTES)
+          : growthBy(edit.opsJson(), false);
     } else if (message instanceof BoardMessage.Decide decide) {
       return growthBy(decide.own().opsJson(), true);
     }

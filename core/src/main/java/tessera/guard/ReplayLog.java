@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
 import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.State;
@@ -27,6 +29,12 @@ final class ReplayLog {
   /** The approximate memory that a step takes in addition to its operations. */
   private static final int STEP_OVERHEAD_BYTES = 48;
 
+  /** The app's objects are guessed to take this many times their JSON. */
+  private static final int HEAP_PER_JSON_BYTE = 4;
+
+  /** The JSON is not measured again before edits may have added this fraction to it. */
+  private static final int MEASURED_PER_NEW_BYTE = 8;
+
   record Step(byte[] opsJson, long seq, boolean wasHeld) {}
 
   private final byte[] baseJson;
@@ -34,9 +42,14 @@ final class ReplayLog {
   private long stepBytes;
   private StateHash hash;
 
+  // The length of the state's JSON, and stepBytes when it was taken. Replicas may differ in these.
+  private long measuredBytes;
+  private long measuredAtStepBytes;
+
   private ReplayLog(byte[] baseJson, StateHash hash) {
     this.baseJson = baseJson;
     this.hash = hash;
+    this.measuredBytes = baseJson.length;
   }
 
   static ReplayLog of(State state) {
@@ -72,6 +85,29 @@ final class ReplayLog {
 
   long stepBytes() {
     return stepBytes;
+  }
+
+  /** Returns the heap of this log and its state, if each edit has added its size to the state. */
+  long memoryBytes() {
+    return (1L + HEAP_PER_JSON_BYTE) * baseJson.length + 2 * stepBytes;
+  }
+
+  /**
+   * Works like {@link #memoryBytes()}, but is never less than the objects of a state that has been
+   * grown by its edits. A new base, as after a restore, then adds at most a quarter. The JSON is
+   * measured only if it may matter, which is a few times between two bases.
+   */
+  long memoryBytes(Supplier<OptionalInt> jsonBytes) {
+    if (HEAP_PER_JSON_BYTE * mostJsonBytes() > memoryBytes()
+        && stepBytes - measuredAtStepBytes > measuredBytes / MEASURED_PER_NEW_BYTE) {
+      measuredBytes = jsonBytes.get().orElse(baseJson.length);
+      measuredAtStepBytes = stepBytes;
+    }
+    return Math.max(memoryBytes(), HEAP_PER_JSON_BYTE * mostJsonBytes());
+  }
+
+  private long mostJsonBytes() {
+    return measuredBytes + stepBytes - measuredAtStepBytes;
   }
 
   boolean isLong() {

@@ -14,7 +14,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
@@ -47,9 +46,6 @@ class GuardTest {
 
   /** A restore may fill a quarter more of the heap than edits may. */
   @Test
-  @ExpectedToFail(
-      value = "edits count for less than the base that a restore makes of them",
-      withExceptions = AssertionError.class)
   void aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored() {
     state.apply(json("x".repeat(7_000)), 1);
 
@@ -99,6 +95,50 @@ class GuardTest {
 
     assertThat(wordIn(state.toJson())).isEqualTo("held");
     assertThat(state.apply(json("alone"), 1_001)).isEmpty();
+  }
+
+  @Test
+  void holdsOutliveAMending() {
+    Hold hold = hold("held");
+
+    assertThat(state.mendUnlessSound(json("flipped"))).isTrue();
+
+    assertThat(state.apply(json("alone"), 1)).isPresent();
+    hold.apply(1);
+    assertThat(wordIn(state.toJson())).isEqualTo("held");
+    assertThat(state.apply(json("alone"), 2)).isEmpty();
+  }
+
+  @Test
+  void holdsOutliveAnEditThatIsUndoneForItsGrowth() {
+    state.apply(json("second"), 1);
+    Hold hold = hold("held");
+
+    assertThat(state.applyUnlessItGrows(json("much longer"), 2).filter(GuardedState::isForGrowth))
+        .isPresent();
+
+    assertThat(wordIn(state.toJson())).isEqualTo("second");
+    assertThat(state.applyUnlessItGrows(json("alone"), 2))
+        .map(Rejection::reason)
+        .hasValue(Rejection.HELD);
+    assertFailsWithoutAMark(() -> state.applyUnlessItGrows(json("apply"), 2));
+    assertThat(state.applyUnlessItGrows(json("less"), 2)).isEmpty();
+    hold.apply(3);
+    assertThat(wordIn(app.restore(state.snapshot()).toJson())).isEqualTo("held");
+  }
+
+  @Test
+  void aStateThatDoesNotGrowIsSeldomMeasuredAndCountsForNoMore() {
+    String word = "x".repeat(100_000);
+    var large = (GuardedState) app.create(json(word));
+    saboteur.written = json(word);
+    saboteur.writes = 0;
+
+    for (int seq = 1; seq <= 400; seq++) {
+      large.apply(json("y".repeat(950)), seq);
+      assertThat(large.memoryBytes()).isEqualTo(5 * 100_002 + 2_000L * seq);
+    }
+    assertThat(saboteur.writes).isLessThanOrEqualTo(3);
   }
 
   @ParameterizedTest

@@ -47,7 +47,7 @@ public sealed interface BoardMessage {
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
       case IMPORT -> Imported.read(in);
-      case EDIT -> Edit.read(in).withLastFlag(in);
+      case EDIT -> Edit.read(in).withLastFlag(in).withGrowthFlag(in);
       case DECIDE -> Decide.read(in);
       case STEP ->
           new Asked(
@@ -92,6 +92,8 @@ public sealed interface BoardMessage {
    * @param isTentative whether the message has no effect, and is answered with {@link
    *     Answer.Verdict#WAIT}, if a hold that may be stale could be why it is held. Logs of disk
    *     format 8 and earlier lack this flag
+   * @param mayNotGrow whether the edit is refused, and has no effect, if it makes the JSON of a
+   *     user's app longer. Logs of disk format 9 and earlier lack this flag
    */
   record Edit(
       EditId id,
@@ -99,8 +101,19 @@ public sealed interface BoardMessage {
       long settled,
       Timestamps timestamps,
       byte[] opsJson,
-      boolean isTentative)
+      boolean isTentative,
+      boolean mayNotGrow)
       implements BoardMessage {
+    public Edit(
+        EditId id,
+        long atMillis,
+        long settled,
+        Timestamps timestamps,
+        byte[] opsJson,
+        boolean isTentative) {
+      this(id, atMillis, settled, timestamps, opsJson, isTentative, false);
+    }
+
     public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
       this(id, atMillis, settled, timestamps, opsJson, false);
     }
@@ -110,17 +123,30 @@ public sealed interface BoardMessage {
     }
 
     private Edit withLastFlag(Decoder in) {
-      return new Edit(id, atMillis, settled, timestamps, opsJson, in.remaining() > 0 && in.flag());
+      return withFlags(in.remaining() > 0 && in.flag(), false);
+    }
+
+    private Edit withGrowthFlag(Decoder in) {
+      return withFlags(isTentative, in.remaining() > 0 && in.flag());
+    }
+
+    private Edit withFlags(boolean tentative, boolean withoutGrowth) {
+      return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth);
+    }
+
+    public Edit withoutGrowth() {
+      return withFlags(isTentative, true);
     }
 
     @Override
     public Edit asFinal() {
-      return new Edit(id, atMillis, settled, timestamps, opsJson);
+      return withFlags(false, mayNotGrow);
     }
 
     @Override
     public byte[] toBytes() {
-      return endWithFlag(writeAs(Kind.EDIT));
+      Encoder out = writeAs(Kind.EDIT);
+      return mayNotGrow ? out.flag(isTentative).flag(true).toBytes() : endWithFlag(out);
     }
 
     private byte[] endWithFlag(Encoder out) {

@@ -54,6 +54,11 @@ public final class BoardRefusals {
         LATER_MILLIS);
   }
 
+  public static Answer noRoomToGrow() {
+    return overloaded(
+        "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers");
+  }
+
   public static Answer overloaded(String why) {
     return new Refused(Refused.Reason.OVERLOADED, why, LATER_MILLIS);
   }

@@ -1,0 +1,163 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.app.App;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+import tessera.board.machine.BoardRefusals;
+import tessera.group.api.Group;
+import tessera.guard.GuardedState;
+
+/** Tests boards of a user's app, whose growth only an edit itself can show, on a full heap. */
+class UsersAppMemoryTest {
+  private static final int HEAP = 10 << 20;
+  private static final int STEP = 20_000;
+
+  private final ScriptedReplica replica = ScriptedReplica.ofUsersApp(new LengthApp(), HEAP);
+  private long lastN;
+
+  @Test
+  void aBoardThatHasFilledTheHeapCanBeShrunkAndThenGrowsAgain() {
+    long length = fill();
+
+    assertThat(replica.ask(edit(-length / 2))).isInstanceOf(Answer.Confirmed.class);
+
+    assertThat(replica.ask(edit(STEP))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(replica.tally()).isEqualTo(length - length / 2 + STEP);
+  }
+
+  @Test
+  void aBoardThatNeverGrowsIsNeverRefusedForTheEditsThatItKeeps() {
+    for (int i = 0; i < 20; i++) {
+      replica.ask(edit(STEP));
+    }
+
+    for (int i = 0; i < 300; i++) {
+      assertThat(replica.ask(edit(0))).isInstanceOf(Answer.Confirmed.class);
+      assertThat(replica.metric("board_state_bytes")).isLessThan(HEAP / 5 * 2);
+    }
+  }
+
+  @Test
+  void anEditThatIsRefusedForItsGrowthHasNoEffectAndCanBeSentAgain() {
+    long length = fill();
+    long seq = replica.board.seq();
+    Request.Edit growing = edit(STEP);
+
+    assertThat(replica.ask(growing)).isEqualTo(BoardRefusals.noRoomToGrow());
+    assertThat(replica.board.seq()).isEqualTo(seq);
+    assertThat(replica.board.state().toJson()).hasSize((int) length + 1);
+
+    assertThat(replica.ask(edit(-length))).isInstanceOf(Answer.Confirmed.class);
+    replica.pass(ofSeconds(7));
+    assertThat(replica.ask(growing)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aReplayWithAnotherHeapRefusesAndAppliesTheSameEdits() {
+    fill();
+    replica.ask(edit(-1));
+    long digest = replica.board.digest();
+    byte[] saved = ((GuardedState) replica.board.state()).snapshot();
+
+    replica.heapBytes = 100L * HEAP;
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    assertThat(replica.board.digest()).isEqualTo(digest);
+    assertThat(((GuardedState) replica.board.state()).snapshot()).isEqualTo(saved);
+  }
+
+  @Test
+  void oneEditAtATimeIsTriedAndNoReplicaWaitsForMemoryBeforeIt() {
+    fill();
+
+    List<Answer> first = replica.submit(edit(STEP));
+    List<Answer> second = replica.submit(edit(STEP));
+
+    assertThat(first).isEmpty();
+    assertThat(second).containsExactly(BoardRefusals.noRoomToGrow());
+    assertThat(replica.board.memoryForMessage(replica.undelivered.element().message())).isZero();
+    replica.become(Group.Status.STALLED);
+    replica.become(Group.Status.MEMBER);
+    assertThat(replica.ask(edit(-1))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aGrownBoardCountsForAtMostAQuarterMoreOnceItIsRestored() {
+    for (int i = 0; i < 30; i++) {
+      replica.ask(edit(STEP));
+      var state = (GuardedState) replica.board.state();
+
+      assertThat(5L * state.toJson().length).isLessThanOrEqualTo(state.memoryBytes() * 5 / 4);
+    }
+  }
+
+  /** Returns the length at which the board was refused. */
+  private long fill() {
+    while (replica.ask(edit(STEP)) instanceof Answer.Confirmed) {
+      replica.pass(ofSeconds(1));
+      assertThat(replica.tally()).isLessThan(HEAP / 5);
+    }
+    return replica.tally();
+  }
+
+  private Request.Edit edit(long growth) {
+    lastN++;
+    return replica.edit("ines", lastN, 0, growth + " ".repeat(STEP));
+  }
+
+  /** Its state is a zero that is followed by blanks. An edit says how many to add. */
+  private static final class LengthApp implements App {
+    @Override
+    public String name() {
+      return "length";
+    }
+
+    @Override
+    public State create(byte[] initJson) {
+      return restore(initJson);
+    }
+
+    @Override
+    public State restore(byte[] stateJson) {
+      return new State() {
+        private int length = stateJson.length - 1;
+
+        @Override
+        public Optional<Rejection> apply(byte[] opsJson, long seq) {
+          length += Integer.parseInt(new String(opsJson, UTF_8).strip());
+          return Optional.empty();
+        }
+
+        @Override
+        public HoldAttempt hold(byte[] opsJson) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public StateHash hash() {
+          return new StateHash(0, length);
+        }
+
+        @Override
+        public byte[] toJson() {
+          return ("0" + " ".repeat(length)).getBytes(UTF_8);
+        }
+      };
+    }
+
+    @Override
+    public void validate(byte[] opsJson) {}
+  }
+}
