@@ -20,7 +20,7 @@ Gap repair waits on a full disk if the other members with room are a majority. A
 
 ## Test
 
-`CatchUpOnAFullDiskTest`, for replicas that are outside the view. The case of a member that repairs a gap has no test in simulated time. It was seen, and checked, only with the pauses on real servers.
+`CatchUpOnAFullDiskTest`, for replicas that are outside the view, and for a member that repairs a gap (`aGapThatNobodyWaitsForIsNotFetchedIntoTheReserve`).
 
 ## Cost
 
@@ -28,9 +28,9 @@ Availability: after a start on a full disk, a replica waits up to three seconds 
 
 ## What is left
 
-The snapshot needs a peer that works in a view and is not copying history itself, and room for one state. Without such a peer the log is copied as before, and if those copies use the reserve up, the server refuses edits until room is made.
+The snapshot needs a peer that works in a view and is not copying history itself, and room for one state. Without such a peer the log is copied, but [only if that frees a segment](bug-full-disk-spends-its-reserve.md). Otherwise the server refuses edits until a peer is back.
 
 ## The attempt to break it
 
 Seven runs on small disks, with 23,173 confirmed edits and 31 kills, lost nothing. Only 13 of the kills came while a disk was full, and none with a loss of power.
-In two runs a server that had been killed while full was still full 30 s after the load had ended. That was not traced, and may be [the reserve that crashes use up](bug-reserve-too-small-for-its-moves.md#what-is-left).
+In two runs a server that had been killed while full was still full 30 s after the load had ended. That was [traced and fixed later](bug-full-disk-spends-its-reserve.md).

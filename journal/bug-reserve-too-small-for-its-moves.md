@@ -38,7 +38,7 @@ Availability: such a disk counts as full earlier, and a snapshot waits for room 
 
 ## What is left
 
-What an interrupted move has written is garbage at the far end of the log. Crashes during the move of a large ledger on a full disk can therefore use the reserve up (`crashesInTheMiddleOfAMoveDoNotUseUpTheReserve`).
+What an interrupted checkpoint or snapshot has written is garbage at the far end of the log. Crashes during such writes on a full disk can therefore use the reserve up (`crashesInTheMiddleOfACheckpointDoNotUseUpTheReserve`). An interrupted copy [now goes on where it stopped](bug-full-disk-spends-its-reserve.md).
 The reserve also stops growing at a quarter of the log's budget, which is 1 GiB (`aLedgerOfOverAQuarterOfTheBudgetIsMoved`). Without that limit it took the log to five times the size of its boards.
 In both cases the server refuses edits until room is made, and loses nothing.
 

@@ -1,7 +1,11 @@
 package tessera.log;
 
+import static tessera.log.FrameLocation.payloadBytes;
+
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import tessera.log.ContentCursor.Step;
 
 /**
@@ -10,6 +14,10 @@ import tessera.log.ContentCursor.Step;
  *
  * <p>About one batch is being read or synced at a time, for the whole server. So neither the heap
  * nor the queue of disk reads depends on the size or the number of the ledgers.
+ *
+ * <p>Pieces that no base adopts are garbage at the far end of the log, which a full disk cannot
+ * reach. A copy therefore goes on from the pieces that a crash has left, once it has read them and
+ * found them equal to the ledger. Nor does a full disk begin a copy that would free nothing.
  */
 final class LedgerCarrier {
   private final GroupCommitWriter writer;
@@ -20,6 +28,7 @@ final class LedgerCarrier {
   private final ArrayDeque<Copy> waiting = new ArrayDeque<>();
 
   private long costInFlight;
+  private boolean areCopiesInVain;
 
   LedgerCarrier(GroupCommitWriter writer, LogReader reader, int stepBytes) {
     this.writer = writer;
@@ -32,7 +41,12 @@ final class LedgerCarrier {
   }
 
   Copy newCopy(StoredLedger ledger, LedgerContents contents) {
-    return new Copy(ledger, cursorOver(contents));
+    return new Copy(ledger, contents);
+  }
+
+  /** Says whether the ledgers that pin the oldest segment are too large to be copied together. */
+  void setCopiesInVain(boolean inVain) {
+    areCopiesInVain = inVain;
   }
 
   boolean isIdle() {
@@ -52,21 +66,56 @@ final class LedgerCarrier {
    */
   final class Copy {
     private final StoredLedger ledger;
-    private final ContentCursor cursor;
+    private final LedgerContents contents;
+    private ContentCursor cursor;
     private Runnable ifUnreadable = () -> {};
     private int pieces;
     private int checkpointPieces;
+
+    /** How many pieces an earlier copy has left, and the size of those yet to be compared. */
+    private int oldPieces;
+
+    private long oldBytes;
     private boolean isRunning;
     private boolean isCancelled;
 
-    private Copy(StoredLedger ledger, ContentCursor cursor) {
+    private Copy(StoredLedger ledger, LedgerContents contents) {
       this.ledger = ledger;
-      this.cursor = cursor;
+      this.contents = contents;
+      this.cursor = cursorOver(contents);
+    }
+
+    /** Counts on the pieces that are in the log already, if all have the sizes of this copy's. */
+    void findOldPieces() {
+      int count = 0;
+      long bytes = 0;
+      for (ContentCursor ahead = cursorOver(contents); count < contents.pieceCount(); ) {
+        if (ahead.isAtEnd()) {
+          return;
+        }
+        Step step = ahead.peek().limitedTo(contents.pieceCount() - count);
+        for (long[] places : step.payloads()) {
+          if (payloadBytes(places) != payloadBytes(contents.placesOfPiece(count++))) {
+            return;
+          }
+        }
+        bytes += FrameLocation.bytes(step.places());
+        ahead.pass(step);
+      }
+      oldPieces = count;
+      oldBytes = bytes;
+    }
+
+    /** Returns how much is yet to be written. */
+    long remainingBytes() {
+      return cursor.remainingBytes() - oldBytes;
     }
 
     void resume(Runnable ifUnreadable) {
       this.ifUnreadable = ifUnreadable;
-      if (!isRunning && writer.canAfford(cursor.remainingBytes())) {
+      if (!isRunning
+          && !(areCopiesInVain && writer.isDiskFull())
+          && writer.canAfford(remainingBytes())) {
         isRunning = true;
         waiting.add(this);
         startSteps();
@@ -81,21 +130,61 @@ final class LedgerCarrier {
       if (isCancelled) {
         return;
       }
-      Step step = cursor.peek();
+      boolean isOld = pieces < oldPieces;
+      Step step = isOld ? cursor.peek().limitedTo(oldPieces - pieces) : cursor.peek();
       costInFlight += step.cost();
       reader.read(
           step.payloads(),
           read -> {
-            if (!isCancelled) {
+            if (isCancelled) {
+              endStep(step);
+            } else if (isOld) {
+              compare(step, read);
+            } else {
               onRead(step, read);
+              endStep(step);
             }
-            writer.afterSync(
-                () -> {
-                  costInFlight -= step.cost();
-                  startSteps();
-                });
+          });
+    }
+
+    private void endStep(Step step) {
+      writer.afterSync(
+          () -> {
+            costInFlight -= step.cost();
             startSteps();
           });
+      startSteps();
+    }
+
+    private void compare(Step step, List<byte[]> originals) {
+      int count = step.payloads().size();
+      reader.read(
+          IntStream.range(pieces, pieces + count).mapToObj(contents::placesOfPiece).toList(),
+          old -> {
+            if (!isCancelled) {
+              onCompared(
+                  step,
+                  old.size() == count && Arrays.deepEquals(old.toArray(), originals.toArray()));
+            }
+            endStep(step);
+          });
+    }
+
+    private void onCompared(Step step, boolean areEqual) {
+      if (areEqual) {
+        pieces += step.payloads().size();
+        oldBytes -= FrameLocation.bytes(step.places());
+        pass(step);
+        goOn();
+      } else {
+        cursor = cursorOver(contents);
+        pieces = 0;
+        checkpointPieces = 0;
+        oldPieces = 0;
+        oldBytes = 0;
+        isRunning = false;
+        resume(ifUnreadable);
+      }
     }
 
     private void onRead(Step step, List<byte[]> read) {
@@ -110,11 +199,15 @@ final class LedgerCarrier {
       } else {
         write(step.limitedTo(read.size() + 1), read);
         takeUnsynced();
-        if (cursor.isAtEnd()) {
-          ledger.completeCopy(checkpointPieces);
-        } else {
-          waiting.addFirst(this);
-        }
+        goOn();
+      }
+    }
+
+    private void goOn() {
+      if (cursor.isAtEnd()) {
+        ledger.completeCopy(checkpointPieces);
+      } else {
+        waiting.addFirst(this);
       }
     }
 
@@ -135,6 +228,10 @@ final class LedgerCarrier {
       for (int i = 0; i < step.payloads().size(); i++) {
         ledger.writeCopiedPiece(pieces++, i < payloads.size() ? payloads.get(i) : null);
       }
+      pass(step);
+    }
+
+    private void pass(Step step) {
       checkpointPieces += step.isOfCheckpoint() ? 1 : 0;
       cursor.pass(step);
     }

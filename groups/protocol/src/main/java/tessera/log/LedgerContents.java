@@ -1,5 +1,7 @@
 package tessera.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -155,6 +157,10 @@ final class LedgerContents {
   /** Returns how many pieces the next base could adopt. */
   int pieceCount() {
     return pieces == null ? 0 : pieces.count();
+  }
+
+  long[] placesOfPiece(int number) {
+    return requireNonNull(pieces).placesOf(number);
   }
 
   void dropPieces() {

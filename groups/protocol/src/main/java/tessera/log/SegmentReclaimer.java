@@ -150,6 +150,9 @@ final class SegmentReclaimer {
       }
       round.addAll(pins.pinning(oldest));
       nextRoundNanos = clock.nanos() + settings.retryNanos();
+      carrier.setCopiesInVain(
+          segments.isFull()
+              && !writer.canAfford(round.stream().mapToLong(StoredLedger::bytesToCopy).sum()));
     }
     if (writer.backlogBytes() > settings.backlogBytes() / 2) {
       return; // The next sync wakes the reclaimer.

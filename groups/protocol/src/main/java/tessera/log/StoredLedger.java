@@ -187,10 +187,17 @@ final class StoredLedger implements Ledger {
       writeBareBase(state(), wasDamaged());
       return;
     }
+    copy().resume(ifUnreadable);
+  }
+
+  private LedgerCarrier.Copy copy() {
     if (copy == null) {
       copy = carrier.newCopy(this, contents);
+      if (!hasOwnersPieces) {
+        copy.findOldPieces();
+      }
     }
-    copy.resume(ifUnreadable);
+    return copy;
   }
 
   /** Writes a piece of a copy, which is null if it could not be read. */
@@ -379,7 +386,18 @@ final class StoredLedger implements Ledger {
 
   /** Returns roughly how much {@link #moveForward} would write. */
   long bytesToMove() {
-    return isDivisible ? contents.frames() * FrameReferences.USUAL_BYTES : baseBytes();
+    if (isDivisible) {
+      return contents.frames() * FrameReferences.USUAL_BYTES;
+    }
+    return contents.pieceCount() == 0 ? baseBytes() : Math.min(baseBytes(), bytesToCopy());
+  }
+
+  /** Works like {@link #bytesToMove}, if the owner can make no checkpoint. */
+  long bytesToCopy() {
+    if (isDivisible) {
+      return bytesToMove();
+    }
+    return needsCheckpointToMove() ? copy().remainingBytes() : baseBytes();
   }
 
   /** Assumes that the owner can make no checkpoint, so that the later records are copied too. */

@@ -78,9 +78,6 @@ final class FullDiskReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "what an interrupted move has written is garbage at the far end of the log",
-      withExceptions = AssertionError.class)
   void crashesInTheMiddleOfAMoveDoNotUseUpTheReserve() {
     writeLedger(1, 10 * SEGMENT_BYTES);
     rig.settle();
@@ -100,6 +97,77 @@ final class FullDiskReserveTest {
     goRound(100);
     rig.restart();
     assertThat(replay(rig.group(1))).isEqualTo(before);
+  }
+
+  @Test
+  void aCopyAdoptsNoPiecesThatAreOnlyOfTheRightSizes() {
+    writeLedger(1, 100);
+    Ledger ledger = rig.group(1);
+    ledger.append(2, bytes("right"));
+    rig.sync();
+    List<String> before = replay(ledger);
+    ledger.writePiece(0, bytes(before.get(0).substring(1, 101)));
+    ledger.writePiece(1, bytes("wrong"));
+    rig.settle();
+    rig.restart();
+
+    rig.group(1).carryForward();
+    rig.settle();
+
+    assertThat(rig.find("right")).isGreaterThan(rig.find("wrong"));
+    rig.restart();
+    assertThat(replay(rig.group(1))).isEqualTo(before);
+  }
+
+  @Test
+  void copiesThatWouldFreeNothingLeaveTheRoomForLaterCheckpoints() {
+    List<Integer> numbers = List.of(1, 2, 3);
+    numbers.forEach(number -> writeLedger(number, 10));
+    rig.settle();
+    rig.disk.setCapacity(14L * SEGMENT_BYTES);
+    // Fetches that their groups wait for go on into the reserve.
+    for (int i = 0; i < 100; i++) {
+      Ledger ledger = rig.group(numbers.get(i % 3));
+      ledger.onCheckpointWanted(null);
+      ledger.append(ledger.lastIndex() + 1, new byte[1_000]);
+    }
+    rig.runUntil(rig.log::isExhausted);
+    numbers.forEach(
+        number -> rig.group(number).onCheckpointWanted(rig.group(number)::carryForward));
+    rig.runFor(SECONDS.toNanos(5));
+
+    for (int number : numbers) {
+      Ledger ledger = rig.group(number);
+      assertThat(rig.log.reserveForMove(SEGMENT_BYTES / 2)).isTrue();
+      ledger.checkpoint(ledger.lastIndex(), new byte[SEGMENT_BYTES / 2], List.of());
+    }
+
+    goRound(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what an interrupted checkpoint has written is garbage at the far end of the log",
+      withExceptions = AssertionError.class)
+  void crashesInTheMiddleOfACheckpointDoNotUseUpTheReserve() {
+    byte[] checkpoint = new byte[10 * SEGMENT_BYTES];
+    writeLedger(1, checkpoint.length);
+    rig.group(1).onCheckpointWanted(null);
+    rig.settle();
+    rig.disk.setCapacity(60L * SEGMENT_BYTES);
+    while (!rig.log.isExhausted()) {
+      writeHistory();
+    }
+
+    for (int crashes = 0; crashes < 3 && rig.log.reserveForMove(checkpoint.length); crashes++) {
+      long enough = rig.metric("log_written_bytes_total") + 3L * SEGMENT_BYTES;
+      rig.group(1).checkpoint(1, checkpoint, List.of());
+      rig.runUntil(() -> rig.metric("log_written_bytes_total") > enough);
+      rig.restart();
+    }
+
+    rig.group(1).onCheckpointWanted(rig.group(1)::carryForward);
+    goRound(100);
   }
 
   @Test

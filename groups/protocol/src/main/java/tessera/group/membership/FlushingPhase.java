@@ -23,6 +23,7 @@ final class FlushingPhase implements MembershipPhase {
   private final GroupLog groupLog;
   private final StateTransferReceiver transferReceiver;
   private boolean hasAskedMembers;
+  private boolean wasDispensable;
 
   FlushingPhase(LogEntry.ViewStart start, ReplicaComponents components) {
     this.start = start;
@@ -78,10 +79,32 @@ final class FlushingPhase implements MembershipPhase {
       hardState.observeView(number + 1);
       return next.seek();
     }
+    if (wasDispensable && !isDispensable() && transferReceiver.awaitsRoom()) {
+      transferReceiver.reset();
+    }
+    wasDispensable = isDispensable();
     if (transferReceiver.isIdle()) {
       fetch(donors);
     }
     return this;
+  }
+
+  long viewNumber() {
+    return start.viewNumber();
+  }
+
+  /**
+   * Returns whether members with room are a majority in the view without this one. Its flush then
+   * leaves a full disk's reserve alone, which is needed to free that disk.
+   */
+  boolean isDispensable() {
+    return start.view().configuration().next() == null
+        && peers.isMajority(
+            peer ->
+                !peer.equals(peers.self())
+                    && !peer.isSuspected()
+                    && peer.hasRoom()
+                    && peer.memberStatus().workingView() == start.viewNumber());
   }
 
   /**
@@ -95,7 +118,7 @@ final class FlushingPhase implements MembershipPhase {
         hasAskedMembers ? peers.othersAlive(this::isUsableOutsider) : List.of();
     hasAskedMembers = outsiders.isEmpty();
     if (hasAskedMembers) {
-      transferReceiver.fetchView(donors, start.viewNumber());
+      transferReceiver.fetchGap(donors, start.viewNumber(), this::isDispensable);
     } else {
       transferReceiver.catchUp(outsiders);
     }

@@ -105,7 +105,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
 
   /**
    * Returns the view in which a replica that has fallen behind may fetch a snapshot, or {@code
-   * DELIVERED} if it is in none. The result is empty during a view change.
+   * DELIVERED} if it is in none. The result is empty while a view change needs this replica.
    */
   public OptionalLong viewToCatchUpIn() {
     if (hardState.isDeclaredLost()) {
@@ -113,6 +113,9 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     }
     if (phase instanceof WorkingPhase working && working.multicast().isBehind()) {
       return OptionalLong.of(working.start().viewNumber());
+    }
+    if (phase instanceof FlushingPhase flushing && flushing.isDispensable()) {
+      return OptionalLong.of(flushing.viewNumber());
     }
     return phase instanceof SeekingPhase
         ? OptionalLong.of(StateTransferMessage.Fetch.DELIVERED)

@@ -5,6 +5,7 @@ import static tessera.group.peer.Cursor.LOGGED_SEQ;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.group.message.LogEntry;
@@ -78,12 +79,13 @@ final class HoldBackQueue {
     }
   }
 
-  void assemble() {
+  /** Room is checked for each entry, since a burst could otherwise use up a full disk's reserve. */
+  void assemble(BooleanSupplier mayLog) {
     while (bytes > 0 && !slots.isEmpty() && slots.firstKey() <= groupLog.last() + 1) {
       long position = slots.firstKey();
       if (position > groupLog.last()) {
         LogEntry entry = entryAt(position, slots.firstEntry().getValue());
-        if (entry == null) {
+        if (entry == null || !mayLog.getAsBoolean()) {
           return;
         }
         groupLog.append(entry);

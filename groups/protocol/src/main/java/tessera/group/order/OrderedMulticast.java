@@ -176,7 +176,8 @@ public final class OrderedMulticast {
     invariant(groupLog.lastView() == viewMembers.viewNumber(), "a member's log ends in its view");
     boolean hasRoom = mayLog();
     if (hasRoom && holdBackQueue != null) {
-      holdBackQueue.assemble();
+      holdBackQueue.assemble(this::mayLog);
+      hasRoom = mayLog();
     }
     followToken();
     boolean wasFounded = isFounded();

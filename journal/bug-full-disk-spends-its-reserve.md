@@ -1,0 +1,41 @@
+# A server that was killed while its disk was full stayed full for good
+
+## How it showed
+
+A server with a disk of 185 MB was killed again and again while it caught up, at times together with its peers. After one restart it freed no segment any more, although the states of its boards took less than a tenth of the disk. Nothing was lost.
+
+Found by a tester who tried to break the fix for [catching up on a small disk](bug-catching-up-fills-the-disk.md), on real servers.
+
+## Cause
+
+Three writers spent the reserve without freeing a segment, until it no longer held one snapshot. The first two were traced in that run.
+
+- When all servers restart, the new view names every replica, however far behind. Its flush fetched into the reserve although the other two were a majority. Nor could it take a snapshot during a flush, so its growing log was copied.
+- Each copy checked only that it fitted by itself. Two ledgers that needed the oldest segment were copied side by side, and the room ran out before the second was complete.
+- A copy that a crash had interrupted began again, and its earlier pieces were garbage at the far end of the log.
+
+A simulated server showed a fourth. A member logged its whole hold-back queue, up to 8 MiB, after one check for room. That is less than a real log's reserve, but with the simulator's small segments it left a backlog that could never be written.
+
+## Fix
+
+A flush waits on a full disk while other members with room work in the view and are its majority, as gap repair does. It may replace its log with a snapshot meanwhile. It goes on into the reserve as soon as the view needs it, and always if the view changes the roster. To the others it is a member that flushes slowly, and it acknowledges nothing, so no quorum is affected.
+
+A full disk begins a copy only if all ledgers that need the oldest segment fit together (`SegmentReclaimer`). Otherwise the room is kept for checkpoints and snapshots, which those ledgers are asked for in each round.
+
+A copy goes on from the pieces that are in the log (`LedgerCarrier`). It reads each, and keeps them only if all equal what it would have written. The log is then the same as if the copy had never stopped, so recovery needs no new rule.
+
+The hold-back queue checks for room before each entry.
+
+## Test
+
+`CatchUpOnAFullDiskTest.aFlushThatNobodyWaitsForLeavesTheReserve` and `aBurstAfterAPauseDoesNotOutrunTheDisk`. `FullDiskReserveTest.copiesThatWouldFreeNothingLeaveTheRoomForLaterCheckpoints`, `crashesInTheMiddleOfAMoveDoNotUseUpTheReserve` and `aCopyAdoptsNoPiecesThatAreOnlyOfTheRightSizes`.
+The run on real servers that had shown the bug ended with room on all disks, and so did the same run with other seeds.
+
+## Cost
+
+Availability: a replica on a full disk stays unproven, and serves no reads, until its disk has room. A copy can wait a second for the checkpoints of other ledgers. No format has changed.
+
+## What is left
+
+A fetch that a group does wait for still uses the reserve, since the group has no majority without it. If less is left than the states of the ledgers that need the oldest segment, the disk stays full until room is made.
+So it does after [crashes in the middle of large checkpoints](bug-reserve-too-small-for-its-moves.md#what-is-left). Dropping the log of a replica that is behind would end both, but it may hold one of the two copies of a confirmed edit.
