@@ -19,19 +19,22 @@ The server that takes a first piece reserves the room while it is in flight, and
 
 The test then showed that waiting replicas got more room at each restart, since a replay could take a fifth of the heap before the later boards' checkpoints were read. A replay now leaves the room that the boards took in the last run (`HeapRecord`), and goes on after the recovery if there is more.
 
-The pieces are kept as they came (`UploadedImage`). The largest boards are entered first, so that the directory, which balances the number of boards, spreads them.
+The pieces are kept as they came (`UploadedImage`). The largest boards are entered first.
+
+At first the directory balanced only their number, so a server with one very large board got as many others as the rest, and the restore was refused. A restored board's entry now keeps its size, and it goes to the servers of its cell that hold the fewest restored bytes. Zones and the limit on neighbours still come first.
+Balancing by number would have undone that. It now moves a restored board only to a server that then holds no more restored bytes than the leaver did. Repairs and drains ignore the sizes.
 
 ## Test
 
-`RestoreMemoryTest` checks the account. `RestoreOntoSmallHeapsTest` restores a full cluster on the same heaps, boards of two sizes on six servers, and too much on one, two or three small servers, whose heaps it then raises.
+`RestoreMemoryTest` checks the account. `RestoreOntoSmallHeapsTest` restores a full cluster on the same heaps, boards of two sizes on six servers, one board that fills its servers, and too much on one, two or three small servers, whose heaps it then raises. `RebalancePlannerTest` checks the moves afterwards.
 
 ## Cost
 
-The command parses each board once more, and loads boards together only if they have about the same size. A piece has a new kind in wire 6 and disk format 9, and the snapshot of a board that is being loaded has one more number.
+The command parses each board once more, and loads boards together only if they have about the same size. A piece has a new kind in wire 6 and disk format 9, and the snapshot of a board that is being loaded has one more number. The size in the directory is new in wire 7 and disk format 10. It is never updated, so a board that has shrunk since its restore still keeps other restored boards away from its servers.
 
 ## What is left
 
-Placement does not know the boards' sizes. If a few boards each take over a tenth of a heap, or an affinity gathers the large ones, one server of a nearly full cluster can get more than half of its heap while others have room. That restore is refused, and needs a larger heap. `RestoreOntoSmallHeapsTest.oneBoardThatFillsItsServersGetsThemToItself` is expected to fail.
+A cell is still chosen by its number of boards, or by an affinity, and placement does not know the servers' heaps. A restore can therefore be refused although a cleverer placement would fit, and then needs a larger heap.
 
 ## The attempt to break it
 

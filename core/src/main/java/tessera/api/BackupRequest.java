@@ -25,6 +25,7 @@ public sealed interface BackupRequest extends Request {
       case 7 -> new Load(in.string(), in.fixed64(), in.int31(), in.bytes(), in.int31());
       case 8 -> new ListBoards(in.string(), true);
       case 9 -> new Retire(in.list(Decoder::string));
+      case 10 -> new Enter(BoardSpec.read(in), in.fixed64(), in.int31());
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -85,8 +86,14 @@ public sealed interface BackupRequest extends Request {
 
   /**
    * Founds a board that waits for its state to be uploaded. The answer is {@link Answer.Created}.
+   *
+   * @param heapBytes the heap that the board will take, or 0 if that is not known
    */
-  record Enter(BoardSpec spec, long origin) implements BackupRequest {
+  record Enter(BoardSpec spec, long origin, int heapBytes) implements BackupRequest {
+    public Enter(BoardSpec spec, long origin) {
+      this(spec, origin, 0);
+    }
+
     @Override
     public String board() {
       return spec.name();
@@ -94,8 +101,11 @@ public sealed interface BackupRequest extends Request {
 
     @Override
     public void write(Encoder out) {
-      spec.write(out.number(4));
+      spec.write(out.number(heapBytes == 0 ? 4 : 10));
       out.fixed64(origin);
+      if (heapBytes != 0) {
+        out.number(heapBytes);
+      }
     }
   }
 

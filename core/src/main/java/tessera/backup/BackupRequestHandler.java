@@ -67,7 +67,11 @@ public final class BackupRequestHandler {
               spec.app(), spec.replicas(), spec.affinity(), spec.pinned(), spec.initDigest());
       directory.submit(
           new DirectoryChange.CreateBoard(
-              spec.name(), settings, RestoreUpload.initFor(enter.origin()), serversDown.get()),
+              spec.name(),
+              settings,
+              RestoreUpload.initFor(enter.origin()),
+              serversDown.get(),
+              enter.heapBytes() == 0 ? null : enter.heapBytes()),
           deadlineNanos,
           outcome -> answer.accept(toAnswer(spec.name(), outcome)));
     }

@@ -163,8 +163,8 @@ public final class Restore {
   }
 
   /**
-   * Groups the boards by size, the largest first. The directory balances only their number, so in
-   * any other order it might put all the large ones on the same servers.
+   * Groups the boards by size, the largest first. The directory puts each on the servers that hold
+   * least, which balances them only if the small ones come last.
    */
   private List<List<BackupManifest.Entry>> bySize() {
     var groups = new ArrayList<List<BackupManifest.Entry>>();
@@ -190,7 +190,7 @@ public final class Restore {
       return;
     }
     cluster.ask(
-        new BackupRequest.Enter(spec, origin),
+        new BackupRequest.Enter(spec, origin, heapOf(board)),
         answer -> {
           expect(Answer.Created.class, answer, "board " + spec.name());
           load(board, next);

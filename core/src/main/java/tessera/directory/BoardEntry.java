@@ -21,6 +21,7 @@ import tessera.group.api.Roster;
  * @param isClosing whether the board is being deleted
  * @param rate the edits a second that the board's sequencer last reported. It is left out for a
  *     quiet board, so that older data keeps its hash
+ * @param restoredBytes the heap that the board took when it was restored from a backup, or null
  */
 public record BoardEntry(
     String name,
@@ -31,7 +32,8 @@ public record BoardEntry(
     List<ServerId> target,
     @Nullable Founding founding,
     boolean isClosing,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer restoredBytes) {
   /**
    * A board with this many edits a second is placed by its load. Others are only counted, because a
    * hot server can pass their tokens away, and then spends little on them.
@@ -71,7 +73,7 @@ public record BoardEntry(
       List<ServerId> target,
       @Nullable Founding founding,
       boolean isClosing) {
-    this(name, settings, group, roster, replicas, target, founding, isClosing, null);
+    this(name, settings, group, roster, replicas, target, founding, isClosing, null, null);
   }
 
   public int reportedRate() {
@@ -81,6 +83,11 @@ public record BoardEntry(
   /** Returns the load that placement attributes to each of the board's replicas. */
   int weight() {
     return reportedRate() >= BUSY_RATE ? reportedRate() : 0;
+  }
+
+  /** Returns the heap that placement attributes to each of the board's replicas. */
+  int bytes() {
+    return restoredBytes == null ? 0 : restoredBytes;
   }
 
   public boolean isDirectory() {
@@ -148,31 +155,42 @@ public record BoardEntry(
 
   BoardEntry named(String other) {
     return new BoardEntry(
-        other, settings, group, roster, replicas, target, founding, isClosing, rate);
+        other, settings, group, roster, replicas, target, founding, isClosing, rate, restoredBytes);
   }
 
   BoardEntry founded() {
-    return new BoardEntry(name, settings, group, roster, replicas, target, null, isClosing, rate);
+    return new BoardEntry(
+        name, settings, group, roster, replicas, target, null, isClosing, rate, restoredBytes);
   }
 
   BoardEntry boundFor(List<ServerId> servers) {
     return new BoardEntry(
-        name, settings, group, roster, replicas, servers, founding, isClosing, rate);
+        name, settings, group, roster, replicas, servers, founding, isClosing, rate, restoredBytes);
   }
 
   BoardEntry resized(int count) {
     return new BoardEntry(
-        name, settings, group, roster, count, List.of(), founding, isClosing, rate);
+        name, settings, group, roster, count, List.of(), founding, isClosing, rate, restoredBytes);
   }
 
   BoardEntry withRate(int editsPerSecond) {
     Integer reported = editsPerSecond > 0 ? editsPerSecond : null;
     return new BoardEntry(
-        name, settings, group, roster, replicas, target, founding, isClosing, reported);
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        founding,
+        isClosing,
+        reported,
+        restoredBytes);
   }
 
   BoardEntry closing() {
-    return new BoardEntry(name, settings, group, roster, replicas, target, founding, true, rate);
+    return new BoardEntry(
+        name, settings, group, roster, replicas, target, founding, true, rate, restoredBytes);
   }
 
   boolean isTarget(Roster other) {
@@ -187,6 +205,6 @@ public record BoardEntry(
 
     List<ServerId> left = isTarget(installed) || installed.isDecreed() ? List.of() : target;
     return new BoardEntry(
-        name, settings, group, installed, replicas, left, founding, isClosing, rate);
+        name, settings, group, installed, replicas, left, founding, isClosing, rate, restoredBytes);
   }
 }

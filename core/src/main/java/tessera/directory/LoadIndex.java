@@ -33,6 +33,9 @@ final class LoadIndex {
     /** The sum of those replicas' weights, in edits a second. */
     long weight;
 
+    /** The heap that those replicas took when they were restored. Other sizes are not known. */
+    long bytes;
+
     /**
      * The number of boards for which it will be the preferred sequencer once all moves have
      * finished.
@@ -151,6 +154,7 @@ final class LoadIndex {
     for (Load load : of(board.intended())) {
       load.replicas += sign;
       load.weight += (long) sign * board.weight();
+      load.bytes += (long) sign * board.bytes();
       if (load.cell != null) {
         change(load.cell, sign, unused -> {});
       }

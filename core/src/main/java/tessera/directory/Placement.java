@@ -72,8 +72,10 @@ final class Placement {
   /**
    * Chooses a roster. The caller has checked that enough servers are active. A pinned roster keeps
    * its order.
+   *
+   * @param isBySize whether the board's size is known, as in a restore
    */
-  Roster choose(BoardSettings settings, List<ServerId> down) {
+  Roster choose(BoardSettings settings, List<ServerId> down, boolean isBySize) {
     if (!settings.pinned().isEmpty()) {
       return new Roster(settings.pinned());
     }
@@ -83,6 +85,7 @@ final class Placement {
     for (Cell cell : cells) {
       RosterBuilder builder =
           new RosterBuilder(List.of(), List.of(), EASY_NEIGHBOURS)
+              .bySize(isBySize)
               .fill(settings.replicas(), cell, isUp);
       if (builder.size() == settings.replicas() && builder.isWithinLimit()) {
         best = builder;

@@ -143,7 +143,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             known.target(),
             null,
             known.isClosing() || offered.isClosing(),
-            known.rate());
+            known.rate(),
+            known.restoredBytes());
     if (offered.roster().epoch() > known.roster().epoch()) {
       merged = merged.at(offered.roster());
     }

@@ -19,11 +19,18 @@ final class RosterBuilder {
   private final List<Load> participants;
 
   private final int maxNeighbours;
+  private boolean isBySize;
 
   RosterBuilder(List<Load> holders, List<Load> kept, int maxNeighbours) {
     this.chosen = new ArrayList<>(kept);
     this.participants = new ArrayList<>(holders);
     this.maxNeighbours = maxNeighbours;
+  }
+
+  /** Says whether the bytes that servers hold count before the number of their replicas. */
+  RosterBuilder bySize(boolean isWanted) {
+    isBySize = isWanted;
+    return this;
   }
 
   int size() {
@@ -44,6 +51,7 @@ final class RosterBuilder {
         Comparator.<Load>comparingInt(load -> inZoneOf(load))
             .thenComparing(load -> !hasRoomFor(load))
             .thenComparing(load -> !participants.contains(load))
+            .thenComparingLong(load -> isBySize ? load.bytes : 0)
             .thenComparingInt(load -> load.replicas)
             .thenComparingInt(load -> load.preferredSequencerCount);
     while (size() < size) {

@@ -69,6 +69,7 @@ class CodecsTest {
             new BackupRequest.Mark("north"),
             new BackupRequest.Tail("north", 40, 2),
             new BackupRequest.Enter(SPEC, -5),
+            new BackupRequest.Enter(SPEC, -5, 70_000),
             new BackupRequest.Load("north", -5, 7, JSON),
             new BackupRequest.Load("north", -5, 7, JSON, 1 << 20),
             new BackupRequest.ListBoards("north", true),

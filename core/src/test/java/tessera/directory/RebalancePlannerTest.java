@@ -46,6 +46,31 @@ class RebalancePlannerTest {
     assertHomesAreEven();
   }
 
+  @Test
+  void restoredBoardsStayAwayFromALargeOneAndStillSpreadToNewServers() {
+    fleet.growTo(6);
+    var settings = new BoardSettings("app", 3, "", List.of(), "");
+    for (int i = 0; i <= 100; i++) {
+      int bytes = i == 0 ? 60 << 20 : 100 << 10;
+      fleet.apply(new DirectoryChange.CreateBoard("r" + i, settings, "{}", List.of(), bytes));
+      fleet.apply(new DirectoryChange.MarkFounded("r" + i, fleet.board("r" + i).group()));
+    }
+    fleet.settle();
+    assertThat(fleet.replicasCopied).isZero();
+
+    fleet.growTo(9);
+    fleet.settle();
+
+    assertThat(fleet.board("r0").roster().servers()).allMatch(server -> boardsOn(server) == 1);
+    assertThat(names(6, 7, 8)).allMatch(server -> boardsOn(server) > 40);
+  }
+
+  private long boardsOn(ServerId server) {
+    return fleet.directory.boards().stream()
+        .filter(board -> !board.isDirectory() && board.roster().contains(server))
+        .count();
+  }
+
   private void assertHomesAreEven() {
     var homes =
         fleet.servers.stream()

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
@@ -29,6 +28,7 @@ import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
+import tessera.sim.world.RarePath;
 
 /** Tests restoring 24 boards, of which every other one is large, onto servers with little heap. */
 class RestoreOntoSmallHeapsTest {
@@ -64,9 +64,6 @@ class RestoreOntoSmallHeapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "placement balances the number of boards, and not their sizes",
-      withExceptions = BackupException.class)
   void oneBoardThatFillsItsServersGetsThemToItself() {
     BackupManifest all = PAST.archive().manifest();
     List<BackupManifest.Entry> boards =
@@ -84,6 +81,9 @@ class RestoreOntoSmallHeapsTest {
         fleet.serverIds());
 
     restore(archive, 1);
+
+    fleet.runFor(Duration.ofMinutes(2));
+    assertThat(fleet.count(RarePath.ROSTERS_PROPOSED)).isZero();
   }
 
   @ParameterizedTest
