@@ -59,6 +59,28 @@ final class IndexHorizonTest {
     }
   }
 
+  /** The salvage command may have a smaller heap than the server that set the copy aside. */
+  @Test
+  void aCopyThatIsSetAsideStaysWholeBehindTheHorizon() {
+    rig.group(2).append(1, bytes("history"));
+    rig.group(2).checkpoint(1, bytes("base"), List.of(bytes("two")));
+    rig.group(2).append(3, bytes("three"));
+    writeRecords();
+    rig.log.ledger(Log.Namespace.SERVER, 1).takeOver(rig.group(2), bytes("copy"));
+    rig.group(2).erase();
+    for (int index = 10_001; index <= 20_000; index++) {
+      rig.history(1).append(index, bytes("h"));
+    }
+    rig.sync();
+
+    rig.restartWith(TIGHT);
+
+    Ledger copy = rig.log.ledger(Log.Namespace.SERVER, 1);
+    assertThat(copy.extents().stream().map(copy::readNow).map(LogFixture::text))
+        .containsExactly("base", "twothree");
+    assertThat(copy.wasDamaged()).isFalse();
+  }
+
   private void writeRecords() {
     for (int index = 1; index <= 10_000; index++) {
       rig.group(1).append(index, bytes("r"));
