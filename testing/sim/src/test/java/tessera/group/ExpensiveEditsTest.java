@@ -10,6 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.group.api.GroupSettings;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -69,6 +70,31 @@ class ExpensiveEditsTest extends GroupScenario {
     fleet.server(F).setReplayNanos(0);
     fleet.server(F).setDeliveryNanos(0);
     fleet.runUntil(board::isCaughtUp);
+    recover();
+  }
+
+  @Test
+  void aMemberThatAppliesSlowlyKeepsABoundedBacklogAndCatchesUp() {
+    begin(THREE.withSmallSettings());
+    fleet.server(F).setDeliveryNanos(ofSeconds(1).toNanos());
+
+    confirmManyVia(D, 3 * EDITS);
+    fleet.runFor(ofMillis(200));
+
+    assertThat(fleet.server(F).metric("group_unstable_bytes"))
+        .isLessThan(2 * GroupSettings.small().unstableBytes());
+    fleet.server(F).setDeliveryNanos(0);
+    recover();
+  }
+
+  @Test
+  void aMajorityThatAppliesSlowlySetsThePace() {
+    begin(THREE.withSmallSettings());
+    List.of(E, F).forEach(id -> fleet.server(id).setDeliveryNanos(ofMillis(60).toNanos()));
+
+    confirmManyVia(D, EDITS);
+
+    assertThat(Math.max(board.on(E).seq(), board.on(F).seq())).isGreaterThan(EDITS / 2);
     recover();
   }
 

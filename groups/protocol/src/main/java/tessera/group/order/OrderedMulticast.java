@@ -61,6 +61,9 @@ public final class OrderedMulticast {
   /** Is false while {@link #reads} has nothing to do. */
   private boolean isReading;
 
+  /** Whether something may not have been logged because the member {@link #isOverrun}. */
+  private boolean awaitsDelivery;
+
   private boolean isObserved;
   private long tokenPosition;
   private long noticedThrough;
@@ -223,6 +226,10 @@ public final class OrderedMulticast {
    */
   public void afterDelivery(boolean isObserved, boolean hasBarriers) {
     this.isObserved = isObserved;
+    if (awaitsDelivery && !isOverrun()) {
+      awaitsDelivery = false;
+      trigger.nudge();
+    }
     if (hasBarriers || isReading) {
       ReadIndexRounds rounds = startReading();
       rounds.step();
@@ -354,7 +361,20 @@ public final class OrderedMulticast {
       log.afterRoom(resume);
       return false;
     }
-    return true;
+    boolean isOverrun = isOverrun();
+    awaitsDelivery |= isOverrun;
+    return !isOverrun;
+  }
+
+  /**
+   * Whether the application is far behind the log. Even a spilled entry takes memory, so the member
+   * must fall behind its group instead, and skip the backlog with a snapshot. A diverged member
+   * delivers nothing, and its group may need its log to mend it.
+   */
+  private boolean isOverrun() {
+    return memory.isTight()
+        && groupLog.isSafe(groupLog.deliveredPosition() + resources.settings().longestTail())
+        && !divergenceDetector.hasDiverged();
   }
 
   /** Whether this member may have messages of its own to send to a sequencer elsewhere. */
