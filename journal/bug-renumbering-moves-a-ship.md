@@ -17,21 +17,21 @@ The form saves nothing if a call uses a row that it removes, and whose name it r
 The servers reject such an edit as `unequipped` if a call that it does not write has a marked name, which covers a booking that has not yet reached the client.
 The undo of such an edit is rejected if another call has come to use a marked name, or if that list has changed. It carries the same marks, so a redo is judged in the same way.
 
-The TypeScript client also counts the marks in the edits that it applies (`reuses.ts`). The undo of an earlier edit, such as a cancellation, is rejected if it would give a call a name that has been reused since.
+The TypeScript client also [remembers the marks](bug-undo-changes-a-successor.md) in the edits that it applies. The undo of an earlier edit, such as a cancellation, is rejected if it would give a call a name that has been reused since.
 If a snapshot has hidden the edits between, it is rejected unless that list is unchanged.
 
 ## Test
 
-`web/board/src/plan/quay.test.ts`, "when 1 of the berths is removed", and the same for cranes, and "when a colleague swaps the names of B2 and B3". `BerthPlanTest` covers the servers' check.
+`web/board/src/plan/quay.test.ts`, "when 1 of the berths is removed", and the same for cranes, and `web/client/test/undo-after-replacement.test.ts`. `BerthPlanTest` covers the servers' check.
 
 ## Cost
 
-A renumbering has one more operation, and its undo is rejected more often. An earlier edit of those names cannot be undone afterwards, even if the renumbering is undone first. The meaning of the mark belongs to disk format 9, as the guards do, so older logs replay as before.
+A renumbering has one more operation, and its undo is rejected more often. The meaning of the mark belongs to disk format 9, as the guards do, so older logs replay as before.
 
 ## What is left
 
 An edit that was sent or typed before a colleague's renumbering, and is ordered after it, gets the berth or crane that has the name by then. So does an undo whose client saw the renumbering only as a snapshot with the same list.
-The servers still reject every overlap. "a booking of B3 that was sent before, and is ordered after, is rejected" is expected to fail.
+The servers still reject every overlap. "a booking that was sent before a swap of names, and is ordered after it, is rejected" is expected to fail.
 
 No guard can close this within the API. If two empty berths swap their names and their places in the list, the state afterwards equals the state before, and so does its hash.
 A booking that was prepared before the swap is then the same request, on the same state, as one that was prepared after it, which must be applied. Telling them apart needs an identity for berths and cranes beside their names, and the API has none.

@@ -146,48 +146,14 @@ test("a swap of names is rejected if a booking of one is ordered just before it"
   expect(copy.check(ops)).toMatchObject({ reason: "unequipped" });
 });
 
-describe("when a colleague swaps the names of B2 and B3", () => {
-  function swap(copy: ReturnType<typeof quay>) {
-    const base = copy.state();
-    const berths = ["B1", "B3", "B2"].map((name, key) => ({ key, was: `B${key + 1}`, name }));
-    copy.apply(opsFor({ ...draftOf(base), berths }, base, base) ?? [], 2);
-  }
-
-  function undoAfterTheSwap(op: PlanOp) {
-    const copy = quay();
-    const inverse = copy.inverse([op]);
-    copy.apply([op], 1);
-    swap(copy);
-    return inverse(copy.state());
-  }
-
-  test.each<PlanOp>([
-    { op: "cancel", id: "b" },
-    { op: "amend", id: "b", set: { berth: "B1", start: 10, end: 19 } },
-  ])("the undo of an earlier $op does not put its ship at the new B2", (op) => {
-    expect(undoAfterTheSwap(op)).toMatchObject({ reason: "changed" });
-  });
-
-  test("an undo that writes neither name is accepted", () => {
-    expect(undoAfterTheSwap({ op: "cancel", id: "a" })).toMatchObject([{ call: { berth: "B1" } }]);
-  });
-
-  // See journal/bug-renumbering-moves-a-ship.md, "What is left".
-  test.fails("a booking of B3 that was sent before, and is ordered after, is rejected", () => {
-    const copy = quay();
-    const booking: PlanOp[] = [
-      { op: "book", call: { ...call("new", "B3", []), start: 10, end: 19 } },
-    ];
-    swap(copy);
-    expect(copy.check(booking)).toBeDefined();
-  });
-});
-
-test.each([
-  ["B1 B2", { reason: "changed" }],
-  ["B1 B2 B3", [{ call: { berth: "B2" } }]],
-])("after a snapshot with the berths %s, the undo of a cancellation gives %j", (berths, undo) => {
-  const inverse = quay().inverse([{ op: "cancel", id: "b" }]);
-  const later = berthPlan.load({ berths: berths.split(" "), cranes: ["C1"], calls: {} });
-  expect(inverse(later.state())).toMatchObject(undo);
+// See journal/bug-renumbering-moves-a-ship.md, "What is left".
+test.fails("a booking that was sent before a swap of names, and is ordered after it, is rejected", () => {
+  const copy = quay();
+  const booking: PlanOp[] = [
+    { op: "book", call: { ...call("new", "B3", []), start: 10, end: 19 } },
+  ];
+  const base = copy.state();
+  const berths = ["B1", "B3", "B2"].map((name, key) => ({ key, was: `B${key + 1}`, name }));
+  copy.apply(opsFor({ ...draftOf(base), berths }, base, base) ?? [], 1);
+  expect(copy.check(booking)).toBeDefined();
 });

@@ -1,5 +1,6 @@
 import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
+import { Standing } from "./replacements.ts";
 import type { Name, StoredEdit } from "./store.ts";
 
 /** How to undo an edit on one board. */
@@ -28,8 +29,9 @@ export class LocalEdit implements Edit {
   undoes: number | undefined;
   /** See `StoredEdit.guesses`. The edit is not sent while it has any. */
   readonly guesses: Map<string, number>;
-  /** The `inverses` of the edit that this one undoes, by which a guess can be corrected. */
-  undone: ReadonlyMap<string, Undoing> | undefined;
+  /** What is needed of the edit that this one undoes to correct a guess. */
+  undone: Pick<LocalEdit, "inverses" | "seqs"> | undefined;
+  readonly standing = new Standing();
   /** Whether the edit waits out an outage of any length, as one that a user sees pending must. */
   isKept = false;
   /** Whether the outcome is known, although it may not have been reported yet. */
@@ -78,7 +80,8 @@ export class LocalEdit implements Edit {
    */
   undo(edit: LocalEdit, showsGuess: (board: string) => boolean): void {
     if (edit.seqs.size < edit.parts.length) this.undoes = edit.id;
-    this.undone = edit.inverses;
+    this.undone = { inverses: edit.inverses, seqs: edit.seqs };
+    edit.standing.onUndo(this.standing);
     for (const board of this.boards) {
       const rightAt = showsGuess(board) ? 0 : edit.inverses.get(board)?.rightAt;
       if (rightAt !== undefined && rightAt !== edit.seqs.get(board))
@@ -105,6 +108,7 @@ export class LocalEdit implements Edit {
 
   end(outcome: Outcome): void {
     this.state = outcome;
+    this.standing.hasFailed = outcome.status !== "confirmed" && this.seqs.size === 0;
     this.dependents.clear();
     this.#resolve(outcome);
   }

@@ -19,6 +19,9 @@ export interface Model<State, Op> {
    */
   isGuarded?(ops: readonly Op[]): boolean;
 
+  /** The keys of the things that these operations replace, after which an undo may ask. */
+  replacedBy?(ops: readonly Op[]): string[];
+
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;
 }
@@ -43,7 +46,13 @@ export interface Copy<State, Op> {
 }
 
 /** Gives the operations that undo an edit on a later state, or says why there are none. */
-export type Inverse<State, Op> = (now: State) => Op[] | Conflict;
+export type Inverse<State, Op> = (now: State, isReplaced?: IsReplaced) => Op[] | Conflict;
+
+/**
+ * Whether an edit after the one to undo has replaced the thing with this key: see
+ * `Model.replacedBy`. It gives undefined if that is not known, as after a snapshot.
+ */
+export type IsReplaced = (key: string) => boolean | undefined;
 
 /** Why an edit does not apply. */
 export interface Conflict {

@@ -1,6 +1,7 @@
 import type { Applied, PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Conflict, Copy, Model } from "./model.ts";
+import { Replacements } from "./replacements.ts";
 import type { Snapshot } from "./wire.ts";
 
 /**
@@ -16,6 +17,7 @@ export class Replica<State, Op> {
   /** The server's hash, if the copy's hash differs from it. */
   expected: string | undefined;
   mismatches = 0;
+  readonly replacements = new Replacements();
 
   readonly #board: string;
   readonly #model: Model<State, Op>;
@@ -42,6 +44,7 @@ export class Replica<State, Op> {
   /** Throws if the state is not of this model. */
   onSnapshot(snapshot: Snapshot): void {
     this.#agreed = this.#model.load(snapshot.state);
+    if (snapshot.seq !== this.seq) this.replacements.onGap(snapshot.seq);
     if (this.expected !== undefined) this.#ahead = undefined;
     for (const edit of this.#overlay) {
       const sentAfter = edit.name?.after[edit.boards.indexOf(this.#board)];
@@ -55,12 +58,16 @@ export class Replica<State, Op> {
     const mine = own ?? this.#confirmedAt(event.seq);
     let applied = event.seq === this.seq + 1;
     try {
+      // An undo only puts back what its edit had replaced.
+      const keys = mine?.undone ? undefined : this.#model.replacedBy?.(event.ops);
+      this.replacements.onEdit(event.seq, keys ?? [], mine?.standing);
       mine?.inverses.set(this.#board, { inverse: this.#agreed.inverse(event.ops) });
       this.#agreed.apply(event.ops, event.seq);
     } catch {
       // The servers could apply this edit, so the local copy has diverged.
       applied = false;
     }
+    if (!applied) this.replacements.onGap(event.seq);
     this.#arriveAt(event, applied && this.#agreed.hash() === event.hash);
   }
 

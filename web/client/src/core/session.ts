@@ -128,14 +128,16 @@ export class Session implements Client {
     const parts: Part[] = [];
     for (const { board } of edit.parts) {
       // Rebasing first also brings a pending edit's inverse up to date.
-      const now = this.#live(board)?.signal.current().state;
-      const inverse = (edit as LocalEdit).inverses.get(board)?.inverse;
+      const live = this.#live(board);
+      const now = live?.signal.current().state;
+      const { inverses, seqs } = edit as LocalEdit;
+      const inverse = inverses.get(board)?.inverse;
       const { status } = edit.state;
       if (now === undefined || !inverse || (status !== "pending" && status !== "confirmed")) {
         const message = `this copy of ${board} has not seen the edit applied`;
         return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
       }
-      const ops = inverse(now as never);
+      const ops = inverse(now as never, live?.replica.replacements.since(seqs.get(board)));
       if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
       if (ops.length > 0) parts.push({ board, ops });
     }
@@ -149,9 +151,10 @@ export class Session implements Client {
     for (const board of undo.guesses.keys()) {
       const live = undo.undone && this.#live(board);
       const state = await live?.agreedAt(this.#outbox.seen(board));
-      const undoing = undo.undone?.get(board);
+      const undoing = undo.undone?.inverses.get(board);
+      const isReplaced = live?.replica.replacements.since(undo.undone?.seqs.get(board));
       const isKnown = state !== undefined && undoing && undoing.rightAt === undefined;
-      const ops = isKnown ? undoing.inverse(state as never) : [];
+      const ops = isKnown ? undoing.inverse(state as never, isReplaced) : [];
       if (!Array.isArray(ops)) return { status: "rejected", board, ...ops };
       if (ops.length === 0) {
         const message = "other edits came just before the one that it undoes";

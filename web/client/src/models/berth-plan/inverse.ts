@@ -1,4 +1,4 @@
-import type { Conflict, Inverse } from "../../core/model.ts";
+import type { Conflict, Inverse, IsReplaced } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import type { Draft } from "./draft.ts";
 import { isSame, mergeLists } from "./merge.ts";
@@ -11,8 +11,8 @@ import {
   type Plan,
   type PlanOp,
   reequip,
+  reusedBy,
 } from "./plan.ts";
-import { mayHavePassed, type Reuses, reusesAfter } from "./reuses.ts";
 
 type Quay = Omit<Plan, "calls">;
 type Names = Pick<Plan, "berths" | "cranes">;
@@ -20,6 +20,16 @@ type Names = Pick<Plan, "berths" | "cranes">;
 interface Change<T> {
   readonly before: T;
   readonly after: T;
+}
+
+/** A cancelled call's id is free for another, and a reused name has passed to other equipment. */
+export function replacedBy(ops: readonly PlanOp[]): string[] {
+  const { berths, cranes } = reusedBy(ops);
+  return [
+    ...ops.flatMap((op) => (op.op === "cancel" ? `call ${op.id}` : [])),
+    ...berths.map((name) => `berth ${name}`),
+    ...cranes.map((name) => `crane ${name}`),
+  ];
 }
 
 /**
@@ -38,7 +48,6 @@ export function inverseOf(plan: Plan, draft: Draft, reused: Names): Inverse<Plan
       after: { berths: berth, cranes: crane, timeZone: draft.timeZone },
     },
     reused,
-    reusesAfter(plan, reused),
   );
 }
 
@@ -47,9 +56,8 @@ function undoing(
   changes: readonly Change<Call | undefined>[],
   quay: Change<Quay>,
   reused: Names,
-  reuses: Reuses,
 ): Inverse<Plan, PlanOp> {
-  return (now) => {
+  return (now, isReplaced = () => false) => {
     const ops: PlanOp[] = [];
     for (const { before, after } of changes) {
       if (!after) {
@@ -59,7 +67,9 @@ function undoing(
       const current = now.calls.get(after.id);
       if (!current) return conflicts.missing("call", after.id);
       const set = before && changesBetween(after, before);
-      if (Object.keys(changesBetween(after, current)).some((name) => !set || name in set)) {
+      const since = Object.keys(changesBetween(after, current));
+      const isAnother = isReplaced(`call ${after.id}`) ?? since.length > 0;
+      if (isAnother || since.some((name) => !set || name in set)) {
         return conflicts.changed(after.id, "has been changed since");
       }
       if (!set) ops.push(cancel(current));
@@ -67,7 +77,7 @@ function undoing(
     }
     const equips =
       misplaced(ops, reused, quay.after, now) ??
-      renumbered(ops, quay.after, reuses, now) ??
+      renumbered(ops, isReplaced, quay.after, now) ??
       restoring(quay, now, reused);
     return Array.isArray(equips) ? [...ops, ...equips] : equips;
   };
@@ -106,16 +116,16 @@ function misplaced(
 /** The undo must not give a call a name that has since passed to another berth or crane. */
 function renumbered(
   undo: readonly PlanOp[],
-  names: Names,
-  reuses: Reuses,
+  isReplaced: IsReplaced,
+  left: Names,
   now: Plan,
 ): Conflict | undefined {
-  const hasPassed = (list: keyof Names, name: string) =>
-    mayHavePassed(list, name, { names, reuses }, now);
+  const hasPassed = (kind: conflicts.Kind, name: string) =>
+    isReplaced(`${kind} ${name}`) ?? !isSame(left[`${kind}s`], now[`${kind}s`]);
   for (const op of undo) {
     const { berth, cranes } = op.op === "book" ? op.call : op.op === "amend" ? op.set : {};
-    if (berth !== undefined && hasPassed("berths", berth)) return conflicts.quayChanged("berth");
-    if (cranes?.some((crane) => hasPassed("cranes", crane))) return conflicts.quayChanged("crane");
+    if (berth !== undefined && hasPassed("berth", berth)) return conflicts.quayChanged("berth");
+    if (cranes?.some((crane) => hasPassed("crane", crane))) return conflicts.quayChanged("crane");
   }
   return undefined;
 }

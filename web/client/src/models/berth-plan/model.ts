@@ -2,14 +2,14 @@ import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
 import { hashOf, Sum } from "../hash.ts";
 import { explain, type Kind } from "./conflicts.ts";
 import { completed, Draft } from "./draft.ts";
-import { inverseOf } from "./inverse.ts";
+import { inverseOf, replacedBy } from "./inverse.ts";
 import { type Call, type Plan, type PlanOp, reusedBy } from "./plan.ts";
-import { recordReuses, reusesAfter } from "./reuses.ts";
 
 export const berthPlan: Model<Plan, PlanOp> = {
   empty: { berths: [], cranes: [], calls: {} },
   idempotent: true,
   explain,
+  replacedBy,
   isGuarded: (ops) =>
     ops.every((op) => op.op === "book" || ("ifVersion" in op && op.ifVersion !== undefined)),
   load(json) {
@@ -62,9 +62,7 @@ class PlanCopy implements Copy<Plan, PlanOp> {
         .minus(hashOfTimeZone(this.#plan.timeZone))
         .plus(hashOfTimeZone(timeZone));
     }
-    const reuses = reusesAfter(this.#plan, reusedBy(ops));
     this.#plan = { berths, cranes, calls, timeZone };
-    recordReuses(this.#plan, reuses);
     this.#ownCalls = calls;
   }
 

@@ -1,4 +1,4 @@
-import type { Conflict } from "../../core/model.ts";
+import type { Conflict, IsReplaced } from "../../core/model.ts";
 import { hashOfValue } from "./digest.ts";
 import {
   childOf,
@@ -14,17 +14,30 @@ import { Tree } from "./tree.ts";
 /** A request nests at most 64 deep, and its envelope takes some of that. */
 const MAX_GUARD_DEPTH = 56;
 
+/** Whatever was at one of these paths has been overwritten, removed or moved. */
+export function replacedBy(ops: readonly PatchOp[]): string[] {
+  return ops.flatMap((op) =>
+    op.op === "test" ? [] : op.op === "move" ? [op.from, op.path] : op.path,
+  );
+}
+
 /**
  * Returns the operations that undo an edit of `before` on `now`, or says what has changed since.
  *
  * Testing the value that the edit wrote is not enough. An index names another element once a
- * colleague has inserted or removed one, and `add` overwrites a member that a colleague has made.
+ * colleague has inserted or removed one, a name holds another object once a colleague has replaced
+ * it, and `add` overwrites a member that a colleague has made.
  * Each step is therefore first judged against the document as the edit left it. The servers must
  * come to the same judgement, so the step is then guarded by a `test` of the container on which it
  * rested: JSON Patch has no other way to test a position or an absence. If those tests make
  * the undo too large, it fails like any other edit, since a smaller test would not be conclusive.
  */
-export function inverseOf(before: Json, ops: readonly PatchOp[], now: Json): PatchOp[] | Conflict {
+export function inverseOf(
+  before: Json,
+  ops: readonly PatchOp[],
+  now: Json,
+  isReplaced: IsReplaced,
+): PatchOp[] | Conflict {
   const steps: PatchOp[] = [];
   const [left, current] = [new Tree(before), new Tree(now)];
   left.patch(ops, steps);
@@ -34,7 +47,7 @@ export function inverseOf(before: Json, ops: readonly PatchOp[], now: Json): Pat
   for (const step of steps) {
     if (step.op !== "test") {
       const root = current.share();
-      const grounds = groundsFor(step, left.share(), root);
+      const grounds = groundsFor(step, left.share(), root, isReplaced);
       if (grounds === undefined) {
         const message = `"${step.path}" has been changed or moved since`;
         return { reason: "changed", message, hit: [{ kind: "path", id: step.path }] };
@@ -61,23 +74,41 @@ export function inverseOf(before: Json, ops: readonly PatchOp[], now: Json): Pat
  * Returns undefined unless the step means the same in both documents. Otherwise returns the path of
  * the container whose value shows that it does, if the step rests on one.
  */
-function groundsFor(step: PatchOp, left: Json, now: Json): string[] | undefined {
+function groundsFor(
+  step: PatchOp,
+  left: Json,
+  now: Json,
+  isReplaced: IsReplaced,
+): string[] | undefined {
   const steps = stepsOf(step.path);
   const upTo = (depth: number) => pointer(...steps.slice(0, depth));
   let [was, is]: (Json | undefined)[] = [left, now];
   for (const [depth, name] of steps.entries()) {
     if (typeof is !== "object" || is === null || isArray(is) !== isArray(was)) return undefined;
-    const isAdded = step.op === "add" && depth === steps.length - 1;
+    const isLast = depth === steps.length - 1;
+    const isAdded = step.op === "add" && isLast;
+    // Where the edits between are unknown, a nested object is the same only if it is unchanged.
+    const isDoubtful = () =>
+      depth > 0 && isLast && !isArray(is) && !isEqual(was ?? null, is ?? null);
+    if (isReplaced(upTo(depth)) ?? isDoubtful()) return undefined;
     if (isArray(was) && isArray(is)) {
       const [former, present, index] = [was, is, Number(name)];
-      if (isAdded && index === 0) return [];
+      if (isAdded && isBack(step.value, former, present)) return undefined;
       const anchors = isAdded ? [index - 1, index] : [index];
-      return anchors.some((each) => isInPlace(each, former, present)) ? [upTo(depth)] : undefined;
+      const isAnchored = anchors.some((each) => isInPlace(each, former, present));
+      return isAnchored || (isAdded && index === 0) ? [upTo(depth)] : undefined;
     }
     if (isAdded) return childOf(is, name) === undefined ? [upTo(depth)] : undefined;
     [was, is] = [childOf(was, name), childOf(is, name)];
   }
-  return [];
+  if (isReplaced(step.path)) return undefined;
+  return steps.length > 1 ? [upTo(steps.length - 1)] : [];
+}
+
+/** Whether somebody has already put an element back that the undo would insert. */
+function isBack(element: Json, was: JsonArray, is: JsonArray): boolean {
+  const count = (array: JsonArray) => array.filter((other) => isEqual(other, element)).length;
+  return count(is) > count(was);
 }
 
 /**

@@ -1,5 +1,5 @@
 import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
-import { inverseOf } from "./inverse.ts";
+import { inverseOf, replacedBy } from "./inverse.ts";
 import type { Json, PatchOp } from "./patch.ts";
 import { Tree } from "./tree.ts";
 
@@ -7,6 +7,7 @@ export const json: Model<Json, PatchOp> = {
   empty: {},
   idempotent: false,
   load: (state) => new Document(state as Json),
+  replacedBy,
   explain(reason, message) {
     const [, id] = /^operation \d+: [^"]*"(.*)"/s.exec(message) ?? [];
     return { reason, message, hit: id === undefined ? [] : [{ kind: "path", id }] };
@@ -42,7 +43,7 @@ class Document implements Copy<Json, PatchOp> {
 
   inverse(ops: readonly PatchOp[]): Inverse<Json, PatchOp> {
     const before = this.state();
-    return (now) => inverseOf(before, ops, now);
+    return (now, isReplaced = () => false) => inverseOf(before, ops, now, isReplaced);
   }
 
   hash(): string {

@@ -1,0 +1,54 @@
+import type { IsReplaced } from "./model.ts";
+
+const MOST_KEPT = 20_000;
+
+/** Tells whether one of this client's edits is in effect, without retaining that edit. */
+export class Standing {
+  hasFailed = false;
+  #undo: Standing | undefined;
+
+  /** An edit is in effect again once its undo has failed, or has been undone in turn. */
+  isInEffect(): boolean {
+    let isEven = true;
+    for (let next: Standing | undefined = this; next && !next.hasFailed; next = next.#undo) {
+      isEven = !isEven;
+    }
+    return !isEven;
+  }
+
+  onUndo(undo: Standing): void {
+    if (this.isInEffect()) this.#undo = undo;
+  }
+}
+
+/**
+ * What a board's recent edits have replaced. A state does not show that an id, a name or a path has
+ * passed to another thing, and an undo that went by the state alone would change that thing.
+ */
+export class Replacements {
+  readonly #kept: { seq: number; key: string; own: Standing | undefined }[] = [];
+  /** Every edit after this one is known. */
+  #knownAfter = -1;
+
+  /** `own` is given for an edit of this client, which counts only while it is in effect. */
+  onEdit(seq: number, keys: readonly string[], own: Standing | undefined): void {
+    for (const key of keys) this.#kept.push({ seq, key, own: own?.hasFailed ? undefined : own });
+    if (this.#kept.length > MOST_KEPT) {
+      const dropped = this.#kept.splice(0, this.#kept.length - MOST_KEPT / 2);
+      this.onGap(dropped.at(-1)?.seq ?? seq);
+    }
+  }
+
+  /** The edits up to `seq` have been skipped, as by a snapshot. */
+  onGap(seq: number): void {
+    this.#knownAfter = Math.max(this.#knownAfter, seq);
+  }
+
+  /** An edit that has no `seq` yet comes after all that are known. */
+  since(seq = Number.POSITIVE_INFINITY): IsReplaced {
+    const later = this.#kept.filter((it) => it.seq > seq && (it.own?.isInEffect() ?? true));
+    const keys = new Set(later.map(({ key }) => key));
+    const isKnown = seq >= this.#knownAfter;
+    return (key) => keys.has(key) || (isKnown ? false : undefined);
+  }
+}

@@ -1,0 +1,137 @@
+/** An undo does not change another thing that has since taken an id, a name or a path. */
+
+import { describe, expect, test } from "vitest";
+import type { Model } from "../src/core/model.ts";
+import { Replacements } from "../src/core/replacements.ts";
+import { berthPlan, book, type PlanOp, reequip } from "../src/models/berth-plan/index.ts";
+import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
+import { World } from "./support/world.ts";
+
+async function opened<State, Op>(model: Model<State, Op>, init: unknown) {
+  const world = new World();
+  world.cluster.create("north", model, init);
+  const client = await world.connect("ines");
+  const board = client.open("north", model);
+  await world.run(20);
+  return { world, client, board };
+}
+
+/** Returns how the undo ends if a colleague's edit follows the edit, and is seen in time or not. */
+async function undoAfter<State, Op>(
+  model: Model<State, Op>,
+  init: unknown,
+  mine: Op,
+  theirs: Op[],
+  isSeen = true,
+) {
+  const { world, client, board } = await opened(model, init);
+  const edit = board.edit(mine);
+  await world.run(100);
+  if (isSeen) {
+    const omars = (await world.connect("omar")).edit({ board: "north", ops: theirs });
+    await world.run(200);
+    expect(omars.state.status).toBe("confirmed");
+  } else {
+    const name = { board: "north", subject: "omar", client: "o", n: 1 };
+    world.cluster.board("north").apply({ ...name, ops: theirs, with: [] });
+  }
+  const undo = client.undo(edit);
+  await world.run(100);
+  return undo.state.status;
+}
+
+const add = (path: string, value: Json): PatchOp => ({ op: "add", path, value });
+const remove = (path: string): PatchOp => ({ op: "remove", path });
+const move = (from: string, path: string): PatchOp => ({ op: "move", from, path });
+
+describe("in a JSON document", () => {
+  const ships = { B1: { ship: "Aurora", cleared: false }, B2: { ship: "Borealis", cleared: true } };
+  const clear = add("/B1/cleared", true);
+  const swap = [move("/B1", "/spare"), move("/B2", "/B1"), move("/spare", "/B2")];
+
+  test.each<[Json, PatchOp, PatchOp[]]>([
+    [ships, clear, swap],
+    [{ job: { ship: "A" } }, add("/job/crane", 1), [add("/job", { ship: "B", crane: 1 })]],
+    [{ job: { ship: "A", crane: 1 } }, remove("/job/crane"), [add("/job", { ship: "B" })]],
+    [{ jobs: ["A", "B"] }, remove("/jobs/1"), [add("/jobs/1", "B")]],
+    [{ jobs: ["A", "B"] }, remove("/jobs/0"), [add("/jobs/-", "A")]],
+  ])("%j is rejected after %j and a colleague's %j, seen or not", async (init, mine, theirs) => {
+    expect(await undoAfter(json, init, mine, theirs)).toBe("rejected");
+    expect(await undoAfter(json, init, mine, theirs, false)).toBe("rejected");
+  });
+
+  test("it is accepted after a colleague's change to another member", async () => {
+    expect(await undoAfter(json, ships, clear, [add("/B1/pilot", "Omar")])).toBe("confirmed");
+  });
+
+  test.each([0, 100])("own edits are undone and redone in a row, %i ms apart", async (pause) => {
+    const { world, client, board } = await opened(json, ships);
+    const edits = [board.edit(clear), board.edit(...swap)];
+    await world.run(100);
+    const states = [];
+    for (let round = 0; round < 3; round++) {
+      for (const edit of edits.splice(0).reverse()) {
+        edits.push(client.undo(edit));
+        await world.run(pause);
+      }
+      await world.run(500);
+      states.push(board.current().state);
+    }
+    expect(edits.map(({ state }) => state.status)).toEqual(["confirmed", "confirmed"]);
+    expect(states).toEqual([ships, { B1: ships.B2, B2: { ...ships.B1, cleared: true } }, ships]);
+  });
+
+  test("an own swap that was not undone rejects it too", async () => {
+    const { world, client, board } = await opened(json, ships);
+    const edit = board.edit(clear);
+    board.edit(...swap);
+    await world.run(100);
+    expect(client.undo(edit).state.status).toBe("rejected");
+  });
+
+  test("if the edits between are unknown, the object must be unchanged", () => {
+    const inverse = json.load(ships).inverse([clear]);
+    const unknown = () => undefined;
+    expect(inverse({ B1: ships.B2 }, unknown)).toMatchObject({ reason: "changed" });
+    expect(inverse({ B1: { ship: "Aurora", cleared: true } }, unknown)).toBeInstanceOf(Array);
+  });
+});
+
+describe("in a berth plan", () => {
+  const quay = { berths: ["B1", "B2", "B3"], cranes: [] };
+  const stay = { id: "c1", start: 0, end: 9, cranes: [], note: "", version: 0 };
+  const plan = { ...quay, calls: { c1: { ...stay, vessel: "Aurora", berth: "B2" } } };
+  const drag: PlanOp = { op: "amend", id: "c1", set: { berth: "B1" } };
+  const cancel: PlanOp = { op: "cancel", id: "c1" };
+  const other = { ...stay, vessel: "Borealis", berth: "B1" };
+  const swapOf = (...berths: string[]) => reequip(quay, quay, { berths, cranes: [] });
+
+  test.each<[string, PlanOp, PlanOp[]]>([
+    ["rejected", drag, [cancel, book(other)]],
+    ["rejected", drag, swapOf("B2", "B3")],
+    ["rejected", cancel, swapOf("B2", "B3")],
+    ["confirmed", cancel, swapOf("B1", "B3")],
+    ["confirmed", drag, [{ op: "amend", id: "c1", set: { note: "Omar's" } }]],
+  ])("it is %s after %j and a colleague's %j", async (end, mine, theirs) => {
+    expect(await undoAfter(berthPlan, plan, mine, theirs)).toBe(end);
+  });
+
+  test.each<[PlanOp, unknown]>([
+    [drag, { ...quay, calls: { c1: other } }],
+    [cancel, { ...quay, berths: ["B1", "B2"], calls: {} }],
+  ])("if the edits between are unknown, %j is not undone on %j", (mine, later) => {
+    const inverse = berthPlan.load(plan).inverse([mine]);
+    const now = berthPlan.load(later).state();
+    expect(inverse(now, () => undefined)).toMatchObject({ reason: "changed" });
+  });
+});
+
+test("the edits that a snapshot skips, or that are no longer kept, are unknown", () => {
+  const replacements = new Replacements();
+  replacements.onGap(5);
+  replacements.onEdit(6, ["a"], undefined);
+  expect([4, 5].map((seq) => replacements.since(seq)("b"))).toEqual([undefined, false]);
+
+  for (let seq = 7; seq < 50_000; seq++) replacements.onEdit(seq, ["b"], undefined);
+  expect([5, 49_000].map((seq) => replacements.since(seq)("a"))).toEqual([undefined, false]);
+});
