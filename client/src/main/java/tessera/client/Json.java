@@ -32,6 +32,9 @@ final class Json {
 
   /** Returns {@code json} if it is exactly one array or object, as {@code opening} says. */
   static String checked(String json, char opening) {
+    if (hasLoneSurrogate(json)) {
+      throw new IllegalArgumentException("the JSON has half of a surrogate pair");
+    }
     byte[] bytes = json.getBytes(UTF_8);
     var in = new JsonReader(bytes, 0, bytes.length);
     if (in.peek() != opening) {
@@ -40,6 +43,17 @@ final class Json {
     in.skip();
     in.expectEnd();
     return json;
+  }
+
+  /** UTF-8 cannot hold one, and Java would send a question mark in its place. */
+  private static boolean hasLoneSurrogate(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static String quoted(String text) {

@@ -140,9 +140,12 @@ final class RoutingTable {
         .servers()
         .forEach(
             (name, url) -> {
-              named.put(
-                  name,
-                  byUrl.computeIfAbsent(url, u -> known.getOrDefault(u, new ServerHealth(u))));
+              // Java cannot dial a name with an underscore. Other servers forward to that one.
+              if (url.getHost() != null) {
+                named.put(
+                    name,
+                    byUrl.computeIfAbsent(url, u -> known.getOrDefault(u, new ServerHealth(u))));
+              }
             });
     byName = named;
     all = List.copyOf(byUrl.values());
@@ -156,7 +159,7 @@ final class RoutingTable {
                 routes.put(board, new Route(roster, roster.get(0)));
               }
             });
-    stale = named.isEmpty();
+    stale = placement.servers().isEmpty();
   }
 
   /** Returns the next server on the board's roster, and skips suspected ones if it can. */

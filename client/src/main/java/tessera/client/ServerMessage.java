@@ -81,8 +81,8 @@ final class ServerMessage {
     var message = new ServerMessage();
     in.open('{');
     for (String field = in.nextName(); field != null; field = in.nextName()) {
-      if (in.peek() == 'n') {
-        in.skip(); // A null.
+      if (in.peek() == 'n' && !field.equals("state")) {
+        in.skip(); // A null is an absent field, except that a JSON document can be one.
       } else {
         message.read(field, in);
       }

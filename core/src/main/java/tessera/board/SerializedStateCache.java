@@ -3,6 +3,7 @@ package tessera.board;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.board.machine.BoardContent;
@@ -16,7 +17,11 @@ final class SerializedStateCache {
   /** Only the last of the smaller states is kept, since they are cheap to serialize again. */
   private static final int MIN_BYTES = 64 << 10;
 
-  private record Shown(BoardContent content, long seq, StateHash hash, byte[] json) {}
+  /** The reads that one barrier releases share one check of a large entry. */
+  private static final long RECHECK_NANOS = 20_000_000;
+
+  private record Shown(
+      BoardContent content, long seq, StateHash hash, byte[] json, long checksum) {}
 
   private final long maxBytes;
 
@@ -24,6 +29,8 @@ final class SerializedStateCache {
   private final Map<BoardContent, Shown> large = new LinkedHashMap<>(4, 0.75f, true);
 
   private long largeBytes;
+  private long lastChecksum = -1;
+  private long lastCheckNanos;
   private @Nullable Shown small;
 
   SerializedStateCache(long heapBytes) {
@@ -34,13 +41,38 @@ final class SerializedStateCache {
     return find(content) != null;
   }
 
+  /** Drops the entry if a bit of it has flipped, which no check of the state would notice. */
+  void forgetIfDamaged(BoardContent content, long nowNanos) {
+    Shown known = find(content);
+    if (known == null) {
+      return;
+    }
+    if (known.json().length >= MIN_BYTES) {
+      if (known.checksum() == lastChecksum && nowNanos - lastCheckNanos < RECHECK_NANOS) {
+        return;
+      }
+      lastChecksum = known.checksum();
+      lastCheckNanos = nowNanos;
+    }
+    if (known.checksum() != checksumOf(known.json())) {
+      forget(content);
+    }
+  }
+
+  private static long checksumOf(byte[] json) {
+    var crc = new CRC32C();
+    crc.update(json);
+    return crc.getValue();
+  }
+
   byte[] jsonOf(BoardContent content) {
     Shown known = find(content);
     if (known != null) {
       return known.json();
     }
     forget(content);
-    var shown = new Shown(content, content.seq(), content.state().hash(), content.state().toJson());
+    byte[] json = content.state().toJson();
+    var shown = new Shown(content, content.seq(), content.state().hash(), json, checksumOf(json));
     if (shown.json().length < MIN_BYTES) {
       small = shown;
     } else {

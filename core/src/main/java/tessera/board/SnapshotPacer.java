@@ -67,6 +67,7 @@ final class SnapshotPacer {
    * allows.
    */
   byte[] jsonOf(BoardContent content) {
+    cache.forgetIfDamaged(content, clock.nanos());
     if (!isCheap(content)) {
       lastCostNanos = costNanos(content);
       paidUntilNanos = Math.max(paidUntilNanos, clock.nanos() - BURST_NANOS) + lastCostNanos;

@@ -128,6 +128,7 @@ final class RequestForwarder {
     private boolean isPastDeadline;
     private boolean done;
     private int peerRefusals;
+    private int goneAnswers;
 
     /** Whether the current call is a {@link #probe}, which cannot put the outcome in doubt. */
     private boolean isProbing;
@@ -320,6 +321,7 @@ final class RequestForwarder {
       } else if (answer instanceof Answer.Invalid invalid) {
         if (invalid.reason() == Answer.Invalid.Reason.GONE) {
           // Another member may still have the history, since each keeps what its disk allows.
+          goneAnswers++;
           failure = answer;
           run();
         } else {
@@ -401,6 +403,12 @@ final class RequestForwarder {
       } else if (inDoubt && request instanceof Request.Edit) {
         finish(
             new Answer.Unknown(route.board() + " has not told the edit's outcome: send it again"),
+            null);
+      } else if (request instanceof Request.History
+          && goneAnswers > 0
+          && goneAnswers < route.roster().size()) {
+        finish(
+            RoutingRefusals.noMajority("a server that may keep that history has not answered"),
             null);
       } else {
         finish(answer, null);

@@ -36,6 +36,19 @@ class FlippedBitTest {
     assertThat(replica.status()).isEqualTo(Group.Status.DIVERGED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100 << 10})
+  void cachedJsonThatHasChangedIsNotShownAgain(int paddingBytes) {
+    var replica = ScriptedReplica.ofUsersApp(new PaddedTallyApp(paddingBytes), 4L << 30);
+    replica.ask(replica.edit(1, "5"));
+    byte[] cached = ((Answer.Found) replica.board.show()).snapshot().stateJson();
+    byte[] sound = cached.clone();
+
+    cached[0] ^= 2;
+
+    assertThat(((Answer.Found) replica.board.show()).snapshot().stateJson()).isEqualTo(sound);
+  }
+
   @Test
   void aUsersStateIsRebuiltBeforeItIsShown() throws Exception {
     assertThat(shownAfterAFlip(0)).isEqualTo("5");

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.base.Address;
+import tessera.base.ByteSource;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
 import tessera.group.api.GroupId;
@@ -91,6 +92,49 @@ final class GroupServerTest {
     }
 
     assertThat(state).hasToString("a");
+  }
+
+  @Test
+  void theApplicationMayChangeTheArraysThatItIsGivenOrReturns() throws IOException {
+    var logged = new StringBuilder();
+    byte[] state = {'s'};
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      server.createGroup(new GroupId(1), new Roster(List.of(A)));
+      server.run(
+          group -> {
+            server.execute(() -> group.multicast(new byte[] {'a'}));
+            return new Application() {
+              @Override
+              public void onMessage(long position, byte[] message, long ticket) {
+                ByteSource before = openSnapshot();
+                message[0] = 'x';
+                state[0] = 'x';
+                logged.append(new String(before.readAll(), UTF_8));
+                group.readMessage(
+                    position,
+                    again -> {
+                      logged.append(new String(again, UTF_8));
+                      server.stop();
+                    });
+              }
+
+              @Override
+              public void onView(long position, View view) {}
+
+              @Override
+              public byte[] snapshot() {
+                return state;
+              }
+
+              @Override
+              public void restore(byte[] snapshot) {
+                state[0] = snapshot[0];
+              }
+            };
+          });
+    }
+
+    assertThat(logged).hasToString("sa");
   }
 
   @Test

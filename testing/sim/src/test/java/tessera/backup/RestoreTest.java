@@ -104,6 +104,19 @@ class RestoreTest {
   }
 
   @Test
+  void historyIsNotCalledGoneWhileAMemberThatMayKeepItIsSilent() {
+    restore(KEEP_SEQS);
+    var earlier = new Request.History("north", imageOf("north").seq() - 1, 100);
+
+    fleet.network().partition(List.of(A));
+    assertThat(askOnce(earlier)).isInstanceOf(Answer.Refused.class);
+
+    fleet.heal();
+    fleet.runFor(Duration.ofSeconds(5));
+    assertThat(((Answer.Invalid) askOnce(earlier)).reason()).isEqualTo(Answer.Invalid.Reason.GONE);
+  }
+
+  @Test
   void aWatcherFromBeyondTheBackupStartsAgainWithASnapshot() {
     long lostSeq = imageOf("north").seq() + 3;
     OptionalLong firstSeq = seqOfNow();

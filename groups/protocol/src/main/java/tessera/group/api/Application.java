@@ -145,7 +145,15 @@ public interface Application {
    * persistent need never serialise all of it at once.
    */
   default ByteSource openSnapshot() {
-    return ByteSource.of(snapshot());
+    return ByteSource.of(unshared(snapshot()));
+  }
+
+  /**
+   * Copies each array that passes between the group and this application, so that either may change
+   * its own. An application that changes none of them may return the array itself.
+   */
+  default byte[] unshared(byte[] bytes) {
+    return bytes.clone();
   }
 
   /**

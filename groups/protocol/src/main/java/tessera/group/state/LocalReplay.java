@@ -59,7 +59,7 @@ public final class LocalReplay {
     this.pendingMulticasts = pendingMulticasts;
     this.divergenceDetector = divergenceDetector;
     this.trigger = trigger;
-    this.initialState = application.snapshot();
+    this.initialState = application.unshared(application.snapshot());
   }
 
   /** Is called after delivery, when no message is deferred. */
@@ -97,7 +97,7 @@ public final class LocalReplay {
   private void restore(byte[] state) {
     isRestored = true;
     pendingMulticasts.abandonAndAnnounce(); // A restore voids the application's tickets.
-    application.restore(state);
+    application.restore(application.unshared(state));
   }
 
   private void deliver(LogEntry entry) {
@@ -109,7 +109,9 @@ public final class LocalReplay {
     } else if (entry instanceof LogEntry.Message message
         && message.multicast().audience() == Multicast.Audience.APPLICATION) {
       application.onMessage(
-          message.position(), message.multicast().payload(), Application.NO_TICKET);
+          message.position(),
+          application.unshared(message.multicast().payload()),
+          Application.NO_TICKET);
     }
   }
 }

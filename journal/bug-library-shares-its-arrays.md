@@ -1,0 +1,23 @@
+# The group library kept using arrays that its application could change
+
+## How it showed
+
+An application unmasked each message in place. Other members were delivered, and logged, messages that nobody had sent. Another returned its own array as its snapshot, and its checkpoints were torn. All three members were `DIVERGED` for good (P130). Boards were not affected.
+
+Found by a tester of the core, with three processes that used the public API.
+
+## Cause
+
+`onMessage` was given the array that the log keeps for lagging members, and a large checkpoint was read from the result of `snapshot` over many turns. Nothing said who owned those arrays.
+
+## Fix
+
+Every array that passes between the group and an application is copied (`Application.unshared`): messages, snapshots, and the argument of `restore`. A board changes none of them, and so declines the copy.
+
+## Test
+
+`GroupServerTest.theApplicationMayChangeTheArraysThatItIsGivenOrReturns`.
+
+## Cost
+
+A program that uses the library pays one copy of each message and snapshot, unless it declines it too.
