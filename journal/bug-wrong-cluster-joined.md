@@ -26,7 +26,7 @@ A server can still have joined with another list, or before this rule. So it rec
 
 One more field in the server's identity, and two in the request to join. A new server waits if most of its seeds are silent and are unknown to the cluster, as when it lists them by addresses in front of a NAT that the answering seed does not use. Correct its list then.
 Such a list looks exactly like one whose silent seeds are the right ones, and whose one answer is from the wrong cluster.
-Two of three seeds that are replaced together, at new addresses, wait in the same way until the third is restarted with the new list. Simulator seed 40028319 failed for that reason at `cb03dcc0`, since its operator does not do that.
+Seeds that were [replaced together](bug-replaced-seeds-wait-for-each-other.md) used to wait in the same way.
 
 ## What is left
 

@@ -94,8 +94,20 @@ public final class JoinAdmission {
 
   /** A removed server counts too, because lists of seeds are often out of date. */
   private boolean knowsMostOf(List<Address> asked) {
-    return 2 * asked.stream().filter(seed -> seeds.include(seed) || isOnRecord(seed)).count()
-        > asked.size();
+    return 2 * asked.stream().filter(this::knows).count() > asked.size();
+  }
+
+  private boolean knows(Address seed) {
+    return seeds.include(seed) || isOnRecord(seed) || hasMovedTo(seed);
+  }
+
+  /**
+   * Whether one of this cluster's servers is in session at an address that it has yet to register.
+   * Seeds that are replaced together would otherwise wait for each other.
+   */
+  private boolean hasMovedTo(Address address) {
+    ServerId server = seeds.inSessionAt(address);
+    return server != null && isRegistered(server);
   }
 
   private boolean isOnRecord(Address address) {

@@ -79,6 +79,16 @@ public final class SeedList {
     return links.resolved(address);
   }
 
+  /** Returns the server that has a session from that address, which need not be in the list. */
+  @Nullable ServerId inSessionAt(Address address) {
+    ServerId server = links.serverAt(address);
+    return server != null
+            && links.sessionWith(server) != null
+            && address.equals(links.addressOf(server))
+        ? server
+        : null;
+  }
+
   @Nullable ServerId claimant(Claim least) {
     return links.claimant(least);
   }

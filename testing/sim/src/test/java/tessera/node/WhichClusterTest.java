@@ -483,6 +483,40 @@ final class WhichClusterTest {
     machines.awaitReady(7);
   }
 
+  /** The third seed still has the former list. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoOfThreeSeedsThatAreReplacedTogetherAtNewAddressesJoin(boolean holdTheDirectory) {
+    foundSix();
+    if (!holdTheDirectory) {
+      moveDirectoryOffSeeds(false);
+    }
+    IntStream.of(2, 3).forEach(number -> machines.get(number).kill());
+
+    machines.startNamesake(List.of(1, 7, 8), 7, 2);
+    machines.startNamesake(List.of(1, 7, 8), 8, 3);
+    if (holdTheDirectory) {
+      machines.runSeconds(10);
+      var loss = new Command.AcceptLoss(List.of(name(2), name(3)), ".directory", true);
+      assertThat(machines.get(1).ask(loss)).isInstanceOf(Report.class);
+    }
+
+    assertRejoined(7, 8);
+  }
+
+  /** They have the names of two servers that run in the wrong cluster, or names of their own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoNewSeedsDoNotVouchForEachOtherToAWrongThird(boolean areNamesakes) {
+    foundSix();
+
+    machines.startNamesake(List.of(1, 7, 8), 7, areNamesakes ? 2 : 7);
+    machines.startNamesake(List.of(1, 7, 8), 8, areNamesakes ? 3 : 8);
+    machines.runSeconds(20);
+
+    assertThat(List.of(machines.get(7).cluster(), machines.get(8).cluster())).containsOnly(0L);
+  }
+
   @Test
   void oneSeedOfTwoIsEnoughThoughTheListHasHostNames() {
     foundSix();
