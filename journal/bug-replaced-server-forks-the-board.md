@@ -47,13 +47,13 @@ There is no further round trip. A server with an empty disk that joins a stalled
 
 ## What is left
 
-- A first process that is not stopped at once may be proposed again, as when the directory does not list its successor yet. The successor then counts as lost until it is flushed together with the member that logged that proposal.
+- A first process that is not stopped at once may be proposed again, [if the directory does not list its successor yet](bug-dead-predecessor-is-taken-back.md). The successor then counts as lost until it is flushed together with the member that logged that proposal.
   If another disk is lost in that time, the board waits for the operator, since nobody can tell what the first process logged.
-  `ReplacedServerTest.aFirstProcessThatWakesAsAnotherDiskIsLostDoesNotStopTheBoard` shows that, and is expected to fail. No fix is possible without weakening a quorum rule. Let D, E and F's first process form a view while F's successor is cut off.
+  `ReplacedServerTest.aFirstProcessThatWasTakenBackAndEndsAsAnotherDiskIsLostDoesNotStopTheGroup` shows that, and is expected to fail. No fix is possible without weakening a quorum rule. Let D, E and F's first process form a view while F's successor is cut off.
   In one run nothing more happens. In another, D and the first process confirm an edit that has not reached E. Then D's disk is lost and the first process ends. E and the successor hold the same in both runs, so if they went on in the first, they would lose that edit in the second.
   Never letting a replaced process back would avoid this wait, and cause another: if the successor is the one that dies, the first process could not restore the board's majority. A proposal is already made only when a quorum is present, so a first process that reaches one member of three discounts nobody.
 - A *copied* disk is an old disk for as long as both copies may run, and a group bears only one. Starting the successor from an old image of the first disk makes such a copy.
-- Two first processes [and an old disk](bug-replaced-servers-and-an-old-disk.md) passed for the whole roster. That is fixed but for one race, at the cost of one more wait.
+- Two first processes [and an old disk](bug-replaced-servers-and-an-old-disk.md) passed for the whole roster. That is fixed unless one of them has restarted and the directory cannot tell.
 - If a server's disk is wiped twice within one view change, a proposal from members that missed that change [may still discount](bug-stale-proposal-discounts-a-log.md) the newer log. That log then counts as lost until its next flush, which is safe.
 - After a mistaken `accept-loss`, the side that was declared lost has admitted nobody, and works until it is [told to stop](bug-replaced-server-is-never-told.md).
 

@@ -16,38 +16,50 @@ On real servers it also needs a directory that is down or out of reach during bo
 
 ## Fix
 
-A member that is flushed records which admissions of logs its view has carried out, and passes that on with the admissions.
-A process that calls itself proven, although another has since been a member in its name on another log, no longer completes the whole roster (`Admissions.isSupplanted`). The other quorum rules never counted it.
+A log is *supplanted* if another log may have been a member in its name since its last flush (`Admissions.isSupplanted`). No quorum rule counts it, and now it does not complete the whole roster either.
+
+1. The recheck lists the admissions of logs that the view is about to carry out, and each member logs that list before it answers. Members pass it on with the admissions.
+   So the quorum that lets a successor in knows that its predecessor is supplanted, even if it never sees the view.
+2. A supplanted process that calls itself proven has run beside its successor, and never completes the whole roster.
+3. One that has restarted may also be the server itself, on a disk from before a wipe, which a board must bear. It takes part in a board's view changes once the coordinator's mirror lists it (`GroupPeers.isBarred`).
+   The server itself registers at once. A replaced machine cannot while its successor objects, nor while it is cut off from the directory.
+
+In a roster of three, one of the two successors was admitted first, say E's, and D and F's first process then answered its recheck. Only D's disk is old, so F's first machine still knows that E's is supplanted, and says so in its report.
+These rules only remove quorums, so no earlier argument depends on them.
+
+At first the record was made only at the flush, and a machine that had restarted was always counted. The board then still forked if F froze between its report and its flush, or if E's first machine had restarted while it was cut off.
+Two stricter versions had stopped boards for good. One acted on any admission, although [a stale proposal](bug-stale-proposal-discounts-a-log.md) may admit a log that has been wiped since (seed 2513, one of 3,000).
+The other never counted a restarted machine (20 of 4,824 seeds).
 
 ## Test
 
-`ReplacedServerTest.twoFirstProcessesMakeNoQuorumWithAnOldDisk`. Three scenarios beside it show that the board is safe with only one first process, with first processes that heed notices,
-and with an old disk on a successor that had caught up.
+`ReplacedServerTest.twoFirstProcessesMakeNoQuorumWithAnOldDisk`, and the scenarios that follow it, in which either first machine freezes, crashes or restarts.
+The model `testing/spec/two-processes.pml` has the old disk and the restarts, and a broken variant for each of the three rules.
 
 ## Cost
 
-A rightful successor looks just the same once its predecessor has been taken back. If another member restarts before the successor's next flush, the board now waits, and `status` names the successor.
-Restarting that, or `vouch` for the other member, ends the wait. The three members cannot tell this case from the fork, so one of the two had to be accepted, and a wait is the lesser harm.
-`ReplacedServerTest.aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard` is expected to fail.
+A rightful successor looks just like a replaced process once its predecessor has been taken back, so a restart of another member then stops the group. [That is now rare](bug-dead-predecessor-is-taken-back.md).
 
-One of 1,500 random seeds with replaced servers met that wait (11810); most of their first processes ignore the notices that stop real ones.
-Such seeds fail. For a while the simulated operator restarted the successor, but a second reader found that this made the test weaker, and it was undone.
-An admission may have one more field (disk format 9 and wire 6).
+A server on a disk from before a wipe rejoins its boards only after it has registered. If the directory is down, and another member of such a board restarts too, that board waits for the directory.
+
+An admission may have one more field (disk format 9 and wire 6), and a recheck carries admissions (wire 7). A view change that admits a new log takes one more sync.
 
 ## What is left
 
-If F's first process freezes in the instant between its report and its flush for the view that admits E's successor, none of the three knows that the admission was carried out, and the board still forks.
-`ReplacedServerTest.norDoTheyIfTheSecondFrozeDuringTheAdmissionOfTheFirstSuccessor` is expected to fail. To rule it out, make sure that a replaced machine is off before any server is started from an old disk.
+The fork remains if the first of the two replaced machines has restarted, and the directory cannot tell it from the server itself:
 
-The first version of the fix covered that too, since it acted on any admission. But [a stale proposal](bug-stale-proposal-discounts-a-log.md) may admit a log that has been wiped since,
-so ordinary wipes and restarts, with no second process at all, then stopped a board for good (simulator seed 2513, one of 3,000). That is far more likely than this fork, so that version was not kept.
+- The group is the directory, which may need that member before anybody can register. Boards on the same machines then follow it.
+- The directory is on the side of the first machines, cannot reach the successors, and so gives both names back.
 
-The board also forks if E's first machine had restarted while it was cut off, since it then no longer calls itself proven. It has not joined either, so no notice stops it, even if the directory works.
-`ReplacedServerTest.norDoTheyIfTheFirstHadRestartedWhileItWasCutOff` is expected to fail. To the others that machine is just a server on a disk from before a wipe, which is the one old disk that a board must bear.
-A version that did not count it was tried, and stopped boards for good in 20 of 4,824 simulator seeds, so it was not kept. Two old disks of three meet here, D's and the one that E's first machine still has.
+`ReplacedServerTest.norDoTheyInTheDirectoryIfTheFirstHadRestartedWhileItWasCutOff` and `norDoTheyIfBothHadRestartedAndHaveTheDirectoryOnTheirSide` are expected to fail, and the model's `RESTARTED_IS_LISTED` shows the same.
+To rule it out, make sure that a replaced machine is off before any server is started from an old disk.
+
+No quorum rule can fix this. Let E be wiped and rejoin, and copy D's disk then. In one run, E goes back to its disk from before the wipe, and D restarts. That is one old disk, so the group must go on (P11 and P12).
+In the other, that disk is in E's first machine, F is replaced too, and D goes back to the copy. The three that meet have the same disks in both runs, and receive the same messages.
+Only a clock could tell whether E's process began before its successor was admitted, and it may as well have begun later. `theDirectoryBearsADiskFromBeforeAWipeWhileAnotherMemberRestarts` and `soDoesABoard` are the first run.
 
 ## The attempt to break it
 
-A tester found the case of the restarted first machine, on real servers. It also means that a restart ends the wait under "Cost" only by giving up this protection, so the former machine must be off first.
+A tester found the case of the restarted first machine, on real servers. It also means that restarting a supplanted process gives up some of this protection, so the other machine must be off first.
 
-Another ran 30 rounds of wipes, restarts and pauses on the final rule, with never two processes of one name. No board stopped, and folders of disk format 8 were read.
+Another ran 30 rounds of wipes, restarts and pauses on the first version of the rule, with never two processes of one name. No board stopped, and folders of disk format 8 were read.

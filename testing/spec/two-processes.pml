@@ -3,7 +3,8 @@
  *
  * Process m < SERVERS is the first of server m, and process SERVERS + m is its second. A second
  * process has an empty disk or, with -DCOPIED_DISK, a copy of the first one's from any moment. No
- * process ever stops, and no link or directory keeps any of them out.
+ * process ever stops, and no link or directory keeps any of them out. With -DOLD_DISK the last
+ * server goes back once to a copy of its disk, and with -DRESTARTS the first processes may restart.
  *
  * As in roster-change.pml, a change of view is one step, views are numbered in the order of their
  * cuts, and a log is a set of bits.
@@ -59,6 +60,9 @@ typedef Process {
   unsigned promise : 3;
   unsigned flushedView : 3;
   unsigned knows : 3;      /* the epoch of the latest roster that it knows to be installed */
+#ifdef SUPPLANTED_ONLY_AT_FLUSH
+  unsigned carriedOut : 16;
+#endif
   unsigned admissions : 16
 }
 
@@ -83,8 +87,13 @@ unsigned views : 3;
 unsigned edits : 3;
 byte running, intact, proven; /* sets of processes, as each sees itself */
 
-hidden byte i, judgedIntact, judgedProven, knowsAdmissions, set;
-hidden int cut, known;
+#ifdef OLD_DISK
+Process image;
+bool hasImage, wentBack;
+#endif
+
+hidden byte i, judgedIntact, judgedProven, supplanted, knowsAdmissions, set;
+hidden int cut, known, carriedOut;
 
 #define my process[me]
 
@@ -102,6 +111,7 @@ hidden byte oneOrder, readIsFresh, numbersRise, witnessed;
 /* With -DWITNESS=X, the search fails on reaching X, which shows that X can be reached. */
 #define SECOND_CONFIRMS 1
 #define FIRST_RETURNS 2
+#define OLD_DISK_RETURNS 3
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -170,6 +180,12 @@ inline acknowledge(n) {
 inline flush(n) {
   printf("process %d is flushed into view %d\n", me, n);
   witness(FIRST_RETURNS, me == 0 && process[SERVERS].flushedView > 0 && process[SERVERS].flushedView < n);
+#ifdef OLD_DISK
+  witness(OLD_DISK_RETURNS, me == SERVERS - 1 && !has(proven, me) && has(proven, SERVERS));
+#endif
+#ifdef SUPPLANTED_ONLY_AT_FLUSH
+  my.carriedOut = my.carriedOut | view[n].admissions;
+#endif
   my.log = view[n].log & ~editOf(n);
   my.promise = n;
   my.flushedView = n;
@@ -201,15 +217,20 @@ inline work(n) {
 
 /* ---- Changing the view ----------------------------------------------------------------------- */
 
-#define isReplaced(p) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> process[p].flushedView) != 0)
+#define isReplaced(p, known) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> process[p].flushedView) != 0)
 #define flushedEpochOf(p) (view[process[p].flushedView].epoch)
 
 inline judge() {
-  cut = 0; known = 0; knowsAdmissions = false;
+  cut = 0; known = 0; carriedOut = 0; knowsAdmissions = false;
   for (i : 0 .. PROCESSES - 1) {
     if
     :: has(reporters, i) ->
       known = known | process[i].admissions;
+#ifdef SUPPLANTED_ONLY_AT_FLUSH
+      carriedOut = carriedOut | process[i].carriedOut;
+#else
+      carriedOut = known; /* Every proposal here has passed its recheck. */
+#endif
       knowsAdmissions = knowsAdmissions || (has(rosterAt[base], nameOf(i)) && flushedEpochOf(i) >= base);
       cut = (process[i].log > cut -> process[i].log : cut)
     :: else
@@ -220,7 +241,18 @@ inline judge() {
 #endif
   set = 0;
 #ifndef TRUST_REPLACED
-  for (i : 0 .. PROCESSES - 1) { set = set | (isReplaced(i) << i) }
+  for (i : 0 .. PROCESSES - 1) { set = set | (isReplaced(i, known) << i) }
+#endif
+  supplanted = 0;
+#if defined(OLD_DISK) && !defined(SUPPLANTED_COMPLETES)
+  for (i : 0 .. PROCESSES - 1) { supplanted = supplanted | (isReplaced(i, carriedOut) << i) }
+  supplanted = supplanted & intact;
+#endif
+#ifdef RESTARTED_IS_LISTED
+  supplanted = supplanted & proven;
+#endif
+#ifdef WAIT_ONLY_BESIDE_PROVEN
+  supplanted = ((reporters & proven & ~set) == 0 -> supplanted & ~proven : supplanted);
 #endif
   judgedProven = proven & ~set;
 #if defined(COPIED_DISK) || defined(REPLACED_IS_INTACT)
@@ -233,7 +265,7 @@ inline judge() {
 #define isQuorum(roster) \
   (isMajority(reporters & judgedProven, roster) || \
    size(namesOf(reporters & judgedIntact) & roster) > majority(roster) || \
-   (isPrefix(roster, namesOf(reporters)) && isMajority(reporters & judgedIntact, roster)))
+   (isPrefix(roster, namesOf(reporters)) && isMajority(reporters & judgedIntact, roster) && (reporters & supplanted) == 0))
 
 #define next view[views]
 #define cutView view[lastViewOf(cut)]
@@ -260,6 +292,8 @@ inline startView() {
     if
 #ifdef NAME_UNADMITTED
     :: hasTwin(i) && has(named & ~proven, i) ->
+#elif defined(RESTARTS)
+    :: hasTwin(i) && has(named & ~judgedIntact, i) -> /* A restart admits no log. */
 #else
     :: hasTwin(i) && has(named & ~judgedProven, i) ->
 #endif
@@ -329,6 +363,23 @@ proctype Coordinator() {
 
 /* ---- The processes --------------------------------------------------------------------------- */
 
+inline restart() {
+  proven = proven & ~only(me);
+  for (i : 0 .. VIEWS) { view[i].named = view[i].named & ~only(me) }
+  tidy()
+}
+
+inline copy(from, to) {
+  to.log = from.log;
+  to.promise = from.promise;
+  to.flushedView = from.flushedView;
+  to.knows = from.knows;
+#ifdef SUPPLANTED_ONLY_AT_FLUSH
+  to.carriedOut = from.carriedOut;
+#endif
+  to.admissions = from.admissions
+}
+
 proctype Server(byte me) {
   do
   :: work(0)
@@ -345,14 +396,25 @@ proctype Server(byte me) {
 #ifdef COPIED_DISK
   :: d_step {
     !has(running, me) ->
-    my.log = process[nameOf(me)].log;
-    my.promise = process[nameOf(me)].promise;
-    my.flushedView = process[nameOf(me)].flushedView;
-    my.knows = process[nameOf(me)].knows;
-    my.admissions = process[nameOf(me)].admissions;
+    copy(process[nameOf(me)], my);
     intact = intact | (has(intact, nameOf(me)) << me);
     running = running | only(me)
   }
+#endif
+#ifdef OLD_DISK
+  /* An empty disk is lost until it is flushed, and may not meet the old one. */
+  :: d_step { !has(running, me) && has(proven, SERVERS - 1) -> running = running | only(me) }
+  :: d_step { me == SERVERS - 1 && !hasImage -> copy(my, image); hasImage = true }
+  :: d_step {
+    me == SERVERS - 1 && hasImage && !wentBack && isPrefix(running, intact) ->
+    printf("process %d goes back to an old disk\n", me);
+    copy(image, my);
+    wentBack = true;
+    restart()
+  }
+#endif
+#ifdef RESTARTS
+  :: d_step { me < TWINS && has(proven, me) -> printf("process %d restarts\n", me); restart() }
 #endif
   od
 }
@@ -363,7 +425,7 @@ init {
     rosterAt[0] = only(FOUNDERS) - 1;
     view[0].roster = rosterAt[0]; view[0].former = rosterAt[0]; view[0].named = rosterAt[0];
     intact = rosterAt[0]; proven = rosterAt[0];
-#ifdef COPIED_DISK
+#if defined(COPIED_DISK) || defined(OLD_DISK)
     running = only(SERVERS) - 1;
 #else
     running = only(PROCESSES) - 1;

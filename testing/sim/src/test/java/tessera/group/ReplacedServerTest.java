@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -11,6 +13,7 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.world.RarePath.QUORUM_PROVEN;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.sim.fleet.SimulationFailure;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
@@ -126,9 +130,6 @@ class ReplacedServerTest extends GroupScenario {
 
   /** F freezes after it has reported for the view that admits E's successor, before its flush. */
   @Test
-  @ExpectedToFail(
-      value = "neither first process knows that the admission of E's successor was carried out",
-      withExceptions = SimulationFailure.class)
   void norDoTheyIfTheSecondFrozeDuringTheAdmissionOfTheFirstSuccessor() {
     begin(THREE);
     confirmVia(D);
@@ -148,26 +149,117 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a first machine that has restarted looks like a server on an old disk",
-      withExceptions = SimulationFailure.class)
+  void norDoTheyIfTheSecondCrashedThenAndRestartedWhileItWasCutOff() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedServer firstE = freeze(E, false);
+    fleet.runUntil(() -> board.hasView(D, F));
+    fleet.restart(E);
+    runUntilNext(D, QUORUM_PROVEN);
+    SimulatedServer firstF = restartCutOffAndReplace(F);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
   void norDoTheyIfTheFirstHadRestartedWhileItWasCutOff() {
     begin(THREE);
     confirmVia(D);
     SimulatedDisk.Image before = fleet.server(D).disk().image();
-    network.partition(List.of(E));
-    fleet.restart(E);
-    fleet.runFor(AGES);
-    SimulatedServer firstE = freeze(E, false);
-    network.heal();
-    network.confine(firstE, List.of());
-    restart(E);
+    SimulatedServer firstE = restartCutOffAndReplace(E);
     SimulatedServer firstF = replace(F, false);
     restartAloneFrom(D, before);
 
     wakeBeside(List.of(D), firstE, firstF);
 
     assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  /** No voter is proven, and the board must wait all the same. */
+  @Test
+  void norDoTheyIfTheSecondHadRestartedWhileItWasCutOff() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedServer firstE = replace(E, false);
+    SimulatedServer firstF = restartCutOffAndReplace(F);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  @Test
+  void norDoTheyIfBothHadRestartedAndTheOldDiskKnowsOfTheFirstSuccessor() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer firstE = restartCutOffAndReplace(E);
+    SimulatedDisk.Image between = fleet.server(D).disk().image();
+    SimulatedServer firstF = restartCutOffAndReplace(F);
+    restartAloneFrom(D, between);
+
+    wakeBeside(List.of(D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  /** The directory cannot reach the successors, and so gives the names to the first machines. */
+  @Test
+  @ExpectedToFail(
+      value = "a first machine that has restarted looks like a server on an old disk",
+      withExceptions = SimulationFailure.class)
+  void norDoTheyIfBothHadRestartedAndHaveTheDirectoryOnTheirSide() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer firstE = restartCutOffAndReplace(E);
+    SimulatedDisk.Image between = fleet.server(D).disk().image();
+    SimulatedServer firstF = restartCutOffAndReplace(F);
+    restartAloneFrom(D, between);
+    network.heal();
+
+    wakeBeside(List.of(A, B, C, D), firstE, firstF);
+
+    assertOnlyOneSideWorks(E, D, firstE, firstF);
+  }
+
+  /** Its three members see just what they see in the next test, in which they must go on. */
+  @Test
+  @ExpectedToFail(
+      value = "a first machine that has restarted looks like a server on an old disk",
+      withExceptions = SimulationFailure.class)
+  void norDoTheyInTheDirectoryIfTheFirstHadRestartedWhileItWasCutOff() {
+    begin(THREE);
+    SimulatedServer firstB = restartCutOffAndReplace(B);
+    SimulatedDisk.Image between = fleet.server(A).disk().image();
+    SimulatedServer firstC = replace(C, false);
+    restartAloneFrom(A, between);
+
+    wakeBeside(List.of(A), firstB, firstC);
+    fleet.ask(new Command.Drain(F), B);
+    fleet.runFor(AGES);
+
+    List.of(firstB, firstC).forEach(SimulatedServer::crash);
+    recover();
+  }
+
+  @Test
+  void theDirectoryBearsADiskFromBeforeAWipeWhileAnotherMemberRestarts() {
+    goBackToBeforeAWipeAndRestart(B, A);
+
+    recover();
+  }
+
+  @Test
+  void soDoesABoard() {
+    goBackToBeforeAWipeAndRestart(E, D);
+
+    confirmVia(F);
+    recover();
   }
 
   @Test
@@ -353,21 +445,9 @@ class ReplacedServerTest extends GroupScenario {
     recover();
   }
 
-  /** E and the successor of F hold every confirmed edit, but cannot know that. */
   @Test
-  @ExpectedToFail(
-      value = "the first process may have confirmed edits together with the disk that is lost",
-      withExceptions = AssertionError.class)
   void aFirstProcessThatWakesAsAnotherDiskIsLostDoesNotStopTheBoard() {
-    begin(THREE);
-    confirmVia(D);
-    SimulatedServer first = replace(F, false);
-    restart(D);
-    restart(E);
-
-    wakeBeside(List.of(D, E), first);
-    fleet.runFor(AGES);
-    first.crash();
+    wakeAndEndTheFirstProcessOfF();
     fleet.wipe(D);
     network.heal();
     fleet.restart(D);
@@ -377,26 +457,127 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a discounted successor looks like a replaced process",
-      withExceptions = AssertionError.class)
   void aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard() {
-    discountSuccessorOfFAndRestartD();
+    wakeAndEndTheFirstProcessOfF();
+    fleet.restart(D);
+    network.heal();
+    fleet.runFor(AGES.multipliedBy(5));
 
     assertThat(answerTo(attemptVia(E))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
-  void aBoardThatWaitsForADiscountedSuccessorGoesOnOnceThatRestarts() {
-    discountSuccessorOfFAndRestartD();
-    assertThat(board.on(E).replica().group().waitingFor()).containsExactly(F);
+  void aFirstMachineThatHasRestartedIsNotTakenBackBeforeItHasRegistered() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedServer first = restartCutOffAndReplace(F);
+    restart(D);
+    restart(E);
 
-    restart(F);
+    wakeBeside(List.of(D, E), first);
+    fleet.runFor(AGES);
+    first.crash();
+    fleet.restart(D);
 
     recover();
   }
 
-  private void discountSuccessorOfFAndRestartD() {
+  @Test
+  void aFirstProcessThatEndsAsItIsProposedIsNotTakenBack() {
+    SimulatedServer first = letCBackBeforeItsSuccessorRegisters();
+    runUntilNext(fleet.directory().sequencer().orElseThrow(), VIEWS_PROPOSED);
+
+    first.crash();
+    fleet.runFor(ofSeconds(2));
+    fleet.restart(A);
+    fleet.resume(C);
+
+    recover();
+  }
+
+  @Test
+  void aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast() {
+    takeCBackBeforeItsSuccessorRegisters().crash();
+    List.of(A, B).forEach(other -> network.delay(C, other, MOMENT.toNanos()));
+
+    fleet.resume(C);
+
+    fleet.runUntil(() -> fleet.server(C).service().isReady() && fleet.directory().hasView(A, B, C));
+  }
+
+  /** Only the directory takes in an empty server at a new address before that has registered. */
+  @Test
+  void aFirstProcessIsTakenBackIfItsSuccessorNeverRegistered() {
+    takeCBackBeforeItsSuccessorRegisters();
+
+    fleet.crash(A);
+    fleet.runFor(AGES);
+
+    assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  /** B and the successor of C hold every confirmed edit, but cannot know that. */
+  @Test
+  @ExpectedToFail(
+      value = "the first process may have confirmed edits together with the disk that is lost",
+      withExceptions = AssertionError.class)
+  void aFirstProcessThatWasTakenBackAndEndsAsAnotherDiskIsLostDoesNotStopTheGroup() {
+    takeCBackBeforeItsSuccessorRegisters().crash();
+    fleet.wipe(A);
+    fleet.restart(A);
+    fleet.resume(C);
+    fleet.runFor(AGES.multipliedBy(5));
+
+    assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a discounted successor looks like a replaced process",
+      withExceptions = AssertionError.class)
+  void aFirstProcessThatWasTakenBackAndEndsAsAnotherMemberRestartsDoesNotStopTheGroup() {
+    discountSuccessorOfCAndRestartA();
+
+    assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  @Test
+  void aGroupThatWaitsForADiscountedSuccessorGoesOnOnceThatRestarts() {
+    discountSuccessorOfCAndRestartA();
+    assertThat(fleet.directory().on(B).replica().group().waitingFor()).containsExactly(C);
+
+    restart(C);
+
+    recover();
+  }
+
+  private void discountSuccessorOfCAndRestartA() {
+    takeCBackBeforeItsSuccessorRegisters().crash();
+    fleet.restart(A);
+    fleet.resume(C);
+    fleet.runFor(AGES.multipliedBy(5));
+  }
+
+  private SimulatedServer takeCBackBeforeItsSuccessorRegisters() {
+    SimulatedServer first = letCBackBeforeItsSuccessorRegisters();
+    fleet.runFor(AGES);
+    return first;
+  }
+
+  /** Leaves the successor paused, and returns the first machine. */
+  private SimulatedServer letCBackBeforeItsSuccessorRegisters() {
+    begin(THREE);
+    SimulatedServer first = fleet.server(C).replace(false);
+    network.confine(first, List.of());
+    fleet.restart(C);
+    fleet.runUntil(() -> fleet.directory().hasView(A, B, C));
+
+    fleet.pause(C);
+    network.confine(first, fleet.serverIds().stream().filter(id -> !id.equals(C)).toList());
+    return first;
+  }
+
+  private void wakeAndEndTheFirstProcessOfF() {
     begin(THREE);
     confirmVia(D);
     SimulatedServer first = replace(F, false);
@@ -406,9 +587,29 @@ class ReplacedServerTest extends GroupScenario {
     wakeBeside(List.of(D, E), first);
     fleet.runFor(AGES);
     first.crash();
-    fleet.restart(D);
+  }
+
+  private void goBackToBeforeAWipeAndRestart(ServerId wiped, ServerId restarted) {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(wiped).disk().image();
+    fleet.wipe(wiped);
+    restart(wiped);
+
+    fleet.server(wiped).restoreDisk(before);
+    fleet.restart(wiped);
+    fleet.restart(restarted);
+  }
+
+  private SimulatedServer restartCutOffAndReplace(ServerId server) {
+    network.partition(List.of(server));
+    fleet.restart(server);
+    fleet.runFor(AGES);
+    SimulatedServer first = freeze(server, false);
     network.heal();
-    fleet.runFor(AGES.multipliedBy(5));
+    network.confine(first, List.of());
+    restart(server);
+    return first;
   }
 
   private SimulatedServer beginWithGInPlaceOfFrozenD() {

@@ -29,6 +29,7 @@ import tessera.group.schedule.StepTrigger;
 import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.GroupLog;
 import tessera.group.store.HardState;
+import tessera.log.Log;
 
 /**
  * The phase of the replica that coordinates a view change. It proposes a view number, collects the
@@ -48,6 +49,9 @@ final class CoordinatingPhase implements MembershipPhase {
    */
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
 
+  /** How long a quorum waits for the report of a supplanted process, which may be far away. */
+  private static final long SIGN_OF_LIFE_NANOS = SECONDS.toNanos(1);
+
   private final long number;
   private final Roster roster;
   private final @Nullable Roster wanted;
@@ -55,6 +59,7 @@ final class CoordinatingPhase implements MembershipPhase {
 
   private final GroupPeers peers;
   private final HardState hardState;
+  private final Log log;
   private final GroupLog groupLog;
   private final StateTransferReceiver transferReceiver;
   private final LongSupplier progress;
@@ -82,6 +87,7 @@ final class CoordinatingPhase implements MembershipPhase {
     this.rosterProposal = rosterProposal;
     this.peers = components.peers();
     this.hardState = components.hardState();
+    this.log = resources.log();
     this.groupLog = components.groupLog();
     this.transferReceiver = components.transferReceiver();
     this.progress = components.progress();
@@ -102,13 +108,11 @@ final class CoordinatingPhase implements MembershipPhase {
     }
     hardState.promise(number);
     var own = components.report(number);
-    resources
-        .log()
-        .afterSync(
-            () -> {
-              reports.onReport(peers.self(), own);
-              trigger.wake();
-            });
+    log.afterSync(
+        () -> {
+          reports.onReport(peers.self(), own);
+          trigger.wake();
+        });
     this.proposed = hardState.admissions();
     var proposal = new ViewChangeMessage.Propose(number, proposed);
     invited.keySet().forEach(peer -> peer.send(proposal));
@@ -186,22 +190,52 @@ final class CoordinatingPhase implements MembershipPhase {
     return member != null
         && member.equals(peer.incarnation())
         && !peer.isSuspected()
+        && !peers.isBarred(peer)
         && (memberStatus.promise() < number || isWedged);
   }
 
   /** A member that fails this test is left out, and a later proposal admits it. */
   private boolean mayBeNamed(GroupPeer peer) {
-    return proposed.mayName(requireNonNull(invited.get(peer)), peers.voterOf(peer), number);
+    return proposed.mayName(requireNonNull(invited.get(peer)), peers.voterOf(peer), number)
+        && !owesSignOfLife(peer);
+  }
+
+  /**
+   * A replaced process usually stops soon after it wakes, and is suspected only later. A view that
+   * named it meanwhile would supplant its successor for nothing.
+   */
+  private boolean owesSignOfLife(GroupPeer peer) {
+    return !reports.has(peer) && peers.isSupplanted(peer);
   }
 
   private Optional<ViewChangeReports.Cut> decide() {
-    if (!reports.isQuorum()) {
+    if (!reports.isQuorum()
+        || (invited.keySet().stream().anyMatch(this::owesSignOfLife)
+            && !trigger.isPast(proposedNanos + SIGN_OF_LIFE_NANOS))) {
       return Optional.empty();
     }
     if (!reports.isRechecking()) {
-      reports.beginRecheck();
+      beginRecheck();
     }
     return reports.cut();
+  }
+
+  /** Before the view names a new log, a quorum logs that it may. */
+  private void beginRecheck() {
+    List<Member> members =
+        invited.keySet().stream().filter(this::mayBeNamed).map(invited::get).toList();
+    Admissions carriedOut = proposed.carriedOutBy(members, number);
+    int round = reports.beginRecheck(carriedOut);
+    if (carriedOut.equals(Admissions.NONE)) {
+      reports.onStillWedged(peers.self(), round);
+    } else {
+      hardState.log(carriedOut);
+      log.afterSync(
+          () -> {
+            reports.onStillWedged(peers.self(), round);
+            trigger.wake();
+          });
+    }
   }
 
   private MembershipPhase flushTo(ViewChangeReports.Cut decided, Next next) {

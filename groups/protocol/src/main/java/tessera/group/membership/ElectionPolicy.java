@@ -89,9 +89,8 @@ final class ElectionPolicy {
   /** Returns the servers to invite if this replica should propose now, and otherwise nothing. */
   Optional<List<GroupPeer>> due() {
     List<GroupPeer> seekers =
-        peers.alive(peer -> peer.isOnRoster() && peer.memberStatus().activity().isSeeking());
-    List<GroupPeer> alive =
-        peers.alive(peer -> peer.isOnRoster() || reconfiguration.isAwaited(peer));
+        peers.alive(peer -> isVoter(peer) && peer.memberStatus().activity().isSeeking());
+    List<GroupPeer> alive = peers.alive(peer -> isVoter(peer) || reconfiguration.isAwaited(peer));
     if (!seekers.contains(peers.self())
         || reconfiguration.awaitsOperator()
         || seekers.size() < peers.roster().majority()
@@ -113,6 +112,10 @@ final class ElectionPolicy {
       delayNanos += wasHighPriority ? PEER_WAIT_NANOS : LOW_PRIORITY_STAGGER_NANOS;
     }
     return trigger.isPast(wantedSinceNanos + delayNanos) ? Optional.of(alive) : Optional.empty();
+  }
+
+  private boolean isVoter(GroupPeer peer) {
+    return peer.isOnRoster() && !peers.isBarred(peer);
   }
 
   private boolean isBetterCandidate(GroupPeer peer) {

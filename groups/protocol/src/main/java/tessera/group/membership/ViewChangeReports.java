@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tessera.base.Counter;
+import tessera.group.message.Admissions;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.message.Viewstamp;
@@ -97,15 +98,16 @@ final class ViewChangeReports {
     return isRechecking;
   }
 
-  void beginRecheck() {
+  /** Asks the other reporters, and returns the round, which the coordinator must answer too. */
+  int beginRecheck(Admissions carriedOut) {
     isRechecking = true;
     round++;
-    rechecked.add(peers.self());
     for (GroupPeer reporter : reports.keySet()) {
       if (!reporter.equals(peers.self())) {
-        reporter.send(new ViewChangeMessage.Recheck(number, round));
+        reporter.send(new ViewChangeMessage.Recheck(number, round, carriedOut));
       }
     }
+    return round;
   }
 
   /**
@@ -116,6 +118,7 @@ final class ViewChangeReports {
    */
   Optional<Cut> cut() {
     return ruleMetBy(rechecked)
+        .filter(unused -> rechecked.contains(peers.self()))
         .map(
             rule -> {
               List<GroupPeer> members = List.copyOf(rechecked);

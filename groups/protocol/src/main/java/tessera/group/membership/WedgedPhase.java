@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
+import tessera.group.message.Admissions;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ViewChangeMessage;
@@ -24,6 +25,7 @@ final class WedgedPhase implements MembershipPhase {
   private final @Nullable Member proposer;
   private final GroupPeers peers;
   private final HardState hardState;
+  private final Log log;
   private boolean isOver;
 
   WedgedPhase(long number, GroupPeer coordinator, ReplicaComponents components, Log log) {
@@ -32,14 +34,9 @@ final class WedgedPhase implements MembershipPhase {
     this.proposer = coordinator.incarnation();
     this.peers = components.peers();
     this.hardState = components.hardState();
+    this.log = log;
     hardState.promise(number);
-    var report = components.report(number);
-    log.afterSync(
-        () -> {
-          if (!isOver && isProposerCurrent()) {
-            coordinator.send(report);
-          }
-        });
+    sendAfterSync(components.report(number));
   }
 
   @Override
@@ -47,8 +44,23 @@ final class WedgedPhase implements MembershipPhase {
     if (message instanceof ViewChangeMessage.Recheck recheck
         && from.equals(coordinator)
         && isProposerCurrent()) {
-      coordinator.send(new ViewChangeMessage.StillWedged(number, recheck.round()));
+      var answer = new ViewChangeMessage.StillWedged(number, recheck.round());
+      if (recheck.carriedOut().equals(Admissions.NONE)) {
+        coordinator.send(answer);
+      } else {
+        hardState.log(recheck.carriedOut());
+        sendAfterSync(answer);
+      }
     }
+  }
+
+  private void sendAfterSync(ViewChangeMessage message) {
+    log.afterSync(
+        () -> {
+          if (!isOver && isProposerCurrent()) {
+            coordinator.send(message);
+          }
+        });
   }
 
   @Override

@@ -290,7 +290,8 @@ public final class WorkingPhase implements MembershipPhase {
   private boolean isJoiner(GroupPeer peer) {
     return peer.isAlive()
         && peer.memberStatus().activity() == MemberStatus.Activity.READY_TO_JOIN
-        && !isPresent(peer);
+        && !isPresent(peer)
+        && !peers.isBarred(peer);
   }
 
   private static boolean isWelcome(GroupPeer peer, @Nullable Roster successor) {

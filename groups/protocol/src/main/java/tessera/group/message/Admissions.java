@@ -1,6 +1,7 @@
 package tessera.group.message;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -8,7 +9,6 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
-import tessera.group.api.View;
 
 /**
  * The processes and logs that a group's proposals have admitted under each server's name. They keep
@@ -31,8 +31,8 @@ public record Admissions(List<Entry> entries) {
   /**
    * The admissions of one server's incarnations, and of its logs.
    *
-   * @param members the incarnations that views have named after the admission of a log, by the
-   *     numbers of those views. Disk format 8 has none
+   * @param members the incarnations that views have named, or were about to name, after the
+   *     admission of a log, by the numbers of those views. Disk format 8 has none
    */
   public record Entry(
       ServerId server, Succession processes, Succession copies, Succession members) {
@@ -151,13 +151,13 @@ public record Admissions(List<Entry> entries) {
             Succession.NONE));
   }
 
-  /** Records which of the admissions of logs the view has carried out. */
-  public Admissions withMembersOf(View view) {
-    Admissions result = this;
-    for (Member member : view.members()) {
+  /** Returns a record of the admissions of logs that a view with these members carries out. */
+  public Admissions carriedOutBy(Collection<Member> members, long view) {
+    Admissions result = NONE;
+    for (Member member : members) {
       Entry entry = entryOf(member.server());
       if (entry.copies.number > entry.members.number) {
-        var named = new Succession(member.incarnation(), view.number(), 0);
+        var named = new Succession(member.incarnation(), view, 0);
         result = result.with(new Entry(entry.server, Succession.NONE, Succession.NONE, named));
       }
     }
@@ -165,11 +165,12 @@ public record Admissions(List<Entry> entries) {
   }
 
   /**
-   * Whether this process calls itself proven, although another has been a member in its name since
-   * its last flush, on another log. Both have then run at the same time, and may still do so.
+   * Whether this process has a log, although another process may have been a member in its name
+   * since that log's last flush, on another log. If it calls itself proven, the two have run at the
+   * same time. Otherwise they may have.
    */
   public boolean isSupplanted(Member member, QuorumRule.Voter claimed) {
-    return claimed.trust() == LogTrust.PROVEN
+    return claimed.trust() != LogTrust.NONE
         && judge(member, claimed).trust() == LogTrust.NONE
         && entryOf(member.server()).members.latestRivalOf(member.incarnation())
             > claimed.standing().flushedView();

@@ -53,7 +53,8 @@ public sealed interface GroupMessage
               QuorumRule.Voter.read(in),
               in.number(),
               Admissions.read(in));
-      case ViewChangeMessage.Recheck.TAG -> new ViewChangeMessage.Recheck(in.number(), in.int31());
+      case ViewChangeMessage.Recheck.TAG ->
+          new ViewChangeMessage.Recheck(in.number(), in.int31(), Admissions.read(in));
       case ViewChangeMessage.StillWedged.TAG ->
           new ViewChangeMessage.StillWedged(in.number(), in.int31());
       case OrderingMessage.Data.TAG ->

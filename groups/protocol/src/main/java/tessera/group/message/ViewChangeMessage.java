@@ -41,13 +41,18 @@ public sealed interface ViewChangeMessage extends GroupMessage {
     }
   }
 
-  /** Asks a member whether its report is still valid. */
-  record Recheck(long number, int round) implements ViewChangeMessage {
+  /**
+   * Asks a member whether its report is still valid.
+   *
+   * @param carriedOut the admissions of logs that the view is about to carry out. The member may
+   *     never see the view, and must still know that their predecessors may have been supplanted
+   */
+  record Recheck(long number, int round, Admissions carriedOut) implements ViewChangeMessage {
     static final int TAG = 3;
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(number).number(round);
+      carriedOut.write(out.number(TAG).number(number).number(round));
     }
   }
 

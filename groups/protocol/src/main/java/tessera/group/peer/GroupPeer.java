@@ -1,6 +1,7 @@
 package tessera.group.peer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ public final class GroupPeer implements Links.Source {
 
     void close();
   }
+
+  private static final long REGISTRY_POLL_NANOS = MILLISECONDS.toNanos(100);
 
   private final NeighbourTable.Neighbour neighbour;
   private final StepTrigger trigger;
@@ -121,6 +124,14 @@ public final class GroupPeer implements Links.Source {
 
   public @Nullable Member incarnation() {
     return neighbour.incarnation();
+  }
+
+  /**
+   * Returns whether the registry of names lists this process. If not, schedules a step to look
+   * again. Few replicas ever ask, so the registry does not wake them all at each change.
+   */
+  boolean isListed() {
+    return neighbour.isListed() || trigger.isPast(trigger.nowNanos() + REGISTRY_POLL_NANOS);
   }
 
   public MemberStatus memberStatus() {

@@ -7,7 +7,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.group.api.GroupId;
 import tessera.link.Links;
+import tessera.link.NameRegistry;
 import tessera.liveness.Liveness;
 
 /**
@@ -30,11 +32,26 @@ public final class NeighbourTable {
   private final Liveness liveness;
   private final Map<ServerId, Neighbour> byServer = new HashMap<>();
   private @Nullable Neighbour lastFound;
+  private NameRegistry registry = NameRegistry.NONE;
+  private @Nullable GroupId registryKeeper;
 
   public NeighbourTable(Member self, Links links, Liveness liveness) {
     this.self = self;
     this.links = links;
     this.liveness = liveness;
+  }
+
+  public void useRegistry(NameRegistry registry, GroupId keeper) {
+    this.registry = registry;
+    this.registryKeeper = keeper;
+  }
+
+  boolean keepsRegistry(GroupId group) {
+    return group.equals(registryKeeper);
+  }
+
+  Member self() {
+    return self;
   }
 
   public Neighbour of(ServerId server) {
@@ -123,6 +140,13 @@ public final class NeighbourTable {
     /** Returns the incarnation of the latest session, or null if there has been none. */
     @Nullable Member incarnation() {
       return incarnation;
+    }
+
+    /** Returns whether the registry lists that incarnation, or the program keeps none. */
+    boolean isListed() {
+      return registryKeeper == null
+          || (incarnation != null
+              && registry.holderOf(server).incarnation() == incarnation.incarnation());
     }
 
     /** Returns how many sessions have begun while this server was a neighbour. */

@@ -167,6 +167,12 @@ public final class HardState {
     admissions = admissions.merge(others);
   }
 
+  /** Takes over admissions, and logs them at once. */
+  public void log(Admissions others) {
+    adopt(others);
+    save();
+  }
+
   /** Logs a promise. Nobody may rely on it before it is synced. */
   public void promise(long view) {
     invariant(view > promise, "each number is promised once");
@@ -195,7 +201,8 @@ public final class HardState {
     isVouched = false;
     flushedView = view.number();
     flushedEpoch = view.roster().epoch();
-    admissions = admissions.retain(view.configuration()::includes).withMembersOf(view);
+    admissions = admissions.retain(view.configuration()::includes);
+    adopt(admissions.carriedOutBy(view.members(), view.number()));
     save();
   }
 

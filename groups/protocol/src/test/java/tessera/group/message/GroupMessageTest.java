@@ -63,7 +63,7 @@ final class GroupMessageTest {
               true),
           new ViewChangeMessage.Propose(12, ADMISSIONS),
           new ViewChangeMessage.Report(12, new Viewstamp(9, 400), true, WITNESS, 3, ADMISSIONS),
-          new ViewChangeMessage.Recheck(12, 2),
+          new ViewChangeMessage.Recheck(12, 2, ADMISSIONS),
           new ViewChangeMessage.StillWedged(12, 2),
           new OrderingMessage.Data(9, 300, List.of(MULTICAST)),
           new OrderingMessage.Order(
@@ -124,7 +124,10 @@ final class GroupMessageTest {
   void whatManyGroupsSayAlikeTakesTwoBytesForEach() {
     var items =
         IntStream.range(0, 1_000)
-            .mapToObj(i -> new MembershipBatch.Item(20 * i, new ViewChangeMessage.Recheck(12, 2)))
+            .mapToObj(
+                i ->
+                    new MembershipBatch.Item(
+                        20 * i, new ViewChangeMessage.Recheck(12, 2, Admissions.NONE)))
             .toList();
 
     assertThat(new MembershipBatch(items).toBytes()).hasSizeLessThan(2_010);

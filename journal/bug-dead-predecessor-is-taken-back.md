@@ -1,0 +1,41 @@
+# A group took back a replaced process that had ended, and then waited for the operator
+
+## How it showed
+
+A replaced server's first process woke beside one member that was cut off, and was switched off as the network healed. Another member restarted before the successor had been flushed again.
+The group then waited until the successor was restarted too, although every server ran and every disk was sound.
+
+Found by the random simulator (seeds 11810, 42015213 and 42063755).
+
+## Cause
+
+A view may name an invited process that has not reported. So the group took back the first process in the moment before it was suspected, which [supplanted](bug-replaced-servers-and-an-old-disk.md) the successor.
+A supplanted process that calls itself proven does not complete the whole roster, and after a restart of one of three members no other rule is met.
+
+## Fix
+
+The wait stays, and the group avoids the state. It takes a supplanted process back only if both of these hold:
+
+- The process has reported for that very proposal. The coordinator waits up to a second for that, so that a distant server is not left out for ever (`CoordinatingPhase`).
+- The coordinator's mirror lists that process under its name (`GroupPeers.isBarred`). A program with no registry of names, and a forced roster, do without this. So does the directory, for a process that has restarted.
+
+Both rules only leave a process out of a view, which is always safe. A supplanted log counts towards no majority, so no quorum is lost by that.
+
+## Test
+
+In `ReplacedServerTest`, `aFirstProcessThatEndsAsItIsProposedIsNotTakenBack`, `aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard`, `aFirstMachineThatHasRestartedIsNotTakenBackBeforeItHasRegistered`
+and `aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast`. The three seeds pass, with the same simulated operator.
+
+## Cost
+
+A view change that invites a supplanted process waits for its report, until it is suspected or for a second. A replica that waits for a registration looks at its mirror ten times a second.
+
+## What is left
+
+A first process is still taken back if it runs, and the directory lists it because its successor has not registered. That is needed, since the successor may be dead.
+If the first process then ends, and another member restarts before the successor's next flush, the group waits, and `status` names the successor. Restarting that, or `vouch` for the other member, ends the wait.
+`ReplacedServerTest.aFirstProcessThatWasTakenBackAndEndsAsAnotherMemberRestartsDoesNotStopTheGroup` is expected to fail.
+
+That wait cannot be dropped, not even if no other voter is proven. The process that was taken back may still run, and may have helped to replace a second member.
+That member's first machine may have restarted, and the third may be on an old disk from before that. The three that meet see the same as in the harmless run, and would fork the group.
+The model's `WAIT_ONLY_BESIDE_PROVEN` and `ReplacedServerTest.norDoTheyIfTheSecondHadRestartedWhileItWasCutOff` show such a fork.
