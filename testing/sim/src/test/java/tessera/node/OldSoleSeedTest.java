@@ -25,7 +25,7 @@ final class OldSoleSeedTest {
   private static final Answer CREATED = new Answer.Created(true);
   private static final int[] ALL = {1, 2, 3, 4, 5, 6};
 
-  private final Machines machines = new Machines();
+  private Machines machines = new Machines();
 
   @Test
   void itFoundsNothingBesideServersThatKnowTheLaterRoster() {
@@ -146,6 +146,34 @@ final class OldSoleSeedTest {
     machines.runSeconds(10);
 
     assertRejoined();
+  }
+
+  /** The old directory makes s4 a keeper, and the real one does not. */
+  @Test
+  void aDisownedMirrorIsReplacedThoughItsServerIsNoKeeper() {
+    machines = new Machines(2);
+    SimulatedDisk.Image alone = found();
+    machines.cutOff(4, 5);
+    resizeDirectory();
+    machines.await("it has grown", () -> machines.get(6).node.directory().roster().size() == 3);
+    assertThat(machines.get(2).create("north", 2, 3, 6)).isEqualTo(CREATED);
+    machines.cutOff(1, 4, 5);
+    machines.restartOn(alone, 1);
+    machines.runSeconds(30);
+    for (int absent : List.of(2, 3, 6)) {
+      assertThat(machines.get(1).ask(new Command.Remove(name(absent)))).isInstanceOf(Report.class);
+    }
+    machines.await("s4 is a keeper", () -> machines.get(4).node.directory().isWhole());
+    for (int board = 0; board < 20; board++) {
+      assertThat(machines.get(1).create("stray" + board, 1, 4, 5)).isEqualTo(CREATED);
+    }
+
+    machines.heal();
+    machines.runSeconds(30);
+
+    machines.awaitReady(1, 4);
+    assertThat(machines.get(4).read("north")).isInstanceOf(Answer.Found.class);
+    assertThat(machines.get(4).node.directory().isWhole()).isFalse();
   }
 
   private void makeSouthBesideStaleServers() {

@@ -5,6 +5,7 @@ import static tessera.group.message.LogTrust.INTACT;
 import static tessera.group.message.LogTrust.NONE;
 import static tessera.group.message.LogTrust.PROVEN;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -61,6 +62,22 @@ class AdmissionsTest {
     assertThat(REPLACED.mayName(SECOND, voter(NONE, NEW_LOG, 0), 8)).isTrue();
     assertThat(REPLACED.mayName(SECOND, voter(NONE, NEW_LOG, 0), 9)).isFalse();
     assertThat(REPLACED.mayName(FIRST, voter(NONE, OLD_LOG, 5), 8)).isFalse();
+  }
+
+  /**
+   * A coordinator that was wiped may propose a number again, which then reaches one cut at most.
+   */
+  @Test
+  void ofTwoLogsThatOneNumberAdmittedOnlyTheFlushedOneCounts() {
+    Admissions other = Admissions.NONE.admit(THIRD, voter(NONE, 3, 0), 0, 8);
+
+    for (Admissions both : List.of(REPLACED.merge(other), other.merge(REPLACED))) {
+      assertThat(both.judge(SECOND, voter(PROVEN, NEW_LOG, 8)).trust()).isEqualTo(PROVEN);
+      assertThat(both.judge(THIRD, voter(PROVEN, 3, 8)).trust()).isEqualTo(PROVEN);
+      assertThat(both.judge(THIRD, voter(INTACT, 3, 5)).trust()).isEqualTo(NONE);
+      assertThat(both.judge(SECOND, voter(INTACT, NEW_LOG, 5)).trust()).isEqualTo(NONE);
+      assertThat(both.judge(FIRST, voter(PROVEN, OLD_LOG, 5)).trust()).isEqualTo(NONE);
+    }
   }
 
   private static QuorumRule.Voter voter(LogTrust trust, long copy, long flushedView) {
