@@ -57,8 +57,8 @@ public final class RestoreUpload {
 
   /** Returns the most heap that a board takes, as this image or once it is opened. */
   public static int heapBytesOf(RestoreImage image, App app) {
-    long opened =
-        BoardAccount.bytesOf(app.restore(image.state()), DedupTable.after(image.judged()));
+    DedupTable judged = DedupTable.after(image.judged());
+    long opened = BoardAccount.bytesOf(app.restore(image.state()), judged) + judged.bytes();
     return (int) Math.min(Integer.MAX_VALUE, Math.max(opened, image.toBytes().length));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
@@ -62,6 +63,25 @@ class RestoreMemoryTest {
       assertThat(ask(loaded, OPEN)).isEqualTo(new Answer.Created(true));
     }
     assertThat(counted()).isEqualTo(4L * BOARD);
+  }
+
+  @Test
+  void aBoardReservesTheRoomOfItsRecentClientsToo() {
+    var clients =
+        IntStream.range(0, 10_000).mapToObj(i -> new DedupWatermarks.Client("1:s" + i, 1, 1));
+    var judged = new DedupWatermarks(0, clients.toList(), List.of());
+    var image = new RestoreImage(1, new StateHash(0, 1), "1".getBytes(UTF_8), judged);
+    int heap = RestoreUpload.heapBytesOf(image, new BallastApp());
+    var load = new BackupRequest.Load("north", 1, 0, image.toBytes(), heap);
+
+    List<ScriptedReplica> loaded =
+        Stream.generate(this::entered)
+            .limit(8)
+            .filter(north -> ask(north, load) instanceof Answer.Reached)
+            .toList();
+    loaded.forEach(north -> assertThat(ask(north, OPEN)).isEqualTo(new Answer.Created(true)));
+
+    assertThat(counted() + server.metric("outcome_bytes")).isBetween(1L, HEAP / 2L);
   }
 
   @Test
