@@ -3,7 +3,14 @@ package tessera.backup;
 import tessera.api.Answer;
 
 /** Ends a backup or a restore. The message is for the operator. */
-public final class BackupException extends RuntimeException {
+public class BackupException extends RuntimeException {
+  /** The cluster has no boards, and can never take this backup. Nothing was written to it. */
+  public static final class UsedCluster extends BackupException {
+    UsedCluster(String message) {
+      super(message);
+    }
+  }
+
   public BackupException(String message) {
     super(message);
   }

@@ -134,8 +134,23 @@ public final class Restore {
       throw new BackupException("the cluster has other boards; restore into a new one");
     }
     boards().forEach(board -> BackupRequestHandler.requireApp(board.spec().app(), listing.apps()));
-    BoundedTaskRunner.run(
-        begun, width, (board, next) -> send(board, new byte[0], 0, next), () -> retireFrom(0));
+    if (begun.isEmpty()) {
+      BoardLister.gatherRetired(cluster, this::inspectRetired);
+    } else {
+      BoundedTaskRunner.run(
+          begun, width, (board, next) -> send(board, new byte[0], 0, next), () -> retireFrom(0));
+    }
+  }
+
+  private void inspectRetired(List<String> names) {
+    Set<String> retired = Set.copyOf(names);
+    for (BackupManifest.Entry board : boards()) {
+      if (retired.contains(board.spec().name())) {
+        throw new BackupException.UsedCluster(
+            "the cluster has deleted board " + board.spec().name() + "; restore into a new one");
+      }
+    }
+    retireFrom(0);
   }
 
   /** A board that took a deleted one's name would pass for it with the old cluster's clients. */

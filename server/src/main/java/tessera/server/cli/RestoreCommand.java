@@ -29,6 +29,7 @@ public // picocli sets the fields.
 final class RestoreCommand implements Callable<Integer> {
   private static final int FEWEST_SERVERS = 3;
   private static final long STEADY_MILLIS = 2_000;
+  private static final String END = "/v1/init?restored=1";
 
   @Parameters(paramLabel = "FILE", description = "What `tessera backup` wrote.")
   Path file;
@@ -63,9 +64,7 @@ final class RestoreCommand implements Callable<Integer> {
       int lineage = ClusterIds.lineageOf(archive.manifest().cluster());
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
-      Restore.Summary summary = restore(rehearsal, backup.id());
-      admin.send("POST", "/v1/init?restored=1", "");
-      report(summary);
+      report(restore(rehearsal, backup.id(), admin));
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());
@@ -74,15 +73,21 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restore.Summary restore(Restore.Rehearsal rehearsal, long id)
+  private Restore.Summary restore(Restore.Rehearsal rehearsal, long id, AdminClient admin)
       throws InterruptedException {
     OptionalLong firstSeq =
         keepsSeqs
             ? OptionalLong.empty()
             : OptionalLong.of(Restore.seqAt(System.currentTimeMillis()));
     try (HttpCluster cluster = options.connect(remote)) {
-      return cluster.await(
-          done -> new Restore(cluster, rehearsal, id, firstSeq, options.width, done).start());
+      Restore.Summary summary =
+          cluster.await(
+              done -> new Restore(cluster, rehearsal, id, firstSeq, options.width, done).start());
+      admin.send("POST", END, "");
+      return summary;
+    } catch (BackupException.UsedCluster e) {
+      admin.send("POST", END, ""); // The cluster would otherwise make no board ever again.
+      throw e;
     } catch (BackupException e) {
       throw new StartupException("the restore has stopped: " + e.getMessage());
     }

@@ -66,6 +66,25 @@ class BackupRestoreTest {
     }
   }
 
+  @Test
+  void aClusterThatHasDeletedTheBackupsBoardsRefusesItAndWorksOn(@TempDir Path dir)
+      throws Exception {
+    String file = dir.resolve("fleet.backup").toString();
+    try (var cluster = new ProcessCluster(Files.createDirectory(dir.resolve("old")), 3)) {
+      cluster.found();
+      Http http = cluster.server("s1").http;
+      assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isIn(200, 201);
+      succeed(run(cluster, "backup", file));
+      succeed(run(cluster, "board", "delete", "b0", "--yes"));
+
+      LaunchedProcess restore = run(cluster, "restore", file, "--servers=3");
+
+      assertThat(restore.exitCode()).isEqualTo(1);
+      assertThat(http.insist("PUT", "/v1/boards/b1", SETTINGS).code()).isIn(200, 201);
+      assertThat(restore.err()).contains("nothing was restored", "has deleted board b0");
+    }
+  }
+
   private static void seqsGoOnBeyondAllThatWereGiven(Http http) throws Exception {
     String edit = "{'client':'new','n':%d,'boards':{'b0':[%s]}}";
     long seq = Long.parseLong(http.insist("GET", "/v1/boards/b0", "").field("seq"));
