@@ -85,15 +85,17 @@ final class SideComparison {
       return;
     }
     isInFlux |= findings.sides().stream().allMatch(side -> side.concededSeq() == null);
+    List<Report.Side> forced = chosenLast(findings.sides());
     for (Report.Side side : findings.sides()) {
       Long keptSeq = side.concededSeq();
       side.shared().stream()
           .filter(edit -> keptSeq != null && edit.seq() > keptSeq)
+          .filter(edit -> !surelyHave(forced, edit.board(), edit.timestamp()))
           .forEach(edit -> follow(board, edit));
     }
     List<Report.Side> working =
         findings.sides().stream().filter(side -> side.concededSeq() != null).toList();
-    chosenLast(findings.sides()).stream()
+    forced.stream()
         .flatMap(side -> side.carried().stream())
         .filter(edit -> !working.isEmpty() && !surelyHave(working, edit.board(), edit.timestamp()))
         .forEach(edit -> followCarried(board, edit));
@@ -145,10 +147,8 @@ final class SideComparison {
       // The board was deleted, or the side that it may yield to does not answer.
       isInFlux |= !other.isComplete() || !other.sides().isEmpty();
     } else if (chosen.get(0).lost().isEmpty()) {
-      onKept(other.isComplete());
-    } else if (chosen.stream()
-        .flatMap(side -> side.shared().stream())
-        .anyMatch(theirs -> theirs.covers(board, edit.timestamp()))) {
+      followUnforced(board, edit, chosen, other.isComplete());
+    } else if (chosen.stream().anyMatch(side -> mayHave(side, board, edit))) {
       onKept(true);
     } else if (other.hasConceded()) {
       tie(edit.board());
@@ -157,6 +157,27 @@ final class SideComparison {
     } else {
       isInFlux = true;
     }
+  }
+
+  /**
+   * A board that was never forced lacks its share if the decider's survivor has aborted the edit. A
+   * hold proves nothing yet: it may be another edit's, or on a replica that is behind.
+   */
+  private void followUnforced(
+      String board, SharedEdit edit, List<Report.Side> replicas, boolean areAll) {
+    if (surelyHave(replicas, board, edit.timestamp())) {
+      onKept(areAll);
+    } else if (areAll
+        && replicas.stream().anyMatch(Report.Side::isAtWork)
+        && replicas.stream().noneMatch(side -> mayHave(side, board, edit))) {
+      isLostElsewhere = true;
+    } else {
+      isInFlux = true;
+    }
+  }
+
+  private static boolean mayHave(Report.Side side, String other, SharedEdit edit) {
+    return side.shared().stream().anyMatch(theirs -> theirs.covers(other, edit.timestamp()));
   }
 
   /**

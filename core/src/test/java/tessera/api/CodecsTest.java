@@ -152,6 +152,7 @@ class CodecsTest {
                         true,
                         List.of("east"),
                         SOME,
+                        false,
                         true,
                         4L,
                         List.of(new SharedEdit("south", 5, 6)),

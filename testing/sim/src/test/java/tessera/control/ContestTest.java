@@ -92,6 +92,33 @@ class ContestTest extends TwoSidesScenario {
     assertThat(fleet.server(D).metric("datagrams_sent_total") - before).isLessThan(1_000);
   }
 
+  @Test
+  void aMemberServesAgainOnceAnotherHasWon() {
+    beginWithNorthOn(6, D, E, F);
+    goOnWithout(List.of(D, E), List.of(D, E));
+    meetWithoutAnAnswer(List.of(E));
+
+    fleet.network().repair(D, F);
+    fleet.runFor(NOTICED);
+
+    assertThat(groupOn(E).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  /** D and E are half of the roster, so they could never overtake. */
+  @Test
+  void aSideWithoutAMajorityOfItsOwnDoesNotStopTheSurvivors() {
+    beginWithNorthOn(7, D, E, F, G);
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+
+    assertThat(groupOn(F).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
   /** H was wiped. F has invited it, but cannot send it the board. */
   private void partWithAnEmptyLearner() {
     beginWithNorthOn(8, D, E, G, F, H);

@@ -14,7 +14,6 @@ import tessera.group.api.Rivalry;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
 import tessera.group.message.Stance;
-import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.StepTrigger;
 
@@ -131,11 +130,12 @@ final class Contest implements Rivalry {
 
   /**
    * A chain that was itself forced to go on without those servers may lack edits that they kept.
+   * One that has no majority without them could never overtake, and would mislead other groups.
    */
   private boolean isWorthContesting(Roster told) {
     return !(told.isDecreed() && told.contains(peers.identity().server()))
         && peers.self().memberStatus().voter().trust() == LogTrust.PROVEN
-        && peers.isMajority(GroupPeer::isAlive)
+        && peers.isMajority(peer -> peer.isAlive() && !told.contains(peer.server()))
         && Collections.disjoint(peers.roster().lost(), told.servers())
         && !edits.hasNoneInEra()
         && told.mayLack(edits.hasShareToApply() ? Long.MAX_VALUE : edits.progressIfCurrent());
@@ -176,6 +176,9 @@ final class Contest implements Rivalry {
   /** Returns the result once, when there is one. */
   @Nullable Result takeResult() {
     if (!isOpen() || contested == null) {
+      return null;
+    } else if (contested.era() < peers.roster().era()) {
+      stage = Stage.CLOSED; // Another member has won already.
       return null;
     }
     boolean isWon = stage != Stage.LOST && conceders.containsAll(contested.servers());

@@ -16,6 +16,9 @@ import tessera.sim.world.World;
 /**
  * Has an operator declare servers lost that are only cut off or frozen. Clients use those alone, so
  * when the sides meet, no confirmed edit may be lost and no move half applied.
+ *
+ * <p>In half of the runs a move is under way at the cut. It must end up whole, which may cost the
+ * working side its edits. That side then makes no moves, since they might demand the other choice.
  */
 final class IdleSurvivors {
   private static final Duration MEETING = Duration.ofSeconds(40);
@@ -44,11 +47,17 @@ final class IdleSurvivors {
       fleet.runUntil(fleet.requestBoard("board-" + left, size, List.of())::isCreated);
     }
     edits.demandFromNowOn();
-    editThrough(fleet.serverIds());
+    editThrough(fleet.serverIds(), 2);
 
     List<ServerId> survivors =
         random.some(random.between(1, fleet.servers().size() / 2), fleet.serverIds());
     List<ServerId> lost = fleet.serverIds().stream().filter(id -> !survivors.contains(id)).toList();
+    boolean cutsAMove = random.oneIn(2);
+    if (cutsAMove) {
+      edits.book(random.some(2, fleet.boards()), random.pick(fleet.serverIds()));
+      edits.demandNoMore();
+      fleet.runFor(Duration.ofNanos(random.below(3 * MILLIS)));
+    }
     fleet.network().partition(survivors);
     if (random.oneIn(2)) {
       lost.forEach(fleet::pause);
@@ -58,16 +67,16 @@ final class IdleSurvivors {
     fleet.runUntil(fleet.order(command, random.pick(survivors), 1)::isAnswered);
     runForUpTo(30 * SECONDS);
     lost.forEach(fleet::resume);
-    editThrough(lost);
+    editThrough(lost, cutsAMove ? 1 : 2);
 
     meet(survivors, lost);
     edits.check();
   }
 
   /** Ends with a pause, so that no edit is under way that could yet reach a survivor. */
-  private void editThrough(List<ServerId> servers) {
+  private void editThrough(List<ServerId> servers, int maxBoards) {
     for (int left = random.between(1, 40); left > 0; left--) {
-      List<SimulatedBoard> boards = random.some(random.between(1, 2), fleet.boards());
+      List<SimulatedBoard> boards = random.some(random.between(1, maxBoards), fleet.boards());
       edits.book(boards, random.pick(servers));
       runForUpTo(200 * MILLIS);
     }

@@ -137,6 +137,10 @@ final class RivalEdits {
     demandsNew = true;
   }
 
+  void demandNoMore() {
+    demandsNew = false;
+  }
+
   /** Is called before a disk with copies that were set aside may be lost. */
   void forgetUndemanded() {
     bookings.removeIf(booking -> !booking.isDemanded);
