@@ -23,9 +23,10 @@ The verdict depends only on the log, and on no replica's heap, so all replicas a
 ## Test
 
 `UsersAppMemoryTest`, and `GuardTest.aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored`.
+On three real servers with heaps of 200 MiB, eight boards were grown until they were refused. They then took shrinking edits, agreed after a kill of all servers, and were restored on the same heaps.
 
 ## Cost
 
 Format: the flag is new in wire 7 and disk format 10. Speed: the state is written about three more times between two bases. At the limit, each edit costs every replica about as much as saving and restoring the state, even if it is refused. A server therefore tries one edit of a board at a time, and refuses the others meanwhile.
 
-Availability: a board that its edits have grown counts for up to 1.7 times as much as before, so a nearly full server can need a larger heap after the upgrade. Multi-board edits still need room, as they do in the built-in apps. A board that shrinks while there is room gives its memory back only at its next base.
+Availability: a board that its edits have grown counts for up to 1.7 times as much as before, so a nearly full server can need a larger heap after the upgrade. A new base can add a quarter to its count, so at the limit such a board must lose about a fifth before there is room to grow. Multi-board edits still need room, as they do in the built-in apps. A board that shrinks while there is room gives its memory back only at its next base.
