@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.board.Answers.brief;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.api.Event;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.base.Encoder;
 import tessera.board.history.EditHistory;
@@ -148,6 +151,25 @@ class HistoryTest {
     replica.restart();
     replica.board.restore(checkpoint);
     assertThat(history(0)).isEqualTo("edits 1 to 19");
+  }
+
+  @Test
+  void aPartThatOutlivesItsMessageWhileItIsHeldIsKeptThroughRestarts() {
+    var id = new EditId("planners", "omar", 1);
+    replica.ask(
+        new MultiBoardStep.Ask("north", id, 0, List.of("east", "north"), 1, "1".getBytes(UTF_8)));
+    replica.board.snapshot();
+    replica.logged.clear();
+    replica.ask(new MultiBoardStep.Commit("north", id, 1, 1));
+
+    for (int edits : List.of(1, SHEET)) {
+      replica.applyEdits(edits, "1");
+      byte[] checkpoint = replica.board.snapshot();
+      replica.restart();
+      replica.board.restore(checkpoint);
+
+      assertThat(history(0)).isEqualTo("edits 1 to " + replica.board.seq());
+    }
   }
 
   @Test

@@ -15,10 +15,11 @@ import tessera.log.Log;
 /**
  * The history of one replica's applied edits, kept for as long as its disk has room. The group has
  * already logged each edit, so the history adds only a {@link HistoryRecord}. If either has been
- * discarded, the edit is no longer available.
+ * discarded, the edit is no longer available. A part of a multi-board edit can outlive its message
+ * while it is held, and its record then has the whole part.
  *
- * <p>Records are written to the log in batches. The open batch is the same on every replica and is
- * part of the board's snapshot, so a restart loses none of it.
+ * <p>Records are written to the log in batches. But for such parts, the open batch is the same on
+ * every replica. It is part of the board's snapshot, so a restart loses none of it.
  */
 public final class EditHistory {
   /** The ledger entry at index 1 holds the records of edits 1 to 16, and so on. */
@@ -85,7 +86,11 @@ public final class EditHistory {
   private void writeBatch(long index, byte[] batch, long checksum) {
     long last = batches.lastIndex();
     if (index > last) {
-      batches.append(index, HistoryRecord.marked(batch));
+      // Parts can be large, and must not use up the reserve of a full disk.
+      boolean isTooLarge =
+          batch.length > RECORDS_PER_BATCH * HistoryRecord.MAX_BYTES && log.isDiskFull();
+      batches.append(
+          index, HistoryRecord.marked(isTooLarge ? HistoryRecord.withoutParts(batch) : batch));
     } else if (index == last) {
       verifyLast(checksum);
     }
@@ -174,8 +179,7 @@ public final class EditHistory {
    * tessera.app.Format8Hash former ones}, which a replay does not compute.
    */
   private static boolean agrees(byte[] stored, long expected) {
-    return !HistoryRecord.isMarked(stored)
-        || checksumOf(HistoryRecord.unmarked(stored)) == expected;
+    return !HistoryRecord.isMarked(stored) || checksumOf(stored) == expected;
   }
 
   /** Erases what is on the disk. */
@@ -249,7 +253,7 @@ public final class EditHistory {
 
   private static long checksumOf(byte[] batch) {
     var crc = new CRC32C();
-    crc.update(batch);
+    crc.update(HistoryRecord.withoutParts(batch));
     return crc.getValue();
   }
 }

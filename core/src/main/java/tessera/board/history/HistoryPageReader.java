@@ -97,9 +97,15 @@ public final class HistoryPageReader {
   private void readMessages() {
     while (!hasHole && events.size() < records.size() && inFlight < MAX_READS_IN_FLIGHT) {
       int index = events.size();
-      events.add(null);
-      inFlight++;
-      group.readMessage(records.get(index).position(), message -> onMessage(index, message));
+      HistoryRecord record = records.get(index);
+      EditPart part = record.part();
+      if (part != null) {
+        events.add(record.toEvent(board, after + 1 + index, part));
+      } else {
+        events.add(null);
+        inFlight++;
+        group.readMessage(record.position(), message -> onMessage(index, message));
+      }
     }
     if (inFlight == 0) {
       done.accept(eventsBeforeAnyHole());

@@ -3,6 +3,7 @@ package tessera.board.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
@@ -17,13 +18,22 @@ import tessera.board.machine.EditPart;
  * @param position that message's position in the group's log
  * @param messageBytes its approximate size, so that a page can be bounded before it is read
  * @param hash the hash of the state after the edit
+ * @param part the edit itself, if this replica's log may lack the message. Replicas differ in that
  */
-public record HistoryRecord(long position, int messageBytes, long view, StateHash hash) {
-  /** The maximum size of an encoded record. */
+public record HistoryRecord(
+    long position, int messageBytes, long view, StateHash hash, @Nullable EditPart part) {
+  /** The maximum size of an encoded record without a part. */
   static final int MAX_BYTES = 41;
 
   /** From disk format 9 on, a batch in the log begins with this, which is no position. */
   private static final long FORMAT_9 = -1;
+
+  /** From disk format 10 on, a record that has its part begins with this. */
+  private static final long WITH_PART = -2;
+
+  public HistoryRecord(long position, int messageBytes, long view, StateHash hash) {
+    this(position, messageBytes, view, hash, null);
+  }
 
   /** Returns a batch as it is written to the log. */
   static byte[] marked(byte[] batch) {
@@ -37,7 +47,7 @@ public record HistoryRecord(long position, int messageBytes, long view, StateHas
   }
 
   /** Returns the records of a batch, without any mark. */
-  static byte[] unmarked(byte[] batch) {
+  private static byte[] unmarked(byte[] batch) {
     var in = new Decoder(batch);
     return in.remaining() > 0 && in.number() == FORMAT_9
         ? Arrays.copyOfRange(batch, batch.length - in.remaining(), batch.length)
@@ -48,14 +58,34 @@ public record HistoryRecord(long position, int messageBytes, long view, StateHas
   static List<HistoryRecord> readAll(byte[] batch) {
     var records = new ArrayList<HistoryRecord>();
     for (var in = new Decoder(unmarked(batch)); in.remaining() > 0; ) {
+      long first = in.number();
+      EditPart part = first == WITH_PART ? EditPart.read(in) : null;
       records.add(
           new HistoryRecord(
-              in.number(), in.int31(), in.number(), new StateHash(in.fixed64(), in.fixed64())));
+              part == null ? first : in.number(),
+              in.int31(),
+              in.number(),
+              new StateHash(in.fixed64(), in.fixed64()),
+              part));
     }
     return records;
   }
 
+  /** Returns what all replicas have in common of a batch, without any mark. */
+  static byte[] withoutParts(byte[] batch) {
+    var out = new Encoder(batch.length);
+    readAll(batch).forEach(record -> record.writeWithoutPart(out));
+    return out.toBytes();
+  }
+
   void write(Encoder out) {
+    if (part != null) {
+      part.write(out.number(WITH_PART));
+    }
+    writeWithoutPart(out);
+  }
+
+  private void writeWithoutPart(Encoder out) {
     out.number(position).number(messageBytes).number(view).fixed64(hash.high()).fixed64(hash.low());
   }
 

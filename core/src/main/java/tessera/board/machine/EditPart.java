@@ -41,11 +41,11 @@ public record EditPart(EditId id, byte[] opsJson, List<String> with, long positi
     return new EditPart(ask.id(), ask.opsJson(), with, position);
   }
 
-  static EditPart read(Decoder in) {
+  public static EditPart read(Decoder in) {
     return new EditPart(EditId.read(in), in.bytes(), in.list(Decoder::string), in.number());
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     id.write(out);
     out.bytes(opsJson).list(with, (board, to) -> to.string(board)).number(position);
   }

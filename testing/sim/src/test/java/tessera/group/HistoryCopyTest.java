@@ -12,15 +12,22 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
 import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
 /** Tests that a replica which is filled from a snapshot gets the whole history from its peers. */
@@ -157,6 +164,40 @@ final class HistoryCopyTest extends GroupScenario {
     assertThat(backlog).isLessThan(2 << 20);
     fleet.server(F).disk().slowDown(0);
     fleet.runFor(ofSeconds(30));
+    assertHasAllHistory(F);
+  }
+
+  /** No replica that applies the move has ever logged the message with its part. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aMoveThatIsHeldWhileEveryReplicaIsRefilledEntersTheHistory(int laterEdits) {
+    begin(THREE.withSmallSettings()); // A longer history would outgrow the small log's budget.
+    confirmManyVia(D, 10);
+    Stream.generate(fleet::addServer)
+        .limit(3)
+        .toList()
+        .forEach(server -> fleet.runUntil(() -> server.service().isReady()));
+    SimulatedBoard decider = fleet.createBoard("east", G, H, I);
+    Submission move =
+        fleet.planner("omar").via(G).withAttempts(1).submit(decider.part(), board.part());
+    fleet.runUntil(() -> decider.appliedEdits().contains(move.id()));
+    network.partition(List.of(G, H, I));
+    confirmManyVia(D, 30);
+    for (ServerId server : List.of(D, E, F)) {
+      fleet.wipe(server);
+      fleet.restart(server);
+      awaitSnapshot(server);
+      fleet.runFor(ofSeconds(5));
+    }
+    assertThat(board.appliedEdits()).doesNotContain(move.id());
+
+    recover();
+    confirmManyVia(D, laterEdits);
+    fleet.runFor(ofSeconds(3));
+    fleet.restart(F);
+    fleet.runFor(ofSeconds(3));
+
+    assertThat(board.appliedEdits()).contains(move.id());
     assertHasAllHistory(F);
   }
 
