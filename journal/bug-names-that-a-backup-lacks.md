@@ -31,6 +31,12 @@ The case that showed the bug remains, if the new board has reached the old clien
 No fix is possible within the API. Take two old clusters with the same backup, of which only one later had the board. The restored cluster is the same for both, so it must accept the `PUT` and start at 0, and a call's version must be the `seq` that wrote it.
 The old client's watch or edit is then, byte for byte, one that a new client may send and that must be served. Starting every new board of a restored cluster at the restore's `seq` would end the bug, but the API says that a board starts at 0.
 
+Nothing else in a request tells the two clients apart. Both may use one token, since the secret outlives the restore. A `client` is random, and reads do not carry it, so the server cannot know who has read the new board.
+To send every resuming watcher of such a board a snapshot would break the promise that a watch resumes wherever history reaches, and would not stop the `ifVersion`.
+
+A new field, with which a request names the cluster that its numbers came from, would help only the clients that send it, and the contract must serve those that do not. It was not built.
+Tessera's own libraries already end a watch that meets the 404 between the restore and the `PUT`. The TypeScript client also compares its hash after every edit, and fetches a snapshot if it differs.
+
 A resend whose `at` is older than the restore could be told apart, during the five minutes before it expires anyway. That is not done: it would compare the clocks of two clusters, and after a restore on a clock that was ahead it would refuse every edit of a new board.
 
 ## The attempt to break it

@@ -43,6 +43,10 @@ Three narrower ways fail by the same argument, and were not built:
 
 Any fix must put the knowledge of a new server on every disk that may survive alone before a board is made there, or must never again say that a board does not exist. The first breaks P9 for the directory, and the second the contract.
 
+The first would not even suffice at that price. A group may have one old disk, and that disk may be the survivor. Whatever a member had acknowledged before the board was made, it can come back from a copy that is older than the board's servers.
+So no rule for the time *before* the loss can help, and a rule for the time after it has only three inputs: the survivor's disk, the servers that answer, and the operator.
+The first two are the same in both runs. The third is used: `accept-loss` asks for the names, and waits for each. A further step in which the operator confirms that the list is complete would ask the same person the same question, and a wrong answer would show the same bug.
+
 ## The attempt to break it
 
 The operator's commands still said that the board did not exist while its servers were awaited, so a `delete` seemed done. They are now refused too, and the test above sends them.
