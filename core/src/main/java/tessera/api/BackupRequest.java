@@ -60,7 +60,10 @@ public sealed interface BackupRequest extends Request {
     }
   }
 
-  /** A default read. The answer is {@link Answer.Found}. */
+  /**
+   * A default read. The answer is {@link Answer.Found}. If a user's app cannot restore the board's
+   * JSON, the state is given in another form, from which the app can rebuild it.
+   */
   record Copy(String board) implements Export {
     @Override
     public void write(Encoder out) {

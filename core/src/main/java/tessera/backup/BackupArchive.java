@@ -1,8 +1,12 @@
 package tessera.backup;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import tessera.api.RestoreImage;
 import tessera.app.App;
 import tessera.app.Format8Hash;
@@ -18,6 +22,28 @@ import tessera.guard.GuardedState;
 public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records, List<App> apps) {
   public boolean hasAppOf(BackupManifest.Entry board) {
     return appOf(board).isPresent();
+  }
+
+  /**
+   * Returns this archive as if those boards had been deleted just before the cut. Their names are
+   * retired, since a new board would use their numbers again.
+   *
+   * @throws BackupException if it has no such board
+   */
+  public BackupArchive without(Set<String> names) {
+    var absent = new TreeSet<>(names);
+    var kept = new ArrayList<BackupManifest.Entry>();
+    for (BackupManifest.Entry board : manifest.boards()) {
+      if (!absent.remove(board.spec().name())) {
+        kept.add(board);
+      }
+    }
+    if (!absent.isEmpty()) {
+      throw new BackupException("the backup has no board " + absent.first());
+    }
+    List<String> retired =
+        Stream.concat(manifest.retired().stream(), names.stream()).sorted().toList();
+    return new BackupArchive(new BackupManifest(kept, manifest.cluster(), retired), records, apps);
   }
 
   /**
@@ -68,7 +94,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     ArchiveRecords.Copy copy = ArchiveRecords.copyIn(record(board, 0));
     State state =
         app instanceof GuardedApp guarded
-            ? guarded.restoreJson(copy.stateJson())
+            ? guarded.fromBackup(copy.stateJson())
             : app.restore(copy.stateJson());
     long seq = copy.seq();
     requireHash(state, copy.hash(), seq);
@@ -90,8 +116,13 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
 
   /** Applies an edit. The caller detects any failure by checking the hash. */
   private static void apply(ArchiveRecords.Edit edit, State state) {
-
-    if (!edit.wasHeld()) {
+    if (state instanceof GuardedState guarded) {
+      if (edit.wasHeld() && guarded.holdAgain(edit.opsJson()) instanceof Hold hold) {
+        hold.apply(edit.seq());
+      } else {
+        guarded.applyAgain(edit.opsJson(), edit.seq());
+      }
+    } else if (!edit.wasHeld()) {
       state.apply(edit.opsJson(), edit.seq());
     } else if (state.hold(edit.opsJson()) instanceof Hold hold) {
       hold.apply(edit.seq());

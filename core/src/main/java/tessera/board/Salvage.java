@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BackupRequest;
 import tessera.api.DedupWatermarks;
@@ -18,6 +19,7 @@ import tessera.board.machine.DedupTable;
 import tessera.group.SetAsideReader;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.api.View;
+import tessera.guard.GuardedState;
 import tessera.log.Log;
 
 /** Rebuilds a board from a copy that was set aside. It runs in the operator's command. */
@@ -25,10 +27,16 @@ public final class Salvage {
   /**
    * The board's state at the end of the copy. Multi-board edits that were only held are left out.
    *
+   * @param snapshot the board as a backup holds it
+   * @param json gives the state's JSON, or throws what a user's app throws
    * @param isWhole false if damage may have cost the copy its latest edits
    */
   public record Result(
-      String app, Event.Snapshot snapshot, DedupWatermarks judged, boolean isWhole) {}
+      String app,
+      Event.Snapshot snapshot,
+      Supplier<byte[]> json,
+      DedupWatermarks judged,
+      boolean isWhole) {}
 
   private final AppRegistry apps;
   private @Nullable BoardStateMachine machine;
@@ -114,8 +122,11 @@ public final class Salvage {
             content.seq(),
             content.state().hash(),
             0,
-            content.state().toJson(),
+            content.state() instanceof GuardedState guarded
+                ? guarded.toBackup()
+                : content.state().toJson(),
             List.of()),
+        content.state()::toJson,
         machine.dedupTable().judged(machine.decisions().all()),
         isWhole);
   }

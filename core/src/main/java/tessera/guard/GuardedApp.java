@@ -48,10 +48,10 @@ public final class GuardedApp implements App {
     return GuardedState.restore(app, ReplayLog.read(snapshot));
   }
 
-  /** Restores a state from the output of {@link State#toJson}, which is what a backup stores. */
-  public State restoreJson(byte[] stateJson) {
-    State state = onInput(() -> app.restore(stateJson));
-    return new GuardedState(app, onInput(() -> ReplayLog.of(state)), state);
+  /** Restores a state from the output of {@link GuardedState#toBackup} or {@link State#toJson}. */
+  public State fromBackup(byte[] saved) {
+    ReplayLog replayLog = onInput(() -> ReplayLog.fromBackup(saved, app));
+    return new GuardedState(app, replayLog, onInput(() -> replayLog.rebuild(app)));
   }
 
   @Override

@@ -2,7 +2,9 @@ package tessera.guard;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
@@ -35,6 +37,9 @@ final class ReplayLog {
   /** The JSON is not measured again before edits may have added this fraction to it. */
   private static final int MEASURED_PER_NEW_BYTE = 8;
 
+  /** In a backup this byte precedes a log. No JSON text begins with it. */
+  private static final byte NOT_JSON = 0;
+
   record Step(byte[] opsJson, long seq, boolean wasHeld) {}
 
   private final byte[] baseJson;
@@ -54,6 +59,18 @@ final class ReplayLog {
 
   static ReplayLog of(State state) {
     return new ReplayLog(AppResultValidator.jsonOf(state), requireNonNull(state.hash()));
+  }
+
+  /** Reads the output of {@link GuardedState#toBackup}. It throws whatever the app throws. */
+  static ReplayLog fromBackup(byte[] saved, App app) {
+    return saved.length > 0 && saved[0] == NOT_JSON
+        ? read(Arrays.copyOfRange(saved, 1, saved.length))
+        : new ReplayLog(saved, requireNonNull(app.restore(saved).hash()));
+  }
+
+  byte[] toBackup() {
+    byte[] bytes = toBytes();
+    return ByteBuffer.allocate(1 + bytes.length).put(NOT_JSON).put(bytes).array();
   }
 
   static ReplayLog read(byte[] bytes) {

@@ -49,7 +49,7 @@ class GuardTest {
   void aStateThatItsEditsHaveGrownCountsForLittleMoreOnceItIsRestored() {
     state.apply(json("x".repeat(7_000)), 1);
 
-    var restored = (GuardedState) app.restoreJson(state.toJson());
+    var restored = (GuardedState) app.fromBackup(state.toJson());
 
     assertThat(restored.memoryBytes()).isLessThanOrEqualTo(state.memoryBytes() * 5 / 4);
   }

@@ -6,6 +6,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,16 +57,23 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
   List<Path> appJars = new ArrayList<>();
 
+  @Option(
+      names = "--without",
+      paramLabel = "BOARD",
+      description = "Leaves out a board that cannot be rebuilt, as if deleted; may be repeated.")
+  Set<String> leftOut = new TreeSet<>();
+
   @Override
   public Integer call() throws InterruptedException {
     var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
     try (BackupFile backup = BackupFile.open(file)) {
-      BackupArchive archive = backup.archive(AppLoader.with(appJars));
+      BackupArchive archive = backup.archive(AppLoader.with(appJars)).without(leftOut);
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
       int lineage = ClusterIds.lineageOf(archive.manifest().cluster());
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
-      report(restore(rehearsal, backup.id(), admin));
+      // A restore of other boards is another restore, and must not continue this one.
+      report(restore(rehearsal, backup.id() + 2L * leftOut.hashCode(), admin));
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());
@@ -119,6 +128,9 @@ final class RestoreCommand implements Callable<Integer> {
     }
     if (summary.unpinned() > 0) {
       lines.add(summary.unpinned() + " were pinned on other servers, and are not pinned now.");
+    }
+    if (!leftOut.isEmpty()) {
+      lines.add("Left out, with their names retired: " + String.join(", ", leftOut) + ".");
     }
     if (keepsSeqs) {
       lines.add("Restart the old cluster's clients: the seqs that they know may be given again.");

@@ -123,7 +123,7 @@ final class SalvageCommand implements Callable<Integer> {
         Salvage.of(copy, log, apps)
             .orElseThrow(() -> new StartupException("that copy ends before its board was made"));
     if (out == null) {
-      System.out.println(new String(board.snapshot().stateJson(), UTF_8));
+      System.out.println(new String(board.json().get(), UTF_8));
     } else if (board.snapshot().board().equals(DirectoryApp.NAME)) {
       throw new StartupException("a backup cannot hold the directory; leave out --out to print it");
     } else {
