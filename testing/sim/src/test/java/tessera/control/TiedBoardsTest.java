@@ -149,6 +149,8 @@ class TiedBoardsTest extends TwoSidesScenario {
     beginWith(64);
     part();
     edit("first", D, north, east);
+    // A sole survivor that restarts would wait for the operator.
+    await(() -> north.on(F).replica().group().roster().size() == 3);
     fleet.crash(F);
 
     meet();

@@ -140,11 +140,15 @@ final class PartitionTest extends GroupScenario {
     begin(THREE);
     long version = confirmVia(D, book("aurora", "B1", 0, 10)).seq();
     fleet.isolate(D);
-    var loser = submitVia(D, ifVersion(version, move("aurora", "B2", 0, 10)));
+    // A second attempt could go through another server, and win.
+    var cutOff = fleet.planner("omar").via(D).withAttempts(1);
+    var loser = cutOff.submit(board, ifVersion(version, move("aurora", "B2", 0, 10)));
     var winner = submitVia(E, ifVersion(version, move("aurora", "B3", 0, 10)));
     fleet.runUntil(winner::isConfirmed);
 
     network.heal();
+    fleet.runFor(ofSeconds(3));
+    loser.resendVia(D);
     fleet.runUntil(loser::isFinal);
 
     assertThat(((Answer.Rejected) loser.outcome()).reason()).isEqualTo("changed");
