@@ -145,4 +145,12 @@ public sealed interface Command extends Request {
      */
     public record Order(int group, long epoch, List<ServerId> survivors) {}
   }
+
+  /**
+   * Asks another server to let only this one rebuild the directory.
+   *
+   * @param epoch the epoch of the roster that has no replica left
+   * @param lost the servers that the operator has named
+   */
+  record ClaimRebuild(ServerId rebuilder, long epoch, List<ServerId> lost) implements Command {}
 }

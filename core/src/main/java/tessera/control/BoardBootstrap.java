@@ -176,8 +176,11 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     due.clear();
     for (String name : names) {
       Founding founding = open.get(name);
-      if (founding != null && !mirror.isDisowned()) {
-        step(requireNonNull(mirror.directory().board(name)), founding);
+      BoardEntry board = mirror.directory().board(name);
+      if (board == null || board.founding() == null) {
+        open.remove(name); // The mirror has gone over to another side of the directory.
+      } else if (founding != null && !mirror.isDisowned()) {
+        step(board, founding);
       }
     }
   }

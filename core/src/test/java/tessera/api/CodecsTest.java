@@ -97,6 +97,7 @@ class CodecsTest {
             new Command.Bypass(),
             new Command.CompareSides("north"),
             new Command.ShowSides(List.of(7)),
+            new Command.ClaimRebuild(SOME.get(0), 3, SOME),
             new Command.ListServers(),
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),

@@ -158,7 +158,7 @@ final class CoordinatingPhase implements MembershipPhase {
 
   @Override
   public MembershipPhase step(Next next) {
-    if (peers.roster().epoch() != roster.epoch()) {
+    if (peers.roster().epoch() != roster.epoch() || peers.roster().repeats(roster)) {
       counters.coordinatorsOutdated.increment();
       return next.seek(); // The reports were being judged against an obsolete roster.
     }

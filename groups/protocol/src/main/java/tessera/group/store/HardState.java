@@ -97,7 +97,7 @@ public final class HardState {
    *     log
    */
   public boolean learn(Roster installed, ServerId self, boolean contradictsLog) {
-    if (installed.epoch() <= roster.epoch()) {
+    if (installed.epoch() <= roster.epoch() && !installed.repeats(roster)) {
       return false;
     }
     boolean isOfFormerChain =
