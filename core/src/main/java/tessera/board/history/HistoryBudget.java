@@ -17,6 +17,9 @@ public final class HistoryBudget {
   /** The most heap that a page takes while it is read: its operations, and an event for each. */
   private static final int PAGE_BYTES = 3 * HistoryPageReader.MAX_BYTES;
 
+  /** Pages are decoded between the edits of every board, so a large heap allows no more. */
+  private static final int MAX_PAGES = 4;
+
   /** With this many reads waiting, a board that has any of them refuses further requests. */
   private static final int MAX_WAITING = 1 << 16;
 
@@ -35,7 +38,7 @@ public final class HistoryBudget {
   private boolean isStarting;
 
   public HistoryBudget(long heapBytes) {
-    this.maxPages = Math.max(2, heapBytes / 16 / PAGE_BYTES);
+    this.maxPages = Math.max(2, Math.min(heapBytes / 16 / PAGE_BYTES, MAX_PAGES));
     this.maxBacklogBytes = heapBytes / 32;
   }
 

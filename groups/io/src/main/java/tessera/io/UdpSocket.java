@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ final class UdpSocket implements Network, Closeable {
   private final DatagramChannel channel;
   private final Selector selector;
   private final DatagramSender sender;
+  private final ProbePacer probes = new ProbePacer(this::halfOfSendBuffer, new SplittableRandom());
   private boolean isBacklogged;
 
   UdpSocket(InetSocketAddress address, Executor owner) throws IOException {
@@ -86,6 +88,20 @@ final class UdpSocket implements Network, Closeable {
   @Override
   public void reply(Address unauthenticatedSender, byte[] datagram) {
     sender.add(AddressResolver.literalOf(unauthenticatedSender), datagram, datagram.length);
+  }
+
+  @Override
+  public boolean admitsProbe(Object stream, int bytes) {
+    return probes.admits(stream, bytes, System.nanoTime());
+  }
+
+  /** Linux grants twice the size that Java reports, and at most twice {@code net.core.wmem_max}. */
+  private int halfOfSendBuffer() {
+    try {
+      return channel.getOption(StandardSocketOptions.SO_SNDBUF);
+    } catch (IOException closed) {
+      return SOCKET_BUFFER_BYTES;
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -104,8 +105,18 @@ final class GroupServerTest {
           group -> {
             server.execute(() -> group.multicast(new byte[] {'a'}));
             return new Application() {
+              private final List<byte[]> copies = new ArrayList<>();
+
+              @Override
+              public byte[] unshared(byte[] bytes) {
+                byte[] copy = Application.super.unshared(bytes);
+                copies.add(copy);
+                return copy;
+              }
+
               @Override
               public void onMessage(long position, byte[] message, long ticket) {
+                logged.append(copies.contains(message) ? "" : "the log's own array ");
                 ByteSource before = openSnapshot();
                 message[0] = 'x';
                 state[0] = 'x';

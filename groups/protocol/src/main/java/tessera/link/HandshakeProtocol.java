@@ -65,7 +65,7 @@ final class HandshakeProtocol {
     this.random = random;
     this.clock = clock;
     this.linkTable =
-        new LinkTable(random.nextLong(), clock, this::open, this::sessionWith, listeners);
+        new LinkTable(random.nextLong(), endpoint, clock, this::open, this::sessionWith, listeners);
     this.seeds =
         new SeedProber(
             endpoint.self.server(), endpoint.advertised, clock, random, this::isMet, this::greet);

@@ -24,6 +24,9 @@ final class LinkSession {
     DUE
   }
 
+  /** What an MTU of 1,280 bytes, the least that IPv6 allows, leaves for a datagram. */
+  private static final int NARROW_DATAGRAM_BYTES = 1232;
+
   /** With less room than this, a datagram counts as full. */
   private static final int MIN_PIECE_BYTES = 32;
 
@@ -322,12 +325,10 @@ final class LinkSession {
    */
   private boolean fill(long nowNanos) {
     PayloadWriter writer = begin(nowNanos);
-    while (writer.room() >= MIN_PIECE_BYTES) {
+    while (room() >= MIN_PIECE_BYTES) {
       boolean retransmitting = lossDetector.hasRetransmissions();
       long frame =
-          retransmitting
-              ? lossDetector.nextRetransmission(writer.room())
-              : sendBuffer.next(writer.room());
+          retransmitting ? lossDetector.nextRetransmission(room()) : sendBuffer.next(room());
       if (frame == SendWindow.NONE) {
         break;
       }
@@ -337,6 +338,14 @@ final class LinkSession {
       writer.frame(sendWindow, frame);
     }
     return writer.hasFrames();
+  }
+
+  /** Any one frame fits a narrow path. Only the others need be left out. */
+  private int room() {
+    PayloadWriter writer = endpoint.writer;
+    return lossDetector.isPathNarrow() && writer.hasFrames()
+        ? writer.roomWithin(NARROW_DATAGRAM_BYTES)
+        : writer.room();
   }
 
   private long lazyDeadlineNanos(long nowNanos) {
@@ -356,7 +365,7 @@ final class LinkSession {
   private void probe(long nowNanos) {
     PayloadWriter writer = begin(nowNanos);
     for (long frame : lossDetector.probe(nowNanos)) {
-      if (!sendWindow.isAcked(frame) && sendWindow.length(frame) <= writer.room()) {
+      if (!sendWindow.isAcked(frame) && sendWindow.length(frame) <= room()) {
         endpoint.metrics.resentBytes.add(sendWindow.length(frame));
         writer.frame(sendWindow, frame);
       }
@@ -391,7 +400,11 @@ final class LinkSession {
     }
     sentNanos = nowNanos;
     long number = nextNumber++;
-    int length = endpoint.sendPayload(address, ciphers.get(0), number);
+    int length = writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES;
+    // A datagram that is withheld counts as lost.
+    if (endpoint.maySend(address, length, unansweredSinceNanos, nowNanos)) {
+      length = endpoint.sendPayload(address, ciphers.get(0), number);
+    }
     if (writer.hasFrames()) {
       lossDetector.onSent(number, length, writer.frames(), urgency, nowNanos);
     }

@@ -55,6 +55,7 @@ final class LinkTable {
   private final LinkListeners listeners;
   private final Clock.Timer sweeper;
   private final long firstChallenge;
+  private final LocalEndpoint endpoint;
   private final Clock clock;
   private final BiConsumer<Link, Address> sayHello;
   private Function<ServerId, @Nullable Address> addressBook = unused -> null;
@@ -62,6 +63,7 @@ final class LinkTable {
 
   LinkTable(
       long firstChallenge,
+      LocalEndpoint endpoint,
       Clock clock,
       BiConsumer<Link, Address> sayHello,
       Opener opener,
@@ -70,6 +72,7 @@ final class LinkTable {
     this.listeners = listeners;
     this.sweeper = clock.timer(this::sweep);
     this.firstChallenge = firstChallenge;
+    this.endpoint = endpoint;
     this.clock = clock;
     this.sayHello = sayHello;
   }
@@ -89,7 +92,7 @@ final class LinkTable {
   Link linkTo(ServerId peer) {
     Link link = find(peer);
     if (link == null) {
-      link = new Link(firstChallenge, clock, ready, sayHello);
+      link = new Link(firstChallenge, endpoint, clock, ready, sayHello);
       byName.put(peer, link);
       lookUp(peer);
     }
@@ -249,7 +252,7 @@ final class LinkTable {
     ServerId peer = dormant.peer().server();
     dormantByName.remove(peer);
     Arrays.stream(dormant.sessionIds()).forEach(dormantBySession::remove);
-    var link = new Link(dormant.challenge(), clock, ready, sayHello);
+    var link = new Link(dormant.challenge(), endpoint, clock, ready, sayHello);
     LinkSession session =
         opener.open(
             dormant.peer(),

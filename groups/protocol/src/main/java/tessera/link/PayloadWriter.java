@@ -57,7 +57,12 @@ final class PayloadWriter {
    * empty frame does not fit.
    */
   int room() {
-    int free = MAX_BYTES - size - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
+    return roomWithin(Network.MAX_DATAGRAM_BYTES);
+  }
+
+  int roomWithin(int datagramBytes) {
+    int most = MAX_BYTES - (Network.MAX_DATAGRAM_BYTES - datagramBytes);
+    int free = most - size - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
     return Math.min(free, MAX_FRAME_CONTENT_BYTES);
   }
 

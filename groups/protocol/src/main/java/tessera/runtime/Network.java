@@ -25,6 +25,17 @@ public interface Network {
   }
 
   /**
+   * Returns whether a datagram may be sent to a peer that has long been silent. If its machine is
+   * off, the datagram may occupy the socket for seconds, at the expense of the peers that are
+   * alive.
+   *
+   * @param stream identifies the caller, each of which gets a fair share
+   */
+  default boolean admitsProbe(Object stream, int bytes) {
+    return true;
+  }
+
+  /**
    * Returns the numeric address that a host name stands for. It never waits, so it returns its
    * argument until the name has been looked up.
    */

@@ -40,6 +40,7 @@ public final class TestNetwork {
   public double loss;
   public double duplication;
   public double garbling;
+  public boolean admitsProbes = true;
   public Predicate<Datagram> blocked = datagram -> false;
   public ToLongFunction<Datagram> delayNanos = datagram -> ONE_WAY_NANOS;
 

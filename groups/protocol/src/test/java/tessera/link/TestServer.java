@@ -17,6 +17,7 @@ import tessera.link.Links.Channel;
 import tessera.link.Links.Protocol;
 import tessera.link.TestNetwork.Datagram;
 import tessera.runtime.Clock;
+import tessera.runtime.Network;
 
 /** One incarnation on a {@link TestNetwork}: its links, and a record of all that they delivered. */
 public final class TestServer {
@@ -54,7 +55,17 @@ public final class TestServer {
             member,
             address,
             secret,
-            (to, bytes) -> network.send(new Datagram(address, to, bytes)),
+            new Network() {
+              @Override
+              public void send(Address to, byte[] bytes) {
+                network.send(new Datagram(address, to, bytes));
+              }
+
+              @Override
+              public boolean admitsProbe(Object stream, int bytes) {
+                return network.admitsProbes;
+              }
+            },
             clock,
             new Random(network.random.nextLong()),
             metrics);

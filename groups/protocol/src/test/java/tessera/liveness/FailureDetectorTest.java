@@ -55,6 +55,41 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void whateverIsSentToAServerThatHasLongBeenSilentNeedsTheNetworksConsent() {
+    a.server.links.greet(b.server.address);
+    a.detector.monitor(b.id);
+    network.admitsProbes = false;
+    network.runMillis(10_000);
+    assertThat(a.verdictsOn(b)).containsOnly(ALIVE);
+
+    network.loss = 1;
+    a.server.send(b.server, 0, new byte[1]);
+    network.runMillis(3_000);
+    network.sent.clear();
+    network.runMillis(10_000);
+    assertThat(network.sent).isEmpty();
+
+    network.loss = 0;
+    network.admitsProbes = true;
+    network.runUntil(() -> a.verdict(b) == ALIVE && b.server.received.size() == 1, 5_000);
+  }
+
+  @Test
+  void aLinkThatLooksAliveButDropsLargeDatagramsCarriesMessagesInSmallerOnes() {
+    a.server.links.greet(b.server.address);
+    a.detector.monitor(b.id);
+    b.detector.monitor(a.id);
+    network.runMillis(1_000);
+
+    network.blocked = datagram -> datagram.bytes().length > 1_232;
+    for (int i = 0; i < 100; i++) {
+      a.server.send(b.server, 0, new byte[2_000]);
+    }
+
+    network.runUntil(() -> b.server.received.size() == 100, 10_000);
+  }
+
+  @Test
   void aServerThatStopsMonitoringAnotherStopsComplainingOfIt() {
     var c = new MonitoringServer(network, "c");
     List<MonitoringServer> all = List.of(a, b, c);
