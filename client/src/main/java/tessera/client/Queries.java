@@ -78,7 +78,11 @@ final class Queries {
   CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
     String path = "/v1/boards/" + board + "/history?after=" + after + "&limit=" + limit;
     return http(board, "GET", path, "")
-        .thenApply(page -> page.parts.stream().map(ServerMessage::toApplied).toList());
+        .thenApply(
+            page -> {
+              page.parts.forEach(edit -> seen.markOf(board).raise(edit.seq));
+              return page.parts.stream().map(ServerMessage::toApplied).toList();
+            });
   }
 
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {

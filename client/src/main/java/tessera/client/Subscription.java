@@ -180,6 +180,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       case "edit" -> advance(event.seq, event.toApplied());
       case "snapshot" -> {
         toldPending = event.pending;
+        if (event.seq != seq) {
+          view = Math.min(view, event.view); // A restore numbers the views anew.
+        }
         advance(event.seq, event.toSnapshot());
       }
       case "view" -> {

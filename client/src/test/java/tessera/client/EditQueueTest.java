@@ -374,6 +374,17 @@ final class EditQueueTest {
   }
 
   @Test
+  void aStaleReadStillShowsWhatTheSessionHasReadInTheHistory() {
+    var page = session.history("east", 40, 10);
+    world.next().answer("'events':[{'board':'east','seq':41},{'board':'east','seq':42}]");
+    assertThat(page).isCompleted();
+
+    var unused = session.readAtLeast("east", 3);
+
+    assertThat(world.next().number("atLeast")).isEqualTo(42);
+  }
+
+  @Test
   void aFullSessionTurnsEditsAwayAndClosingItEndsThemAllTruthfully() {
     var outcomes = Stream.generate(() -> session.edit(EAST)).limit(Session.MAX_OPEN + 1L).toList();
     world.next();

@@ -35,6 +35,18 @@ final class WatchesTest {
   }
 
   @Test
+  void viewsAreToldAgainAfterARestoreHasNumberedThemAnew() {
+    ScriptedEnvironment.Socket socket = accept();
+    socket.say("'type':'snapshot','board':'east','seq':4,'view':8");
+    socket.say("'type':'view','board':'east','seq':4,'view':9");
+
+    socket.say("'type':'snapshot','board':'east','seq':1800000000000000,'view':1");
+    socket.say("'type':'view','board':'east','seq':1800000000000000,'view':2");
+
+    assertThat(told).containsExactly("Snapshot", "View", "Snapshot", "View");
+  }
+
+  @Test
   void aWatchOutlivesServersThatAloneTurnItsTokenDown() {
     ScriptedEnvironment.Socket old = accept();
     world.servers.forEach(server -> server.helloAnswer = UNAUTHORIZED);
