@@ -15,7 +15,7 @@ went home hours ago, and nobody may appear under a name that is not theirs. Noth
 | Put the name in `client`, and check it at the gateway. | **Chosen.** The id is already in every edit, hold and presence event, and in the history. |
 
 **The costs.** A name is cut to 34 characters, and with its padding it makes each of that user's log entries up to 74 characters longer. Other clients pay nothing.
-An edit keeps the name that its author had then. If a user is renamed while an edit is unanswered, its resend is refused, and it ends as `unknown` unless a watch shows it. The Java client sends no name.
+An edit keeps the name that its author had then. If a user is renamed while an edit is unanswered, its resend is refused, and one in doubt [ends as `unknown`](bug-renamed-while-an-edit-is-unanswered.md) unless a watch or the history shows it. The Java client sends no name.
 
 **Renewing tokens.** All tabs share one refresh token, and use it under a Web Lock. With a token for each tab, a duplicated tab would hold a copy,
 and a provider that rotates them would end both sign-ins at the first reuse.

@@ -22,7 +22,7 @@ import type {
   Outcome,
   Peer,
 } from "./core/api.ts";
-import { editsBetween } from "./core/history.ts";
+import { lastEdits } from "./core/history.ts";
 import type { Model } from "./core/model.ts";
 
 const HISTORY_RETRY_MILLIS = 2_000;
@@ -91,7 +91,7 @@ export function useHistory<State, Op>(board: Board<State, Op>, count = 50): read
     let wanted = true;
     let retry: ReturnType<typeof setTimeout> | undefined;
     const load = () =>
-      editsBetween(board, Math.max(0, throughSeq - count), throughSeq).then(
+      lastEdits(board, count, throughSeq).then(
         (edits) => wanted && setOlder({ board, through: throughSeq, edits }),
         () => {
           if (wanted && board.current().status.kind !== "failed")

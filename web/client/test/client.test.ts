@@ -331,6 +331,50 @@ describe("resending", () => {
     expect(north.current().recent.map(authorOf)).toEqual(["Omar", "🚢".repeat(34)]);
   });
 
+  describe("whose user is renamed while an edit is unanswered", () => {
+    /** Every attempt under the former name has this fate, until the gateway refuses that name. */
+    async function editWhileRenamed(fate: Fate) {
+      let name = "Omar";
+      const omar = await world.connect("u7", { token: () => world.token("u7", 8_000, name) });
+      cluster.fate = ({ client }) => (client.endsWith("Omar") ? fate : "served");
+      const edit = omar.edit({ board: "south", ops: [{ op: "equip", addBerths: ["B9"] }] });
+      name = "Umar";
+      return { ...(await outcomeOf(edit)), applied: cluster.board("south").seq };
+    }
+
+    test("sends it under the new name if it has had no effect", async () => {
+      expect(await editWhileRenamed("refused")).toMatchObject({ status: "confirmed", applied: 1 });
+    });
+
+    test("finds it in the history if it was applied", async () => {
+      const outcome = await editWhileRenamed("unanswered");
+      expect(outcome).toMatchObject({ status: "confirmed", applied: 1 });
+    });
+
+    test("never says that it failed if it may yet be applied", async () => {
+      expect((await editWhileRenamed("lost")).status).not.toBe("failed");
+    });
+
+    test.fails("learns its outcome if it was lost on the way", async () => {
+      expect((await editWhileRenamed("lost")).status).not.toBe("unknown");
+    });
+  });
+
+  test("follows the views of a restored board, which are numbered anew", async () => {
+    const tell = async (event: object) => {
+      cluster.tamper = (it) => (it.type === "snapshot" ? { ...it, ...event } : it);
+      cluster.pushSnapshots("north");
+      await world.run(50);
+    };
+    await tell({ type: "view", view: 9, members: ["old"] });
+
+    await tell({ seq: 1_800_000_000_000_000, view: 1 });
+    expect(north.current()).toMatchObject({ view: 1, members: [] });
+
+    await tell({ type: "view", view: 2, members: ["new"] });
+    expect(north.current()).toMatchObject({ view: 2, members: ["new"] });
+  });
+
   test("renews its token in time even with no board open", async () => {
     const askedAt: number[] = [];
     const token = () => {

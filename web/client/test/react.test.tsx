@@ -3,7 +3,7 @@ import { act, StrictMode } from "react";
 import { createRoot } from "react-dom/client";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { Quay } from "../examples/ships.tsx";
-import type { Board } from "../src/index.ts";
+import { type Board, TesseraError } from "../src/index.ts";
 import { berthPlan, book, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
 import { TesseraProvider, useHistory } from "../src/react.ts";
 import { QUAY } from "./support/arbitraries.ts";
@@ -106,6 +106,33 @@ describe("a history of edits from before the board was opened", () => {
   test("has all that the servers still keep", async () => {
     const { page } = await show((after) => (after < 5 ? "gone" : undefined));
     expect(page.textContent).toBe("8,7,6");
+  });
+
+  test("reaches back across the jumps of accepted losses", async () => {
+    const { world, client, page, root, run } = await setUp();
+    const jumps: [number, number][] = [];
+    for (const n of [1, 2, 3, 4, 5, 0, 6, 0, 0]) {
+      const model = world.cluster.board("north");
+      if (n > 0) client.edit({ board: "north", ops: [booking(n)] });
+      else {
+        jumps.push([model.seq, model.seq + 1_000]);
+        model.jump(1_000);
+      }
+      await run(100);
+    }
+    const board = client.open("north", berthPlan);
+    const history = async (after: number) => {
+      const [from] = jumps.find(([from, to]) => from < after && after < to) ?? [];
+      if (from === undefined) return board.history(after);
+      throw new TesseraError({ reason: "gone", message: `seq jumped from ${from} at a loss` });
+    };
+    const view = { ...board.current(), seq: 3_006, recent: [] };
+    const afterLosses = { ...board, history, current: () => view };
+
+    await act(async () => root.render(<Latest board={afterLosses} />));
+    await run(1_000);
+
+    expect(page.textContent).toBe("1006,5,4,3,2,1");
   });
 
   test("is fetched again after a failure", async () => {

@@ -3,8 +3,33 @@ import { TesseraError } from "./wire.ts";
 
 type History<Op> = Pick<Board<unknown, Op>, "history">;
 
-/** Fetches the edits in `(after, through]`, or as many of the latest as the servers still keep. */
-export async function editsBetween<Op>(
+/** Fetches the last `count` edits up to `through`, or as many as the servers still keep. */
+export async function lastEdits<Op>(
+  board: History<Op>,
+  count: number,
+  through: number,
+): Promise<Applied<Op>[]> {
+  const edits = await editsBetween(board, Math.max(0, through - count), through);
+  const start = (edits[0]?.seq ?? through + 1) - 1;
+  const from = edits.length < count && start > 0 ? await jumpedFrom(board, start) : undefined;
+  if (from === undefined || from >= start) return edits;
+  return [...(await lastEdits(board, count - edits.length, from)), ...edits];
+}
+
+/** Gives the `seq` from which an accepted loss made the board jump to this one, if it did. */
+async function jumpedFrom<Op>(board: History<Op>, seq: number): Promise<number | undefined> {
+  try {
+    await board.history(seq - 1, 1);
+    return undefined;
+  } catch (error) {
+    if (!(error instanceof TesseraError && error.reason === "gone")) throw error;
+    const from = /^seq jumped from (\d+) /.exec(error.message)?.[1];
+    return from === undefined ? undefined : Number(from);
+  }
+}
+
+/** Fetches the edits in `(after, through]`, or the latest of them that follow without a gap. */
+async function editsBetween<Op>(
   board: History<Op>,
   after: number,
   through: number,

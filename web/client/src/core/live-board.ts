@@ -162,6 +162,8 @@ export class LiveBoard<State, Op> implements FeedOwner {
   }
 
   #onSnapshot(snapshot: Snapshot): void {
+    // A restore numbers the views anew. At the same `seq`, a lower view is only a lagging server's.
+    const isRenumbered = snapshot.view < this.#view && snapshot.seq > this.replica.seq;
     try {
       this.replica.onSnapshot(snapshot);
     } catch (error) {
@@ -169,7 +171,8 @@ export class LiveBoard<State, Op> implements FeedOwner {
       return;
     }
     this.#outbox.see(this.#id, snapshot.seq);
-    if (snapshot.view > this.#view) [this.#view, this.#members] = [snapshot.view, []];
+    if (snapshot.view > this.#view || isRenumbered)
+      [this.#view, this.#members] = [snapshot.view, []];
     this.#held = snapshot.pending as readonly Held<Op>[];
     this.#recent = [];
   }

@@ -12,7 +12,16 @@ export function clientId(random: string, name: string | undefined): string {
   return random.padEnd(FREE_CHARS, ".") + [...name].slice(0, MAX_NAME_CHARS).join("");
 }
 
+/** Whether the servers would refuse the id `former` from a user whose id is now `current`. */
+export function hasFormerName(former: string, current: string): boolean {
+  return nameIn(former) !== "" && nameIn(former) !== nameIn(current);
+}
+
 /** Returns the name of the user who made an edit, or their subject if their token had no name. */
 export function authorOf({ client, subject }: { client: string; subject: string }): string {
-  return [...client].slice(FREE_CHARS).join("") || subject;
+  return nameIn(client) || subject;
+}
+
+function nameIn(client: string): string {
+  return [...client].slice(FREE_CHARS).join("");
 }

@@ -1,6 +1,7 @@
 import type { Applied, Outcome } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
+import { hasFormerName } from "./names.ts";
 import type { Name } from "./store.ts";
 import { type Denial, isRetryable, type Ok, type Snapshot, type Verdict } from "./wire.ts";
 
@@ -12,6 +13,8 @@ const MAX_AHEAD_MILLIS = 60_000;
 export interface Names {
   /** Whose names they are. Another subject may use the same ones. */
   readonly subject: string;
+  /** The id for new edits. It changes if the user is renamed. */
+  readonly client: string;
   /** Gives the edit a new, unique name and stores it. Rejects if the store fails. */
   rename(edit: LocalEdit, at: number): Promise<Name>;
   /** Returns the `settled` value to send with a request under this name. */
@@ -97,7 +100,8 @@ export async function submit(
       if (!(isExpired || mayBeAhead) || !hasPatience(answer)) return ended("failed", answer);
       await fleet.ask(decider, { type: "ping" }, retries);
       const isAhead = at - (fleet.time() ?? at) > MAX_AHEAD_MILLIS / 2;
-      if (!isExpired && !isAhead) return ended("failed", answer);
+      const isRenamed = hasFormerName(client, names.client);
+      if (!isExpired && !isAhead && !isRenamed) return ended("failed", answer);
       name = undefined;
       await retries.pause();
     } else if (answer.reason === "expired") {
@@ -111,6 +115,11 @@ export async function submit(
       } else if (outcome !== undefined) {
         return outcome;
       }
+      await retries.pause();
+    } else if (hasFormerName(client, names.client) && !hasPatience(answer)) {
+      // It cannot be resent, so no server says that it has expired, and its absence proves nothing.
+      const outcome = await searchHistory(fleet, names.subject, edit, name, answer);
+      if (outcome) return outcome.status === "confirmed" ? outcome : ended("unknown", answer);
       await retries.pause();
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.

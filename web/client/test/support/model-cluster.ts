@@ -48,6 +48,7 @@ interface Connection {
   readonly watches: Map<string, number>;
   readonly frame: object[];
   subject: string;
+  name?: string;
   open: boolean;
 }
 
@@ -191,6 +192,7 @@ export class ModelCluster {
         Buffer.from(request.token.split(".")[1] ?? "", "base64url").toString(),
       );
       connection.subject = claims.sub;
+      connection.name = [...(claims.name ?? "")].slice(0, 34).join("");
       if (claims.exp * 1_000 > this.time()) ok({ time: this.time() });
       else answer(denial("invalid", "unauthorized"));
     } else if (type === "ping") {
@@ -200,6 +202,8 @@ export class ModelCluster {
         server: connection.server,
         servers: SERVERS.map((name) => ({ name, url: urlOf(name) })),
       });
+    } else if (type === "edit" && !["", connection.name].includes(request.client.slice(64))) {
+      answer(denial("invalid", "malformed"));
     } else if (needsMajority && this.health[connection.server] === "cut off") {
       answer(denial("refused", "no_majority"));
     } else if (type === "edit") {

@@ -43,6 +43,11 @@ final class AcceptedLossTest {
     assertThat(history(3 * ERA + 2)).isEqualTo("no edits");
     assertThat(history(22)).isEqualTo("gone");
     assertThat(history(ERA + 31)).isEqualTo("gone");
+    // The TypeScript client finds the earlier edits by these words.
+    assertThat(north.ask(new Request.History("north", ERA + 31, 1)))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class,
+            gone -> assertThat(gone.message()).startsWith("seq jumped from " + (ERA + 30) + " "));
   }
 
   @Test
