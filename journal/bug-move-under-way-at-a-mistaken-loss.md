@@ -9,12 +9,13 @@ Found by the developer of the fix for [the wrong side after a heal](bug-wrong-si
 
 ## Cause
 
-The [comparison of tied boards](bug-boards-of-a-move-choose-different-sides.md) misjudged such a move in four ways.
+The [comparison of tied boards](bug-boards-of-a-move-choose-different-sides.md) misjudged such a move in five ways.
 
 1. A survivor that alone had logged a commit applied it *before* its jump of `seq`. Only shares after the jump counted as [carried](bug-move-under-way-counts-as-an-edit.md), so the working side went on without it, although the decider had closed its record.
 2. A board that was never forced was taken to keep its share. But the decider's survivor may have aborted the move and released that share, while the decider's working side committed it.
 3. A share that both sides of a board had counted as a reason to keep the working one.
 4. Half of a roster contested, because it counted the survivors towards its majority. It could not overtake, and yielded after 10 s, when the boards that were tied to it had kept their working sides.
+5. A working side was thought able to finish a move because the decider's working side still offered it. But its reminder had reached the decider's survivor first, and it had released its hold. A run of the scenarios on many seeds showed that.
 
 ## Fix
 
@@ -23,12 +24,13 @@ The [comparison of tied boards](bug-boards-of-a-move-choose-different-sides.md) 
    The vote was delivered before the loss was accepted, and a name is never given to a second board, so only a release can explain its absence.
 3. A share that the forced side has too ties nothing.
 4. A side contests only if it has a majority without the forced side's servers (`Contest`).
+5. A working side can finish a move only while it holds its share (`SideComparison.followCarried`).
 
 A member also ends its contest as soon as another member has won. It used to refuse clients for up to 10 s more.
 
 ## Test
 
-`UnderWayAtTheCutTest`, `ContestTest.aSideWithoutAMajorityOfItsOwnDoesNotStopTheSurvivors` and `aMemberServesAgainOnceAnotherHasWon`. Half of the [random runs with idle survivors](../docs/testing.md#rival-sides) cut a move.
+`UnderWayAtTheCutTest`, `TiedBoardsTest.aSurvivorGoesOnIfTheDecidersSurvivorHasReleasedTheWorkingSidesHold`, `ContestTest.aSideWithoutAMajorityOfItsOwnDoesNotStopTheSurvivors` and `aMemberServesAgainOnceAnotherHasWon`. Half of the [random runs with idle survivors](../docs/testing.md#rival-sides) cut a move.
 
 ## Cost
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
 import tessera.api.SharedEdit;
@@ -34,7 +35,12 @@ final class SideComparison {
     }
 
     boolean hasConceded() {
-      return sides.stream().anyMatch(side -> side.concededSeq() != null);
+      return !working().isEmpty();
+    }
+
+    /** Returns the replicas to which the forced side has conceded. */
+    List<Report.Side> working() {
+      return sides.stream().filter(side -> side.concededSeq() != null).toList();
     }
   }
 
@@ -93,28 +99,34 @@ final class SideComparison {
           .filter(edit -> !surelyHave(forced, edit.board(), edit.timestamp()))
           .forEach(edit -> follow(board, edit));
     }
-    List<Report.Side> working =
-        findings.sides().stream().filter(side -> side.concededSeq() != null).toList();
+    List<Report.Side> working = findings.working();
     forced.stream()
         .flatMap(side -> side.carried().stream())
         .filter(edit -> !working.isEmpty() && !surelyHave(working, edit.board(), edit.timestamp()))
-        .forEach(edit -> followCarried(board, edit));
+        .forEach(edit -> followCarried(board, edit, working));
   }
 
   /**
    * Only the forced side has finished this edit. If the other board keeps its share for good, the
    * edit is half applied unless the forced side goes on, which counts like a share that is lost.
-   * But while the decider still offers its decision, the working side can finish the edit too.
+   * But while the decider still offers its decision, the working side can finish the edit too,
+   * unless the decider's survivor has told it to release its hold.
    */
-  private void followCarried(String board, SharedEdit edit) {
+  private void followCarried(String board, SharedEdit edit, List<Report.Side> working) {
     Findings other = findingsOf.apply(edit.board());
     if (other == null) {
       unexamined.add(edit.board());
       return;
     }
     List<Report.Side> chosen = chosenLast(other.sides());
-    if (!surelyHave(chosen, board, edit.timestamp())
-        || chosen.stream().allMatch(side -> side.awaited().contains(board))) {
+    boolean isHeld = working.stream().allMatch(side -> mayHave(side, edit.board(), edit));
+    Predicate<Report.Side> letsItFinish = side -> isHeld && side.awaited().contains(board);
+    if (!surelyHave(chosen, board, edit.timestamp())) {
+      isInFlux |= !other.isComplete();
+    } else if (surelyHave(other.working(), board, edit.timestamp())
+        && !other.working().stream().allMatch(letsItFinish)) {
+      isLostElsewhere = true; // The other board keeps its share on either side.
+    } else if (chosen.stream().allMatch(letsItFinish)) {
       isInFlux |= !other.isComplete();
     } else if (other.hasConceded()) {
       tie(edit.board());

@@ -187,8 +187,24 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("plain")).containsExactly(north, east);
+    // A reminder may reach east's survivor before the sides have met, as in the next test.
+    boolean isReleased =
+        Stream.of(D, E).anyMatch(id -> fleet.server(id).metric("holds_dropped_total") > 0);
+    assertThat(boardsWith("plain")).isEqualTo(isReleased ? List.of(east) : List.of(north, east));
     assertThat(boardsWith("early")).containsExactly(north, east);
+  }
+
+  /** East's survivor has closed its record, and takes the working side's hold for a duplicate. */
+  @Test
+  void aSurvivorGoesOnIfTheDecidersSurvivorHasReleasedTheWorkingSidesHold() {
+    partWithNorthInDoubt();
+    reconnect(I, D, E);
+    await(() -> north.on(D).replica().holds().isEmpty());
+
+    meet();
+
+    assertThat(boardsWith("early")).containsExactly(north, east);
+    assertThat(boardsWith("plain")).contains(east);
   }
 
   /** East's working side prevails, hears from north's survivor, and closes its record. */
