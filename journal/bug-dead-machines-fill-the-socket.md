@@ -12,7 +12,8 @@ While Linux asks in vain for a machine's hardware address, it keeps the datagram
 
 ## Fix
 
-Whatever a link sends to a peer that has been silent for 2 s needs the network's consent (`Network.admitsProbe`). The real socket spaces those datagrams so that, if each is held for 3 s, they take half of its buffer (`ProbePacer`). Every silent peer gets an equal share, and the first sign of life ends the limit.
+Whatever a link sends to a peer that has left eight datagrams unanswered, and has then been silent for 2 s, needs the network's consent (`Network.admitsProbe`). The real socket spaces those datagrams so that, if each is held for 3 s, they take half of its buffer (`ProbePacer`). Every silent peer gets an equal share, and the first sign of life ends the limit.
+A first version forgot the silence when a link became dormant, and did not help on real servers, since a forwarder asks each dead peer briefly, again and again.
 
 ## Test
 

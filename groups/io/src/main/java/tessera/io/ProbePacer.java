@@ -18,6 +18,9 @@ final class ProbePacer {
   /** What Linux charges for a datagram beyond its length, rounded up. */
   private static final int OVERHEAD_BYTES = 1024;
 
+  /** While the gap is shorter than this, a stream's first datagram is not held back. */
+  private static final long PROMPT_NANOS = SECONDS.toNanos(1) / 10;
+
   private static final long FORGET_NANOS = SECONDS.toNanos(10);
 
   private static final class Stream {
@@ -41,7 +44,7 @@ final class ProbePacer {
     if (stream == null) {
       stream = new Stream();
       streams.put(key, stream);
-      stream.dueNanos = nowNanos + (long) (random.nextDouble() * gapNanos(bytes));
+      stream.dueNanos = nowNanos + (long) (random.nextDouble() * gapNanos(bytes)) - PROMPT_NANOS;
     }
     stream.askedNanos = nowNanos;
     for (var oldest = streams.values().iterator();

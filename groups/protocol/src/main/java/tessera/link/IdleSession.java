@@ -22,7 +22,8 @@ record IdleSession(
     long challenge,
     @Nullable Address learned,
     Set<Member> retired,
-    Renewals renewals) {
+    Renewals renewals,
+    Silence silence) {
 
   /** How often each end has taken a new {@link Hello#alias} towards the other. */
   record Renewals(int own, int peers) {

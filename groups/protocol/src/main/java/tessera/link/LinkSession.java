@@ -58,6 +58,7 @@ final class LinkSession {
   private final SendBuffer sendBuffer;
   private final DeficitRoundRobin scheduler;
 
+  private Silence silence = new Silence();
   private List<SessionCipher> ciphers;
   private long peerCluster;
   private long nextNumber;
@@ -116,6 +117,11 @@ final class LinkSession {
    */
   void rekey(List<SessionCipher> next) {
     ciphers = next;
+  }
+
+  /** Shares the link's count, which its hellos also go by. */
+  void use(Silence ofLink) {
+    silence = ofLink;
   }
 
   /** Returns the wire version that the handshake negotiated. */
@@ -402,7 +408,7 @@ final class LinkSession {
     long number = nextNumber++;
     int length = writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES;
     // A datagram that is withheld counts as lost.
-    if (endpoint.maySend(address, length, unansweredSinceNanos, nowNanos)) {
+    if (endpoint.maySend(address, length, silence, nowNanos)) {
       length = endpoint.sendPayload(address, ciphers.get(0), number);
     }
     if (writer.hasFrames()) {

@@ -7,9 +7,6 @@ import tessera.runtime.Network;
 
 /** The local end that all links share: this server's identity and its access to the network. */
 final class LocalEndpoint {
-  /** See {@link Network#admitsProbe}. */
-  private static final long LONG_SILENCE_NANOS = 2_000_000_000L;
-
   final Member self;
   final Address advertised;
   final LinkMetrics metrics;
@@ -51,8 +48,9 @@ final class LocalEndpoint {
     network.send(to, datagram);
   }
 
-  boolean maySend(Object stream, int bytes, long silentSinceNanos, long nowNanos) {
-    return silentSinceNanos > nowNanos - LONG_SILENCE_NANOS || network.admitsProbe(stream, bytes);
+  /** See {@link Network#admitsProbe}. */
+  boolean maySend(Object stream, int bytes, Silence silence, long nowNanos) {
+    return !silence.isLongAfterAnother(nowNanos) || network.admitsProbe(stream, bytes);
   }
 
   /** Encrypts and sends what the {@link #writer} holds, and returns the datagram's length. */

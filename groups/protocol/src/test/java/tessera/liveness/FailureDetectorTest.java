@@ -75,6 +75,24 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void soDoesWhatIsSentToOneThatIsMonitoredBrieflyAgainAndAgain() {
+    a.server.links.greet(b.server.address);
+    network.runMillis(100);
+    network.loss = 1;
+    network.admitsProbes = false;
+
+    for (int round = 0; round < 5; round++) {
+      network.sent.clear();
+      a.detector.monitor(b.id);
+      network.runMillis(1_000);
+      a.detector.release(b.id);
+      network.runMillis(3_000);
+    }
+
+    assertThat(network.sent).isEmpty();
+  }
+
+  @Test
   void aLinkThatLooksAliveButDropsLargeDatagramsCarriesMessagesInSmallerOnes() {
     a.server.links.greet(b.server.address);
     a.detector.monitor(b.id);
