@@ -36,6 +36,11 @@ A first process is still taken back if it runs, and the directory lists it becau
 If the first process then ends, and another member restarts before the successor's next flush, the group waits, and `status` names the successor. Restarting that, or `vouch` for the other member, ends the wait.
 `ReplacedServerTest.aFirstProcessThatWasTakenBackAndEndsAsAnotherMemberRestartsDoesNotStopTheGroup` is expected to fail.
 
+Of 12,539 fresh seeds with replaced servers, four still failed that way at `c14027fe` (54076730, 54078745, 54086051 and 54112584), and none in any other way. That is about the rate from before the fix, so it has removed only some of the ways to this state.
+In all four, a running first process was taken back in the seconds that a successor needs to register at a new address, and was then switched off.
+A delay of some seconds before taking it back would probably let those seeds pass, and was not added. A first process that runs and is listed usually refutes its successor's claim, and keeps the name.
+The group would then be open to the same wait during the whole delay, in the more likely of the two cases.
+
 That wait cannot be dropped, not even if no other voter is proven. The process that was taken back may still run, and may have helped to replace a second member.
 That member's first machine may have restarted, and the third may be on an old disk from before that. The three that meet see the same as in the harmless run, and would fork the group.
 The model's `WAIT_ONLY_BESIDE_PROVEN` and `ReplacedServerTest.norDoTheyIfTheSecondHadRestartedWhileItWasCutOff` show such a fork.

@@ -38,7 +38,7 @@ The model `testing/spec/two-processes.pml` has the old disk and the restarts, an
 
 ## Cost
 
-A rightful successor looks just like a replaced process once its predecessor has been taken back, so a restart of another member then stops the group. [That is now rare](bug-dead-predecessor-is-taken-back.md).
+A rightful successor looks just like a replaced process once its predecessor has been taken back, so a restart of another member then stops the group. [Another entry](bug-dead-predecessor-is-taken-back.md) says when that happens.
 
 A server on a disk from before a wipe rejoins its boards only after it has registered. If the directory is down, and another member of such a board restarts too, that board waits for the directory.
 
