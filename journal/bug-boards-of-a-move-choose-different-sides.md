@@ -51,7 +51,7 @@ No choice of sides can prevent it in general. Let west lie wholly on one side of
 Whichever order north keeps, one move is half applied, unless west or south takes back a confirmed edit although nobody accepted a loss of that board. So P6 or P2 fails. The same holds if north's second edit is its own alone,
 or if the other board has two sides and must keep the working one because that has replaced its sole survivor.
 
-The comparison also keeps a working side, as it did before the fix, whenever it cannot tell that giving it up would make every move whole:
+[A move that was under way at the cut](bug-move-under-way-at-a-mistaken-loss.md) is judged in the same way. The comparison also keeps a working side, as it did before the fix, whenever it cannot tell that giving it up would make every move whole:
 
 - The other board's forced side is still cut off, so that the board seems to have one side.
 - The other board's working side is still cut off, and its forced side is unedited or a sole survivor. That side may yet be edited, or the working side may never return.

@@ -19,7 +19,7 @@ The crash was a founding that a server still followed after its mirror had gone 
 
 ## Fix
 
-A server rebuilds the directory only with the leave of the first server by name that is not lost (`ClaimRebuild`). The command is refused anyway unless that server answers. It grants one server for each lost roster, and another only if the operator names the first as lost.
+A server rebuilds the directory only with the leave of the first server by name that has answered, and of the first that is not lost (`ClaimRebuild`). These are normally the same. Each grants one server for each lost roster, and another only if the operator names the first as lost.
 
 Ties between copies go by name, so two commands normally force the same replica, which takes only the first order. If two survivors are forced all the same, the earlier adopts the later roster (`Roster.repeats`).
 That is safe because a forced roster needs a report from each of its servers, and neither of the two has reported under the other's. So neither roster has had a view.
@@ -32,8 +32,8 @@ A server drops a founding that its mirror no longer lists (`BoardBootstrap`). Th
 
 ## Cost
 
-A rebuild takes one more round trip, and is refused if the asked server cannot reach the first one directly. There is a new command between servers (wire 7).
+A rebuild takes one or two more round trips, and is refused if the asked server cannot reach those servers directly. There is a new command between servers (wire 7).
 
 ## What is left
 
-The leave is not logged. Two rebuilds can still overlap if the first server restarts between them, or if the commands disagree on which server is the first, as when only one of them names it as lost although it runs.
+The leave is not logged. Two rebuilds can still overlap if the first server restarts in the second or two between the commands, or if the two asked servers do not list the same first server. A scenario that restarted the server within milliseconds showed the first on 5 of 16 seeds. It was not kept, since a test that is expected to fail must do so every time.

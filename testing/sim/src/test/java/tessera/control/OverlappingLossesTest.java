@@ -52,6 +52,20 @@ class OverlappingLossesTest extends TwoSidesScenario {
   }
 
   @Test
+  void onlyOneServerRebuildsItIfOneCommandAlsoNamesAServerThatRuns() {
+    beginWithoutADirectory();
+
+    List<Submission> both =
+        List.of(
+            fleet.order(REBUILD, G, 1),
+            fleet.order(
+                new Command.AcceptLoss(List.of(A, B, C, D), DirectoryApp.NAME, true), E, 1));
+    fleet.runUntil(() -> both.stream().allMatch(Submission::isAnswered));
+
+    assertThat(both).filteredOn(it -> it.lastAnswer() instanceof Report).hasSize(1);
+  }
+
+  @Test
   void anotherServerRebuildsTheDirectoryIfTheFirstIsLostAtOnce() {
     beginWithoutADirectory();
     fleet.order(REBUILD, G, 1);
