@@ -29,12 +29,16 @@ final class BalancingTest {
   @Test
   void busyBoardsSpreadOutComeToRestAndGoHomeWhenTheyFallQuiet() {
     List<SimulatedBoard> boards = boardsAtHomeOnA(3);
+    // Creating the boards can make the directory busy enough for its own token to go and return.
+    long passesOfTheDirectory = fleet.count(RarePath.TOKENS_PASSED);
+    assertThat(passesOfTheDirectory).isIn(0L, 2L);
+    assertThat(fleet.directory().sequencer()).contains(A);
 
     editFor(Duration.ofSeconds(4), boards);
     assertThat(sequencersOf(boards)).containsExactlyInAnyOrder(A, B, C);
 
     editFor(Duration.ofSeconds(10), boards);
-    assertThat(fleet.count(RarePath.TOKENS_PASSED)).isEqualTo(2);
+    assertThat(fleet.count(RarePath.TOKENS_PASSED)).isEqualTo(passesOfTheDirectory + 2);
 
     fleet.runFor(Duration.ofSeconds(7));
     assertThat(sequencersOf(boards)).containsOnly(A);
@@ -80,7 +84,11 @@ final class BalancingTest {
   private List<SimulatedBoard> boardsAtHomeOnA(int count) {
     List<SimulatedBoard> boards =
         IntStream.range(0, count).mapToObj(i -> fleet.createBoard("board-" + i, A, B, C)).toList();
-    fleet.runFor(Duration.ofSeconds(2));
+    // A token that is passed stays for 1.5 s, so none moves unseen.
+    for (int millis = 0; millis < 2_000; millis += 50) {
+      fleet.runFor(ofMillis(50));
+      assertThat(sequencersOf(boards)).containsOnly(A);
+    }
     return boards;
   }
 
