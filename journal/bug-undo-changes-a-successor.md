@@ -13,11 +13,11 @@ An undo looked only at the present state, where it found the call by its id and 
 
 ## Fix
 
-The client now remembers what the edits on its watch have replaced (`Replacements`): cancelled ids, reused names of berths and cranes, and the paths that were written, removed or moved.
-An undo that would touch one of them is rejected. The client's own edits count too, unless they have been undone.
-If a snapshot has hidden the edits between, or they have replaced over 10,000 things, the call or the nested object must be unchanged as a whole.
+The client now remembers what the edits on its watch have replaced (`Replacements`): ids that were cancelled or booked, reused names of berths and cranes, and the paths that were written, removed or moved.
+An undo that would touch one of them is rejected. The client's own edits count too, pending ones included, unless they have been undone.
+If a snapshot has hidden the edits between, or they have replaced over 10,000 things, the call, or the outermost container below the document's root, must be unchanged as a whole.
 
-For an edit that is still on its way, a call's `ifVersion` was already enough. A `json` undo now also tests the nested object that it changes, and an array at whose start it inserts. It inserts no element that has come back meanwhile.
+For an edit that is still on its way, a call's `ifVersion` was already enough. A `json` undo now also tests that outermost container, and an array at whose start it inserts. It inserts no element that has come back meanwhile.
 
 ## Test
 
@@ -25,9 +25,14 @@ For an edit that is still on its way, a call's `ifVersion` was already enough. A
 
 ## Cost
 
-More undos are rejected: those of a call that a colleague has moved away and back, those after a snapshot, and those that race with an edit of the same nested object. An undo in a nested object of over 256 KiB is refused.
+More undos are rejected: those of a call that a colleague has moved away and back, those after a snapshot, and those that race with an edit under the same member of a document's root. An undo under a member of over 256 KiB is refused.
 The client keeps up to 20,000 short keys for each open board.
 
 ## What is left
 
 A successor that the client did not see arrive, and that equals its predecessor in every field, is taken for it. No reader could tell the two apart either.
+Nor can an undo know of a call that was booked again and moved away while the client saw only a snapshot.
+
+## The attempt to break it
+
+A tester found five gaps in the first version, on real servers: two undos in a row of which the first is rejected, an own edit that was still pending, a swap one level further out that was unseen or hidden by a snapshot, and a cancelled call that had been booked again and moved away. All five are closed, and have tests.

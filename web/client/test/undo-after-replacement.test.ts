@@ -51,6 +51,11 @@ describe("in a JSON document", () => {
 
   test.each<[Json, PatchOp, PatchOp[]]>([
     [ships, clear, swap],
+    [
+      { B1: { ship: "A", customs: {} }, B2: { ship: "B", customs: { ok: 1 } } },
+      add("/B1/customs/ok", 1),
+      swap,
+    ],
     [{ job: { ship: "A" } }, add("/job/crane", 1), [add("/job", { ship: "B", crane: 1 })]],
     [{ job: { ship: "A", crane: 1 } }, remove("/job/crane"), [add("/job", { ship: "B" })]],
     [{ jobs: ["A", "B"] }, remove("/jobs/1"), [add("/jobs/1", "B")]],
@@ -108,12 +113,32 @@ describe("in a berth plan", () => {
 
   test.each<[string, PlanOp, PlanOp[]]>([
     ["rejected", drag, [cancel, book(other)]],
+    ["rejected", cancel, [book(other), cancel]],
     ["rejected", drag, swapOf("B2", "B3")],
     ["rejected", cancel, swapOf("B2", "B3")],
     ["confirmed", cancel, swapOf("B1", "B3")],
     ["confirmed", drag, [{ op: "amend", id: "c1", set: { note: "Omar's" } }]],
   ])("it is %s after %j and a colleague's %j", async (end, mine, theirs) => {
     expect(await undoAfter(berthPlan, plan, mine, theirs)).toBe(end);
+  });
+
+  test("it is rejected while an own edit that rebooks the id is still pending", async () => {
+    const { world, client, board } = await opened(berthPlan, plan);
+    const edit = board.edit(drag);
+    await world.run(100);
+    board.edit(cancel, book(other));
+    expect(client.undo(edit).state.status).toBe("rejected");
+  });
+
+  test("and after an undo of a later edit that is bound to be rejected", async () => {
+    const { world, client, board } = await opened(berthPlan, plan);
+    const edits = [board.edit(drag), board.edit(cancel)];
+    await world.run(100);
+    (await world.connect("omar")).edit({ board: "north", ops: [book(other)] });
+    await world.run(200);
+    const undos = edits.reverse().map((edit) => client.undo(edit));
+    await world.run(100);
+    expect(undos.map(({ state }) => state.status)).toEqual(["rejected", "rejected"]);
   });
 
   test.each<[PlanOp, unknown]>([

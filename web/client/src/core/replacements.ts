@@ -4,6 +4,7 @@ const MOST_KEPT = 20_000;
 
 /** Tells whether one of this client's edits is in effect, without retaining that edit. */
 export class Standing {
+  /** Is also true while the edit is pending, and does not apply to the state that is shown. */
   hasFailed = false;
   #undo: Standing | undefined;
 
@@ -17,7 +18,7 @@ export class Standing {
   }
 
   onUndo(undo: Standing): void {
-    if (this.isInEffect()) this.#undo = undo;
+    if (this.#undo === undefined || this.isInEffect()) this.#undo = undo;
   }
 }
 
@@ -44,10 +45,14 @@ export class Replacements {
     this.#knownAfter = Math.max(this.#knownAfter, seq);
   }
 
-  /** An edit that has no `seq` yet comes after all that are known. */
-  since(seq = Number.POSITIVE_INFINITY): IsReplaced {
+  /**
+   * An edit that has no `seq` yet comes after all that are known.
+   *
+   * @param ahead what this client's later edits replace, which the watch has yet to bring
+   */
+  since(seq = Number.POSITIVE_INFINITY, ahead: readonly string[] = []): IsReplaced {
     const later = this.#kept.filter((it) => it.seq > seq && (it.own?.isInEffect() ?? true));
-    const keys = new Set(later.map(({ key }) => key));
+    const keys = new Set([...later.map(({ key }) => key), ...ahead]);
     const isKnown = seq >= this.#knownAfter;
     return (key) => keys.has(key) || (isKnown ? false : undefined);
   }

@@ -1,6 +1,6 @@
 import type { Applied, PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
-import type { Conflict, Copy, Model } from "./model.ts";
+import type { Conflict, Copy, IsReplaced, Model } from "./model.ts";
 import { Replacements } from "./replacements.ts";
 import type { Snapshot } from "./wire.ts";
 
@@ -59,6 +59,7 @@ export class Replica<State, Op> {
     let applied = event.seq === this.seq + 1;
     try {
       // An undo only puts back what its edit had replaced.
+      if (mine?.isPending()) mine.standing.hasFailed = false;
       const keys = mine?.undone ? undefined : this.#model.replacedBy?.(event.ops);
       this.replacements.onEdit(event.seq, keys ?? [], mine?.standing);
       mine?.inverses.set(this.#board, { inverse: this.#agreed.inverse(event.ops) });
@@ -116,6 +117,19 @@ export class Replica<State, Op> {
     });
     this.#rebased = { shown, pending };
     return this.#rebased;
+  }
+
+  /** Tells what has been replaced between one of this client's edits and the state that is shown. */
+  replacedSince(undone: LocalEdit): IsReplaced {
+    const { pending } = this.rebased();
+    const edits = [...this.#overlay];
+    for (const [index, edit] of edits.entries()) {
+      if (edit.isPending()) edit.standing.hasFailed = pending[index]?.conflict !== undefined;
+    }
+    const ahead = edits
+      .filter((edit) => edit.id > undone.id && !edit.undone && edit.standing.isInEffect())
+      .flatMap((edit) => this.#model.replacedBy?.(edit.opsOn(this.#board) as Op[]) ?? []);
+    return this.replacements.since(undone.seqs.get(this.#board), ahead);
   }
 
   /** Whether the state that is shown is a guess, and not through this edit alone. */

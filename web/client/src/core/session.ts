@@ -130,14 +130,13 @@ export class Session implements Client {
       // Rebasing first also brings a pending edit's inverse up to date.
       const live = this.#live(board);
       const now = live?.signal.current().state;
-      const { inverses, seqs } = edit as LocalEdit;
-      const inverse = inverses.get(board)?.inverse;
+      const inverse = (edit as LocalEdit).inverses.get(board)?.inverse;
       const { status } = edit.state;
       if (now === undefined || !inverse || (status !== "pending" && status !== "confirmed")) {
         const message = `this copy of ${board} has not seen the edit applied`;
         return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
       }
-      const ops = inverse(now as never, live?.replica.replacements.since(seqs.get(board)));
+      const ops = inverse(now as never, live?.replica.replacedSince(edit as LocalEdit));
       if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
       if (ops.length > 0) parts.push({ board, ops });
     }

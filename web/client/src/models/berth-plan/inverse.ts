@@ -22,11 +22,12 @@ interface Change<T> {
   readonly after: T;
 }
 
-/** A cancelled call's id is free for another, and a reused name has passed to other equipment. */
+/** An id that is cancelled or booked may stand for another call, and a reused name has passed to other equipment. */
 export function replacedBy(ops: readonly PlanOp[]): string[] {
   const { berths, cranes } = reusedBy(ops);
   return [
     ...ops.flatMap((op) => (op.op === "cancel" ? `call ${op.id}` : [])),
+    ...ops.flatMap((op) => (op.op === "book" ? `call ${op.call.id}` : [])),
     ...berths.map((name) => `berth ${name}`),
     ...cranes.map((name) => `crane ${name}`),
   ];
@@ -61,6 +62,9 @@ function undoing(
     const ops: PlanOp[] = [];
     for (const { before, after } of changes) {
       if (!after) {
+        if (before && !now.calls.has(before.id) && isReplaced(`call ${before.id}`)) {
+          return conflicts.changed(before.id, "has been booked again since");
+        }
         if (before) ops.push(book(before));
         continue;
       }

@@ -82,27 +82,27 @@ function groundsFor(
 ): string[] | undefined {
   const steps = stepsOf(step.path);
   const upTo = (depth: number) => pointer(...steps.slice(0, depth));
+  // Any container around the step's own could be swapped for one that holds an equal value.
+  const outermost = (depth: number) => [upTo(Math.min(depth, 1))];
   let [was, is]: (Json | undefined)[] = [left, now];
   for (const [depth, name] of steps.entries()) {
     if (typeof is !== "object" || is === null || isArray(is) !== isArray(was)) return undefined;
-    const isLast = depth === steps.length - 1;
-    const isAdded = step.op === "add" && isLast;
-    // Where the edits between are unknown, a nested object is the same only if it is unchanged.
-    const isDoubtful = () =>
-      depth > 0 && isLast && !isArray(is) && !isEqual(was ?? null, is ?? null);
+    const isAdded = step.op === "add" && depth === steps.length - 1;
+    // Where the edits between are unknown, a nested value is the same only if it is unchanged.
+    const isDoubtful = () => depth === 1 && !isEqual(was ?? null, is ?? null);
     if (isReplaced(upTo(depth)) ?? isDoubtful()) return undefined;
     if (isArray(was) && isArray(is)) {
       const [former, present, index] = [was, is, Number(name)];
       if (isAdded && isBack(step.value, former, present)) return undefined;
       const anchors = isAdded ? [index - 1, index] : [index];
       const isAnchored = anchors.some((each) => isInPlace(each, former, present));
-      return isAnchored || (isAdded && index === 0) ? [upTo(depth)] : undefined;
+      return isAnchored || (isAdded && index === 0) ? outermost(depth) : undefined;
     }
-    if (isAdded) return childOf(is, name) === undefined ? [upTo(depth)] : undefined;
+    if (isAdded) return childOf(is, name) === undefined ? outermost(depth) : undefined;
     [was, is] = [childOf(was, name), childOf(is, name)];
   }
   if (isReplaced(step.path)) return undefined;
-  return steps.length > 1 ? [upTo(steps.length - 1)] : [];
+  return steps.length > 1 ? outermost(1) : [];
 }
 
 /** Whether somebody has already put an element back that the undo would insert. */
