@@ -14,9 +14,9 @@ It [copies the history](bug-history-lost-with-disks.md) only up to the snapshot'
 
 ## Fix
 
-The record of a part that was held when a snapshot was taken or restored contains the whole part (`ChangePublisher`, `HistoryRecord`). A log loses a message only behind a snapshot, so every other part still has its message when it is applied.
+If the log no longer has a part's message when the part is applied, its record contains the whole part (`EditHistory.lacksMessageOf`, `HistoryRecord`).
 
-The rule needs nothing new on the disk to outlast a restart. If the part is still held in the checkpoint, it is restored again. Otherwise its record is in the checkpoint's open batch, or in a batch that was written.
+The rule needs nothing new on the disk to outlast a restart. If the part is still held in the checkpoint, it is applied again. Otherwise its record is in the checkpoint's open batch, or in a batch that was written.
 Replicas take their checkpoints at different times, so the checksum of a batch leaves the parts out.
 
 ## Test
@@ -27,3 +27,7 @@ Replicas take their checkpoints at different times, so the checksum of a batch l
 
 A record has a second form (disk format 10). Such a part is written twice, and stays in memory and in snapshots until its batch of 16 records is full. The account of memory does not count it meanwhile.
 A batch that fills while the disk is full is written without its parts. A hole that an earlier build has left stays.
+
+## The attempt to break it
+
+The first version kept every part that had been held during any checkpoint, and so [filled the heap in plain use](bug-large-moves-stay-on-the-heap.md).

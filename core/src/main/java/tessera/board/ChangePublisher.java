@@ -20,9 +20,6 @@ final class ChangePublisher implements BoardContent.Observer {
   // This is replicated state.
   private long view;
 
-  /** The log may lack the messages up to this position whose parts are still to be applied. */
-  private long lastHeldInSnapshot;
-
   ChangePublisher(EditHistory history, BoardWatchers watchers, BoardCounters counters) {
     this.history = history;
     this.watchers = watchers;
@@ -38,23 +35,6 @@ final class ChangePublisher implements BoardContent.Observer {
     view = number;
   }
 
-  /**
-   * Is called when a snapshot is taken or restored. It may replace the messages before it, although
-   * their parts that are still held have yet to enter the history.
-   */
-  void onSnapshot(StateMachineHolder holder) {
-    lastHeldInSnapshot =
-        holder.isEmpty()
-            ? 0
-            : holder
-                .machine()
-                .timestampQueue()
-                .pending()
-                .mapToLong(held -> held.part().position())
-                .max()
-                .orElse(0);
-  }
-
   @Override
   public void onApplied(BoardContent content, EditPart part) {
     // A record that is kept or compared must be the one that any earlier delivery made.
@@ -66,7 +46,7 @@ final class ChangePublisher implements BoardContent.Observer {
             ENVELOPE_BYTES + part.opsJson().length,
             view,
             hash,
-            part.position() <= lastHeldInSnapshot ? part : null);
+            history.lacksMessageOf(part) ? part : null);
     history.onApplied(content.seq(), record);
     if (watchers.size() > 0) {
       watchers.onEdit(record.toEvent(content.name(), content.seq(), part));

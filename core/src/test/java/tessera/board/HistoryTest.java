@@ -173,6 +173,19 @@ class HistoryTest {
   }
 
   @Test
+  void aPartWhoseMessageIsKeptIsNotCopiedIntoMemoryAndSnapshots() {
+    var id = new EditId("planners", "omar", 1);
+    byte[] large = ("1" + " ".repeat(100_000)).getBytes(UTF_8);
+    replica.ask(new MultiBoardStep.Ask("north", id, 0, List.of("east", "north"), 1, large));
+    replica.board.snapshot();
+    replica.ask(new MultiBoardStep.Commit("north", id, 1, 1));
+    replica.ask(new MultiBoardStep.Release("north", id, 1, 0));
+
+    assertThat(history(0)).isEqualTo("edits 1 to 1");
+    assertThat(replica.board.snapshot().length).isLessThan(10_000);
+  }
+
+  @Test
   void aRestartLosesNoNoteOfTheOpenSheet() {
     replica.applyEdits(SHEET + 3, "1");
     byte[] checkpoint = replica.board.snapshot();

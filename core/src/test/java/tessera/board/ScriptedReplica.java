@@ -381,6 +381,11 @@ final class ScriptedReplica implements Group {
   public void onObserved() {}
 
   @Override
+  public boolean keepsMessage(long position) {
+    return logged.containsKey(position);
+  }
+
+  @Override
   public void readMessage(long at, Consumer<byte @Nullable []> done) {
     diskReads.add(() -> done.accept(logged.get(at)));
   }

@@ -8,6 +8,7 @@ import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.board.machine.EditPart;
 import tessera.group.api.Group;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -25,6 +26,8 @@ public final class EditHistory {
   /** The ledger entry at index 1 holds the records of edits 1 to 16, and so on. */
   public static final int RECORDS_PER_BATCH = 16;
 
+  private static final int MAX_PLAIN_BYTES = RECORDS_PER_BATCH * HistoryRecord.MAX_BYTES;
+
   private final Group group;
   private final Log log;
   private final HistoryBudget budget;
@@ -33,7 +36,7 @@ public final class EditHistory {
   private Ledger batches;
 
   // This is replicated state.
-  private final Encoder openBatch = new Encoder(0);
+  private Encoder openBatch = new Encoder(0);
   private final SeqJumps jumps = new SeqJumps();
   private long fullBatches;
   private long lastBatchChecksum;
@@ -66,6 +69,11 @@ public final class EditHistory {
     return jumps.ordinalOf(seq) <= (batches.lastIndex() - 1) * RECORDS_PER_BATCH;
   }
 
+  /** Whether a snapshot has replaced the message of a part while that was held. */
+  public boolean lacksMessageOf(EditPart part) {
+    return !part.with().isEmpty() && !group.keepsMessage(part.position());
+  }
+
   public void onApplied(long seq, HistoryRecord record) {
     record.write(openBatch);
     long ordinal = jumps.ordinalOf(seq);
@@ -76,7 +84,8 @@ public final class EditHistory {
       fullBatches = index;
       lastBatchChecksum = checksum;
       writeBatch(index, batch, checksum);
-      openBatch.clear();
+      // A buffer that has grown for a part would keep its size.
+      openBatch = batch.length > MAX_PLAIN_BYTES ? new Encoder(0) : openBatch.clear();
     }
   }
 
@@ -87,8 +96,7 @@ public final class EditHistory {
     long last = batches.lastIndex();
     if (index > last) {
       // Parts can be large, and must not use up the reserve of a full disk.
-      boolean isTooLarge =
-          batch.length > RECORDS_PER_BATCH * HistoryRecord.MAX_BYTES && log.isDiskFull();
+      boolean isTooLarge = batch.length > MAX_PLAIN_BYTES && log.isDiskFull();
       batches.append(
           index, HistoryRecord.marked(isTooLarge ? HistoryRecord.withoutParts(batch) : batch));
     } else if (index == last) {
