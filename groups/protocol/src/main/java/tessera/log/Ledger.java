@@ -16,10 +16,12 @@ import tessera.base.Encoder;
 public interface Ledger {
   /**
    * Returns whether recovery found that synced data of this ledger was lost. The ledger then has
-   * the content that it had at some earlier time, possibly none, perhaps with a later state, and
-   * every recovery reports the damage until {@link #putState} is called. A ledger in the history
-   * namespace keeps the records after the damage instead. A ledger that was lost without a trace
-   * looks like a new one, so an empty ledger proves nothing.
+   * the content that it had at some earlier time, possibly none. If the damage was {@linkplain
+   * #carryForward copied}, that content is cut off before the damage, even among the records that
+   * were written with the checkpoint, and keeps its state. Every recovery reports the damage until
+   * {@link #putState} is called. A ledger in the history namespace keeps the records after the
+   * damage instead. A ledger that was lost without a trace looks like a new one, so an empty ledger
+   * proves nothing.
    */
   boolean wasDamaged();
 

@@ -88,7 +88,10 @@ final class LogRecovery implements LogScanner.Listener {
             takeOver(ledgers.get(part.index()));
           }
         }
-        flawed |= contents.endAtLostPiece();
+        if (contents.endAtLostPiece()) {
+          flaws++; // The damaged frame that it stands for may have been reclaimed.
+          flawed = true;
+        }
         lastChange = position;
       }
     }

@@ -41,6 +41,29 @@ final class DamagedCopyTest {
   }
 
   @Test
+  void aRestartCountsCopiedDamageAsAFlaw() {
+    write("base", "first", "rots");
+    rig.corrupt("rots");
+    fillTheDisk();
+
+    rig.restart();
+
+    assertThat(rig.metric("log_flaws_total")).isOne();
+  }
+
+  @Test
+  void aCopyKeepsTheCheckpointAndTheSoundRecordsThatWereWrittenWithIt() {
+    write("earlier");
+    rig.group(1).checkpoint(1, bytes("base"), List.of(bytes("first"), bytes("rots")));
+    rig.settle();
+    rig.corrupt("rots");
+
+    fillTheDisk();
+
+    assertRecoversAsDamaged("[base]", "first");
+  }
+
+  @Test
   void aCheckpointMendsTheCopy() {
     write("base", "rots");
     rig.corrupt("rots");

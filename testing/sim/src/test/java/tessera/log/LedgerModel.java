@@ -47,6 +47,16 @@ record LedgerModel(
     return new LedgerModel(state, damaged, checkpoint, index, kept);
   }
 
+  LedgerModel withStateOnly() {
+    return new LedgerModel(state, damaged, null, 0, new TreeMap<>());
+  }
+
+  /** Drops the records after the index, but none that the checkpoint covers. */
+  LedgerModel cutAfter(long index) {
+    var kept = new TreeMap<>(records.headMap(Math.max(index, checkpointIndex), true));
+    return new LedgerModel(state, damaged, checkpoint, checkpointIndex, kept);
+  }
+
   private NavigableMap<Long, String> recordsThrough(long index) {
     return records.containsKey(index)
         ? new TreeMap<>(records.headMap(index, true))

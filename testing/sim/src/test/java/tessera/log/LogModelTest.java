@@ -7,13 +7,17 @@ import static tessera.log.LogFixture.bytes;
 import static tessera.log.LogFixture.text;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.log.Log.Namespace;
 
 /**
@@ -34,6 +38,13 @@ final class LogModelTest {
   @Test
   void theSameHoldsForLedgersThatAreCarriedForward() {
     runSeeds(true, true);
+  }
+
+  /** On these seeds a full disk copies damage, which is rare. */
+  @ParameterizedTest
+  @ValueSource(longs = {836, 2113, 3664, 4079, 4525})
+  void theSameHoldsForCopiesWithALostPiece(long seed) {
+    new Run(seed, true, true, new TreeMap<>()).run();
   }
 
   private static void runSeeds(boolean withPieces, boolean withCarrying) {
@@ -85,6 +96,9 @@ final class LogModelTest {
 
     /** The pieces that each ledger has written for its next checkpoint. */
     private final Map<Integer, List<String>> pieces = new TreeMap<>();
+
+    /** The ledgers of which a copy could not read some part. */
+    private final Set<Integer> metDamage = new HashSet<>();
 
     private int synced;
     private int flips;
@@ -165,7 +179,7 @@ final class LogModelTest {
     /** This changes nothing in the model. */
     private void carryForward(int id) {
       pieces.remove(id);
-      ledger(id).carryForward();
+      ledger(id).carryForward(() -> metDamage.add(id));
     }
 
     private void writePiece(int id) {
@@ -303,13 +317,15 @@ final class LogModelTest {
           return past.get(i).get(id).withDamaged(found.damaged());
         }
       }
-      // A copy with a lost piece ends before that piece, and has the state at the time of the copy.
-      for (int i = past.size() - 1; i >= 0 && withCarrying && found.damaged(); i--) {
-        String state = found.state();
-        if (state != null
-            && past.stream().skip(i).anyMatch(all -> state.equals(all.get(id).state()))
-            && found.isWhatRemainsOf(past.get(i).get(id).putState(state), false)) {
-          return past.get(i).get(id).putState(state).withDamaged(true);
+      // A copy with a lost piece is the ledger at the time of the copy, cut off before that piece.
+      for (int i = past.size() - 1; i >= 0 && metDamage.contains(id) && found.damaged(); i--) {
+        LedgerModel copied = past.get(i).get(id);
+        LedgerModel cut =
+            found.checkpoint() == null && found.records().isEmpty()
+                ? copied.withStateOnly()
+                : copied.cutAfter(found.lastIndex());
+        if (found.isWhatRemainsOf(cut, false)) {
+          return cut.withDamaged(true);
         }
       }
       throw new AssertionError("ledger " + id + " never held " + found);
