@@ -20,7 +20,7 @@ After such a rejection the server brings its mirror up to date, and answers 200 
 
 ## Cost
 
-Deleting an unknown board takes up to two more barriers on the directory. A board that was deleted before its founding had ended leaves no record, and is still 404 the second time.
+Deleting an unknown board takes up to two more barriers on the directory. A board that was deleted before its founding had ended left no record, until [a later fix](bug-unfounded-board-keeps-no-name.md).
 
 ## The attempt to break it
 

@@ -62,6 +62,18 @@ class DirectoryTest {
   }
 
   @Test
+  void aDeletionOfDiskFormat9LeavesTheNameOfAnUnfoundedBoardFree() {
+    startFleet(3);
+    apply(create("north", 3, "{}"));
+    String logged = new String(new DirectoryChange.Delete("north", List.of()).toJson(), UTF_8);
+
+    apply(
+        DirectoryChange.fromJson(logged.replace(",\"retiresUnfounded\":true", "").getBytes(UTF_8)));
+
+    assertThat(directory.apply(create("north", 3, "{}"))).isEmpty();
+  }
+
+  @Test
   void theNameOfADeletedBoardIsNeverForgotten() {
     startFleet(3);
     for (int i = 0; i < 70_000; i++) {

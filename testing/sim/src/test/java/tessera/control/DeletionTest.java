@@ -55,6 +55,21 @@ class DeletionTest extends FleetScenario {
   }
 
   @Test
+  void theNameOfABoardThatIsDeletedWhileItIsFoundedIsRetired() {
+    begin(1, 7);
+    fleet.pause(D, E, F);
+    assertThat(ask(put(), A)).isInstanceOf(Answer.Unknown.class);
+
+    order(new Command.Delete("north"), A);
+    fleet.resume(D, E, F);
+
+    fleet.serverIds().forEach(via -> order(new Command.Delete("north"), via));
+    assertTurnedDown(put(), B, Answer.Invalid.Reason.NOT_POSSIBLE, "was deleted");
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(replicasOn(D) + replicasOn(E) + replicasOn(F)).isZero();
+  }
+
+  @Test
   void aMajorityThatIsCutOffFromTheDirectoryConfirmsNothingOnceTheBoardIsGone() {
     begin(2, 7);
     var board = fleet.createBoard("north", D, E, F);
