@@ -36,6 +36,12 @@ public final class MembershipBatcher implements Links.Source {
    */
   private static final int MAX_SLOTS = 256;
 
+  /**
+   * A batch takes no further slot once its messages have this size without interning. That leaves
+   * room for the last slot, although a status of a large roster can have several kilobytes.
+   */
+  private static final int FULL_BYTES = Links.MAX_MESSAGE_BYTES / 2;
+
   /** Builds one group's pending messages. */
   public interface MessageSource {
     void write(Consumer<GroupMessage> out);
@@ -101,16 +107,21 @@ public final class MembershipBatcher implements Links.Source {
   @Override
   public boolean poll(Member peer, Encoder out) {
     var items = new ArrayList<MembershipBatch.Item>();
+    var measure = new Encoder();
     int slots = 0;
-    while (!highPriority.isEmpty() && slots++ < MAX_SLOTS) {
+    int bytes = 0;
+    while (!highPriority.isEmpty() && bytes < FULL_BYTES && slots++ < MAX_SLOTS) {
       GroupSlot groupSlot = highPriority.remove();
       groupSlot.isQueuedAtHighPriority = false;
-      write(groupSlot, items);
+      bytes += write(groupSlot, items, measure);
     }
-    while (isDue && !lingering.isEmpty() && (items.isEmpty() || slots++ < MAX_SLOTS)) {
+    while (isDue
+        && !lingering.isEmpty()
+        && bytes < FULL_BYTES
+        && (items.isEmpty() || slots++ < MAX_SLOTS)) {
       GroupSlot groupSlot = lingering.remove();
       groupSlot.isLingering = false;
-      write(groupSlot, items);
+      bytes += write(groupSlot, items, measure);
     }
     isDue &= !lingering.isEmpty();
     if (items.isEmpty()) {
@@ -120,9 +131,15 @@ public final class MembershipBatcher implements Links.Source {
     return true;
   }
 
-  private static void write(GroupSlot groupSlot, List<MembershipBatch.Item> items) {
+  /** Adds the slot's messages, and returns their size without interning. */
+  private static int write(GroupSlot groupSlot, List<MembershipBatch.Item> items, Encoder measure) {
+    measure.clear();
     groupSlot.messageSource.write(
-        message -> items.add(new MembershipBatch.Item(groupSlot.group, message)));
+        message -> {
+          items.add(new MembershipBatch.Item(groupSlot.group, message));
+          message.write(measure);
+        });
+    return measure.size();
   }
 
   private void onLingering() {
