@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +26,12 @@ final class AddressResolver {
   private static final int MAX_ADDRESSES = 1 << 14;
   private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A lookup can hang for as long as DNS takes to give up. More than this many wait their turn. */
+  private static final int MAX_LOOKUPS = 64;
+
   private final Executor owner;
-  private final ExecutorService resolver =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("resolver", true));
+  private final Function<Address, InetSocketAddress> lookup;
+  private final ExecutorService resolver = newPool();
   private final Map<Address, Entry> entries = new HashMap<>();
 
   private static final class Entry {
@@ -38,7 +43,25 @@ final class AddressResolver {
   }
 
   AddressResolver(Executor owner) {
+    this(owner, address -> new InetSocketAddress(address.host(), address.port()));
+  }
+
+  AddressResolver(Executor owner, Function<Address, InetSocketAddress> lookup) {
     this.owner = owner;
+    this.lookup = lookup;
+  }
+
+  private static ExecutorService newPool() {
+    var pool =
+        new ThreadPoolExecutor(
+            MAX_LOOKUPS,
+            MAX_LOOKUPS,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("resolver", true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /**
@@ -85,7 +108,7 @@ final class AddressResolver {
     entry.resolving = true;
     resolver.execute(
         () -> {
-          var socket = new InetSocketAddress(address.host(), address.port());
+          InetSocketAddress socket = lookup.apply(address);
           owner.execute(() -> onResolved(address, entry, socket));
         });
   }
