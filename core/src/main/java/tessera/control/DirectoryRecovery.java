@@ -69,6 +69,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /** Whether some replica may yet turn out to hold an edit, once its group has formed a view. */
   private boolean hasUndecidedReplica;
 
+  /** Whether the former mirror had seen a restore end, which the directory may have lost. */
+  private boolean sawRestoreEnd;
+
   private long nextRollCallNanos;
   private long endNanos;
   private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -105,6 +108,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     strangers.addAll(named.awaitedIn(mirror.directory().eraNumber()));
     strangers.addAll(awaitedStrangersIn(former));
     lost.addAll(former);
+    sawRestoreEnd |= former.isRestored() && !former.isRestoring();
     recovered.clear();
     boards.all().forEach(this::onReplicaChanged);
     endNanos = clock.nanos() + RECOVERY_NANOS;
@@ -145,6 +149,8 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
             told.forEach(strangers::remove);
             named.onRecorded(told, era);
           });
+    } else if (owesRestoreEnd()) {
+      call(new DirectoryChange.SetRestoring(false), () -> sawRestoreEnd = false);
     } else if (copy.whyIncomplete().isPresent()) {
       Board own = boards.get(DirectoryApp.GROUP);
       timer.setWithin(own != null ? ROLL_CALL_PAUSE_NANOS : MAX_PAUSE_NANOS);
@@ -152,6 +158,13 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
         conclude(copy);
       }
     }
+  }
+
+  /** No restore begins until the recovery is over, so this cannot be a later one. */
+  private boolean owesRestoreEnd() {
+    Directory copy = mirror.directory();
+    sawRestoreEnd &= copy.isRestoring() && copy.whyIncomplete().isPresent();
+    return sawRestoreEnd;
   }
 
   private static boolean isEmpty(DirectoryChange.Adopt offer) {
@@ -166,6 +179,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     noteChanged();
     return !(hasUndecidedReplica && clock.nanos() < endNanos)
         && strangers.isEmpty()
+        && !owesRestoreEnd()
         && isEmpty(lost.nextOffer(mirror.directory()));
   }
 

@@ -365,6 +365,22 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(ask(creationOf("hamburg", A, B, C), C)).isEqualTo(new Answer.Created(true));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aRestoreThatEndedWhileTheSurvivorWasDownStaysEnded(int keepers) {
+    begin(1, 6, keepers);
+    ask(new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 0), A);
+    stopC();
+    ask(new Request.FoundCluster(Request.FoundCluster.Step.END_RESTORE, 0), A);
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.runFor(MOMENT);
+
+    goOnFromC();
+    fleet.runFor(RECOVERY);
+
+    assertThat(ask(creationOf("hamburg", D, E, F), C)).isEqualTo(new Answer.Created(true));
+  }
+
   @Test
   void aNameThatWasMistypedInARefusedCommandIsNotAwaited() {
     fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
