@@ -3,6 +3,7 @@ package tessera.control;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -101,6 +102,11 @@ final class SurveyAnalysis {
 
   boolean hasAnswered(ServerId server) {
     return first.hasAnswered(server);
+  }
+
+  /** Returns those that answered the second survey, and so have listed any copy that they have. */
+  Stream<ServerId> answeredAmong(Collection<ServerId> some) {
+    return some.stream().filter(second::hasAnswered);
   }
 
   /** Says whether a majority of the directory's servers answered the second survey. */

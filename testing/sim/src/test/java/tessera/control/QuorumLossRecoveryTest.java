@@ -264,6 +264,58 @@ class QuorumLossRecoveryTest extends FleetScenario {
   }
 
   @Test
+  void aMoveTargetWithoutACopyNeedNotBeNamedAsLost() {
+    begin(9, 7);
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.pause(D, E, F);
+    order(new Command.Resize("north", 4), A);
+    fleet.runFor(Duration.ofMillis(100));
+    fleet.wipe(D, E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+
+    assertThat(status(A).boards()).isZero();
+  }
+
+  @Test
+  void aLearnerWithACopyIsASurvivorSinceItsLogMayBeAheadOfItsSeq() {
+    var board = loseDAndEWhileGIsALearner();
+
+    Answer answer = ask(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+
+    assertThat(((Report.Rescue) answer).warning()).contains("It goes on with [F, G]");
+    confirm(board, F);
+    fleet.heal();
+    fleet.settle();
+  }
+
+  @Test
+  void aLearnerThatIsNamedAsLostIsNotWaitedFor() {
+    var board = loseDAndEWhileGIsALearner();
+
+    Answer answer = ask(new Command.AcceptLoss(List.of(D, E, G), "north", true), A);
+    fleet.crash(G);
+
+    assertThat(((Report.Rescue) answer).warning()).contains("It goes on with [F],");
+    confirm(board, F);
+  }
+
+  private SimulatedBoard loseDAndEWhileGIsALearner() {
+    begin(9, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, F);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.order(new Command.Resize("north", 4), A, 1);
+    fleet.runUntil(() -> board.isOn(G) && board.on(G).seq() == 1);
+    fleet.wipe(D, E);
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(board.on(G).replica().group().roster().contains(G)).isFalse();
+    return board;
+  }
+
+  @Test
   void aBoardThatWorksIsNotRescued() {
     begin(3, 6);
     fleet.createBoard("north", D, E, F);
