@@ -257,6 +257,20 @@ public final class DivergenceDetector {
     onConfirmed(snapshot.position(), snapshot.digest());
   }
 
+  /**
+   * Doubts a state that was just restored from the log if it lacks the checkpoint's hash. That
+   * proves no divergence, since an upgrade can change the hash on every member.
+   */
+  void checkAgainst(GroupSnapshot checkpoint) {
+    if (digest() != checkpoint.digest()) {
+      LOG.warn(
+          "Group {} does not have its checkpoint's hash, and waits for a majority to vouch for it",
+          id.number());
+      mismatchPosition = checkpoint.position();
+      conclude(Finding.IN_DOUBT);
+    }
+  }
+
   /** Is called when the state has been computed again from the log. A majority must still agree. */
   void onReplayed() {
     if (hasDiverged()) {
