@@ -27,11 +27,14 @@ class ContestTest extends TwoSidesScenario {
   @Test
   void aWorkingSideGoesOnAlthoughItHasPassedItsTokenToTheSurvivor() {
     beginWithNorthOn(6, D, F, E);
-    fleet.network().cut(D, F);
-    fleet.network().cut(E, F);
+    // F is still heard at first, since no token is passed to a server whose heartbeat is overdue.
+    fleet.network().cutOneWay(D, F);
+    fleet.network().cutOneWay(E, F);
     assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
     fleet.server(D).terminate(AGES.multipliedBy(4).toNanos(), () -> {});
     fleet.runUntil(() -> F.equals(groupOn(E).sequencer()));
+    fleet.network().cut(D, F);
+    fleet.network().cut(E, F);
     fleet.pause(D, E);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
