@@ -12,7 +12,7 @@ The lost frames were resent in full datagrams for ever, and blocked their stream
 
 ## Fix
 
-Once a frame has been lost eight times although later datagrams arrived, its session keeps to datagrams of 1,232 bytes, which every IPv6 path must carry. Any single frame already fits one.
+Once large datagrams have been lost round after round, although later ones arrived and no large one did (`PathWidth`), the session keeps to datagrams of 1,232 bytes, which every IPv6 path must carry. Any single frame already fits one.
 
 ## Test
 
@@ -20,4 +20,8 @@ Once a frame has been lost eight times although later datagrams arrived, its ses
 
 ## Cost
 
-A link with very heavy loss can be taken for such a path, and then needs a fifth more datagrams for bulk data. A link that has been idle must learn the size again, which delays its first large message by up to a second. A path with an MTU below 1,280 bytes is still not supported.
+A link with very heavy loss can be taken for such a path, and then needs a fifth more datagrams for bulk data. It keeps that size until one of its servers restarts. A path with an MTU below 1,280 bytes is still not supported.
+
+## The attempt to break it
+
+The first version waited for one frame to be lost eight times, and forgot the result when the link became dormant. A tester showed on real servers that an edit of 200 KB then still timed out on each idle link. Both are changed.

@@ -23,7 +23,8 @@ record IdleSession(
     @Nullable Address learned,
     Set<Member> retired,
     Renewals renewals,
-    Silence silence) {
+    Silence silence,
+    PathWidth width) {
 
   /** How often each end has taken a new {@link Hello#alias} towards the other. */
   record Renewals(int own, int peers) {

@@ -24,9 +24,6 @@ final class LinkSession {
     DUE
   }
 
-  /** What an MTU of 1,280 bytes, the least that IPv6 allows, leaves for a datagram. */
-  private static final int NARROW_DATAGRAM_BYTES = 1232;
-
   /** With less room than this, a datagram counts as full. */
   private static final int MIN_PIECE_BYTES = 32;
 
@@ -119,8 +116,9 @@ final class LinkSession {
     ciphers = next;
   }
 
-  /** Shares the link's count, which its hellos also go by. */
-  void use(Silence ofLink) {
+  /** Shares what the link knows of the peer and the path, which outlasts this object. */
+  void use(Silence ofLink, PathWidth width) {
+    lossDetector.use(width);
     silence = ofLink;
   }
 
@@ -350,7 +348,7 @@ final class LinkSession {
   private int room() {
     PayloadWriter writer = endpoint.writer;
     return lossDetector.isPathNarrow() && writer.hasFrames()
-        ? writer.roomWithin(NARROW_DATAGRAM_BYTES)
+        ? writer.roomWithin(PathWidth.NARROW_BYTES)
         : writer.room();
   }
 

@@ -44,9 +44,6 @@ final class LossDetector {
   /** Even a very narrow or lossy path passes a probe within this time, so longer is an outage. */
   private static final long SILENCE_NANOS = SECONDS.toNanos(1);
 
-  /** At 30% loss, one frame in 15,000 is lost this often by chance. */
-  private static final int LOSSES_ON_A_NARROW_PATH = 8;
-
   private record SentDatagram(long number, long sentNanos, int bytes, long[] frames) {}
 
   private final CongestionWindow window;
@@ -69,12 +66,7 @@ final class LossDetector {
   private long ackDelayNanos;
   private int probes;
   private long deferredUntilNanos;
-
-  /** One of the frames that have been lost, and how often. */
-  private long watchedFrame;
-
-  private int watchedLosses;
-  private boolean isPathNarrow;
+  private PathWidth width = new PathWidth();
 
   LossDetector(CongestionWindow window, SendWindow sent) {
     this.sent = sent;
@@ -143,33 +135,24 @@ final class LossDetector {
     while (lossDueNanos() <= nowNanos) {
       SentDatagram lost = inFlight.removeFirst();
       window.onLost(lost.number(), lost.bytes());
+      if (width.onLost(lost.bytes(), lost.sentNanos(), nowNanos)) {
+        window.onSilenceEnded(); // Those losses say nothing about the smaller datagrams.
+      }
       for (long frame : lost.frames()) {
         if (!sent.isAcked(frame) && !sent.awaitsRetransmission(frame)) {
           sent.setAwaitsRetransmission(frame, true);
           retransmissions.addLong(frame);
-          countLoss(frame);
         }
       }
     }
   }
 
-  private void countLoss(long frame) {
-    if (watchedLosses == 0 || sent.isAcked(watchedFrame)) {
-      watchedFrame = frame;
-      watchedLosses = 0;
-    }
-    if (!isPathNarrow && frame == watchedFrame && ++watchedLosses == LOSSES_ON_A_NARROW_PATH) {
-      isPathNarrow = true;
-      window.onSilenceEnded(); // Those losses say nothing about the smaller datagrams.
-    }
+  void use(PathWidth ofLink) {
+    width = ofLink;
   }
 
-  /**
-   * Whether a frame has ever been lost again and again although later datagrams arrived, as on a
-   * path that silently drops large datagrams.
-   */
   boolean isPathNarrow() {
-    return isPathNarrow;
+    return width.isNarrow();
   }
 
   /**
@@ -230,6 +213,7 @@ final class LossDetector {
       rtt.onSample(nowNanos - datagram.sentNanos() - MICROSECONDS.toNanos(ack.heldMicros()));
     }
     window.onAcked(datagram.number(), datagram.bytes());
+    width.onAcked(datagram.bytes());
     for (long frame : datagram.frames()) {
       sent.onAcked(frame);
     }

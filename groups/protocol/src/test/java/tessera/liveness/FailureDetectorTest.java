@@ -104,7 +104,15 @@ final class FailureDetectorTest {
       a.server.send(b.server, 0, new byte[2_000]);
     }
 
-    network.runUntil(() -> b.server.received.size() == 100, 10_000);
+    network.runUntil(() -> b.server.received.size() == 100, 1_000);
+
+    a.detector.release(b.id);
+    b.detector.release(a.id);
+    network.runMillis(10_000);
+    network.sent.clear();
+    a.server.send(b.server, 0, new byte[20_000]);
+    network.runUntil(() -> b.server.received.size() == 101, 1_000);
+    assertThat(network.sent).as("after dormancy").noneMatch(network.blocked);
   }
 
   @Test
