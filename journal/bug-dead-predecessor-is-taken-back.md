@@ -16,7 +16,8 @@ A supplanted process that calls itself proven does not complete the whole roster
 
 The wait stays, and the group avoids the state. It takes a supplanted process back only if both of these hold:
 
-- The process has reported for that very proposal. The coordinator waits up to a second for that, so that a distant server is not left out for ever (`CoordinatingPhase`).
+- The process has answered that very proposal, by a status with its promise, which needs no sync. The coordinator waits up to a second for that (`CoordinatingPhase`).
+  If the answer comes later, it counts for the next proposal, so that a distant server is not left out for ever (`GroupPeer.hasAnswered`).
 - The coordinator's mirror lists that process under its name (`GroupPeers.isBarred`). A program with no registry of names, and a forced roster, do without this. So does the directory, for a process that has restarted.
 
 Both rules only leave a process out of a view, which is always safe. A supplanted log counts towards no majority, so no quorum is lost by that.
@@ -28,7 +29,7 @@ and `aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast`. The three seed
 
 ## Cost
 
-A view change that invites a supplanted process waits for its report, until it is suspected or for a second. A replica that waits for a registration looks at its mirror ten times a second.
+A view change that invites a supplanted process waits for its answer, until it is suspected or for a second. One sequencer waits that long only once for a process that then answers. A replica that waits for a registration looks at its mirror ten times a second.
 
 ## What is left
 
@@ -44,3 +45,11 @@ The group would then be open to the same wait during the whole delay, in the mor
 That wait cannot be dropped, not even if no other voter is proven. The process that was taken back may still run, and may have helped to replace a second member.
 That member's first machine may have restarted, and the third may be on an old disk from before that. The three that meet see the same as in the harmless run, and would fork the group.
 The model's `WAIT_ONLY_BESIDE_PROVEN` and `ReplacedServerTest.norDoTheyIfTheSecondHadRestartedWhileItWasCutOff` show such a fork.
+
+## The attempt to break it
+
+A tester on real servers started a server on its disk from before a wipe, with syncs that took 1.3 s. The first version of the rule waited for the report, which needs a sync, and dropped a late one.
+So that server never rejoined, and each new proposal stopped its healthy boards for a second, which was 70 to 80% of the time. In the simulator a round trip of 1.1 s did the same.
+The promise and the late answer now count, as described above. `aDiskFromBeforeAWipeRejoinsThoughItSyncsSlowly` and `aDiskFromBeforeAWipeRejoinsThoughAllItsAnswersAreLate` test them.
+
+A process that has not answered when the recheck begins is dropped from the proposal. An answer during the recheck could otherwise add a member whose admission the quorum has not logged as carried out.

@@ -23,6 +23,8 @@ A log is *supplanted* if another log may have been a member in its name since it
 2. A supplanted process that calls itself proven has run beside its successor, and never completes the whole roster.
 3. One that has restarted may also be the server itself, on a disk from before a wipe, which a board must bear. It takes part in a board's view changes once the coordinator's mirror lists it (`GroupPeers.isBarred`).
    The server itself registers at once. A replaced machine cannot while its successor objects, nor while it is cut off from the directory.
+4. A mirror may be stale, and list a machine that had restarted and registered before it was replaced. So that process completes the whole roster only if the coordinator's mirror has caught up with the directory
+   since the coordinator met the present process of every voter (`GroupPeers.completesWholeRoster`). The fork needs a voter that was started on an old disk after both replacements, so the directory's answer is later than those too.
 
 In a roster of three, one of the two successors was admitted first, say E's, and D and F's first process then answered its recheck. Only D's disk is old, so F's first machine still knows that E's is supplanted, and says so in its report.
 These rules only remove quorums, so no earlier argument depends on them.
@@ -30,17 +32,20 @@ These rules only remove quorums, so no earlier argument depends on them.
 At first the record was made only at the flush, and a machine that had restarted was always counted. The board then still forked if F froze between its report and its flush, or if E's first machine had restarted while it was cut off.
 Two stricter versions had stopped boards for good. One acted on any admission, although [a stale proposal](bug-stale-proposal-discounts-a-log.md) may admit a log that has been wiped since (seed 2513, one of 3,000).
 The other never counted a restarted machine (20 of 4,824 seeds).
+In place of the fourth rule, each member could log whom its mirror listed when the successor was admitted. That would change a format, and would fail if those mirrors were stale too.
 
 ## Test
 
 `ReplacedServerTest.twoFirstProcessesMakeNoQuorumWithAnOldDisk`, and the scenarios that follow it, in which either first machine freezes, crashes or restarts.
-The model `testing/spec/two-processes.pml` has the old disk and the restarts, and a broken variant for each of the three rules.
+The model `testing/spec/two-processes.pml` has the old disk and the restarts, and a broken variant for each of the four rules.
 
 ## Cost
 
 A rightful successor looks just like a replaced process once its predecessor has been taken back, so a restart of another member then stops the group. [Another entry](bug-dead-predecessor-is-taken-back.md) says when that happens.
 
-A server on a disk from before a wipe rejoins its boards only after it has registered. If the directory is down, and another member of such a board restarts too, that board waits for the directory.
+A server on a disk from before a wipe rejoins its boards only after it has registered. If the directory is down, and another member of such a board fails or restarts, that board waits for the directory.
+That breaks P108, and is accepted because the alternative is a fork. `ReplacedServerTest.aBoardBearsThatWhileTheDirectoryIsDown` is expected to fail, and `aBoardThatWaitsForTheDirectoryGoesOnOnceThatIsBack` shows that the wait ends.
+The fourth rule adds one barrier at the directory to such a recovery, which all boards of a server share. It also extends the wait to a server that had registered, but had not yet been flushed, when the directory went down.
 
 An admission may have one more field (disk format 9 and wire 6), and a recheck carries admissions (wire 7). A view change that admits a new log takes one more sync.
 
@@ -49,7 +54,8 @@ An admission may have one more field (disk format 9 and wire 6), and a recheck c
 The fork remains if the first of the two replaced machines has restarted, and the directory cannot tell it from the server itself:
 
 - The group is the directory, which may need that member before anybody can register. Boards on the same machines then follow it.
-- The directory is on the side of the first machines, cannot reach the successors, and so gives both names back.
+- The first machines reach a working directory that lists the first of them. Either its successor has not registered, because it is cut off from the directory or that has only just returned,
+  or the directory cannot reach the successors, and has given the names back.
 
 `ReplacedServerTest.norDoTheyInTheDirectoryIfTheFirstHadRestartedWhileItWasCutOff` and `norDoTheyIfBothHadRestartedAndHaveTheDirectoryOnTheirSide` are expected to fail, and the model's `RESTARTED_IS_LISTED` shows the same.
 To rule it out, make sure that a replaced machine is off before any server is started from an old disk.
@@ -63,3 +69,6 @@ Only a clock could tell whether E's process began before its successor was admit
 A tester found the case of the restarted first machine, on real servers. It also means that restarting a supplanted process gives up some of this protection, so the other machine must be off first.
 
 Another ran 30 rounds of wipes, restarts and pauses on the first version of the rule, with never two processes of one name. No board stopped, and folders of disk format 8 were read.
+
+A third attacked the first three rules on real servers, and forked a board with a first machine that had restarted and registered just before the directory went down. Every mirror went on listing it.
+That led to the fourth rule, and to `norDoTheyIfTheFirstHadRestartedAndRegisteredBeforeTheDirectoryWentDown`. The same tester showed the wait for the directory, and [a fault in the wait for a report](bug-dead-predecessor-is-taken-back.md#the-attempt-to-break-it).

@@ -208,6 +208,31 @@ class ReplacedServerTest extends GroupScenario {
     assertOnlyOneSideWorks(E, D, firstE, firstF);
   }
 
+  /** No successor can register, so every mirror goes on listing the first machine of E. */
+  @Test
+  void norDoTheyIfTheFirstHadRestartedAndRegisteredBeforeTheDirectoryWentDown() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    List.of(D, F).forEach(other -> network.cut(E, other));
+    fleet.restart(E);
+    fleet.runFor(AGES);
+    fleet.crash(B, C);
+    SimulatedServer firstE = freeze(E, false);
+    List.of(D, F).forEach(other -> network.repair(E, other));
+    rejoinWithoutRegistering(E);
+    SimulatedServer firstF = freeze(F, false);
+    rejoinWithoutRegistering(F);
+    restartAloneFrom(D, before);
+
+    wakeBeside(List.of(D), firstE, firstF);
+    fleet.runFor(AGES.multipliedBy(2));
+
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Refused.class);
+    List.of(firstE, firstF).forEach(SimulatedServer::crash);
+    recover();
+  }
+
   /** The directory cannot reach the successors, and so gives the names to the first machines. */
   @Test
   @ExpectedToFail(
@@ -257,6 +282,27 @@ class ReplacedServerTest extends GroupScenario {
   @Test
   void soDoesABoard() {
     goBackToBeforeAWipeAndRestart(E, D);
+
+    confirmVia(F);
+    recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the directory can tell a server on an old disk from a replaced machine",
+      withExceptions = AssertionError.class)
+  void aBoardBearsThatWhileTheDirectoryIsDown() {
+    restartDAndAnOldDiskOfEWithoutTheDirectory();
+
+    assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aBoardThatWaitsForTheDirectoryGoesOnOnceThatIsBack() {
+    restartDAndAnOldDiskOfEWithoutTheDirectory();
+
+    List.of(B, C).forEach(fleet::restart);
+    fleet.runUntil(() -> board.hasView(D, E, F));
 
     confirmVia(F);
     recover();
@@ -505,6 +551,34 @@ class ReplacedServerTest extends GroupScenario {
     fleet.runUntil(() -> fleet.server(C).service().isReady() && fleet.directory().hasView(A, B, C));
   }
 
+  @Test
+  void aDiskFromBeforeAWipeRejoinsThoughItSyncsSlowly() {
+    goBackToBeforeAWipe(F);
+    fleet.server(F).disk().slowDown(ofMillis(1300).toNanos());
+
+    fleet.restart(F);
+
+    assertThatFRejoinsForGood();
+  }
+
+  @Test
+  void aDiskFromBeforeAWipeRejoinsThoughAllItsAnswersAreLate() {
+    goBackToBeforeAWipe(F);
+    fleet.crash(B, C);
+    fleet.restart(F);
+    fleet.runFor(AGES);
+    // F waits to register while its delay grows, too slowly for it to be suspected.
+    for (int millis = 20; millis <= 1100; millis += 20) {
+      network.delay(F, D, ofMillis(millis).toNanos());
+      network.delay(F, E, ofMillis(millis).toNanos());
+      fleet.runFor(ofMillis(200));
+    }
+
+    List.of(B, C).forEach(fleet::restart);
+
+    assertThatFRejoinsForGood();
+  }
+
   /** Only the directory takes in an empty server at a new address before that has registered. */
   @Test
   void aFirstProcessIsTakenBackIfItsSuccessorNeverRegistered() {
@@ -589,7 +663,28 @@ class ReplacedServerTest extends GroupScenario {
     first.crash();
   }
 
+  private void assertThatFRejoinsForGood() {
+    fleet.runFor(ofSeconds(60));
+    assertThat(board.hasView(D, E, F)).isTrue();
+    long view = board.on(D).view().number();
+    fleet.runFor(AGES);
+    assertThat(board.on(D).view().number()).isEqualTo(view);
+  }
+
   private void goBackToBeforeAWipeAndRestart(ServerId wiped, ServerId restarted) {
+    goBackToBeforeAWipe(wiped);
+    fleet.restart(wiped);
+    fleet.restart(restarted);
+  }
+
+  private void restartDAndAnOldDiskOfEWithoutTheDirectory() {
+    goBackToBeforeAWipe(E);
+    fleet.crash(B, C);
+    List.of(D, E).forEach(fleet::restart);
+    fleet.runFor(AGES.multipliedBy(5));
+  }
+
+  private void goBackToBeforeAWipe(ServerId wiped) {
     begin(THREE);
     confirmVia(D);
     SimulatedDisk.Image before = fleet.server(wiped).disk().image();
@@ -597,8 +692,6 @@ class ReplacedServerTest extends GroupScenario {
     restart(wiped);
 
     fleet.server(wiped).restoreDisk(before);
-    fleet.restart(wiped);
-    fleet.restart(restarted);
   }
 
   private SimulatedServer restartCutOffAndReplace(ServerId server) {
@@ -642,6 +735,14 @@ class ReplacedServerTest extends GroupScenario {
     fleet.restart(server);
     fleet.runUntil(() -> fleet.server(server).service().isReady());
     confirmVia(server);
+    fleet.runFor(ofSeconds(2));
+  }
+
+  private void rejoinWithoutRegistering(ServerId server) {
+    fleet.runFor(AGES);
+    fleet.restart(server);
+    fleet.runUntil(() -> board.hasView(D, E, F));
+    confirmVia(D);
     fleet.runFor(ofSeconds(2));
   }
 

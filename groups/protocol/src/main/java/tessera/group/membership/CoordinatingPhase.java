@@ -49,7 +49,7 @@ final class CoordinatingPhase implements MembershipPhase {
    */
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
 
-  /** How long a quorum waits for the report of a supplanted process, which may be far away. */
+  /** How long a quorum waits for a sign of life from a supplanted process. */
   private static final long SIGN_OF_LIFE_NANOS = SECONDS.toNanos(1);
 
   private final long number;
@@ -202,10 +202,11 @@ final class CoordinatingPhase implements MembershipPhase {
 
   /**
    * A replaced process usually stops soon after it wakes, and is suspected only later. A view that
-   * named it meanwhile would supplant its successor for nothing.
+   * named it meanwhile would supplant its successor for nothing. Its promise is sign enough, since
+   * its report waits for a disk that may be slow.
    */
   private boolean owesSignOfLife(GroupPeer peer) {
-    return !reports.has(peer) && peers.isSupplanted(peer);
+    return peers.isSupplanted(peer) && !reports.has(peer) && !peer.hasAnswered(number);
   }
 
   private Optional<ViewChangeReports.Cut> decide() {
@@ -213,6 +214,11 @@ final class CoordinatingPhase implements MembershipPhase {
         || (invited.keySet().stream().anyMatch(this::owesSignOfLife)
             && !trigger.isPast(proposedNanos + SIGN_OF_LIFE_NANOS))) {
       return Optional.empty();
+    }
+    // An answer during the recheck must not add a member whose admission the quorum has not logged.
+    for (GroupPeer silent : invited.keySet().stream().filter(this::owesSignOfLife).toList()) {
+      silent.onUnanswered(number);
+      invited.remove(silent);
     }
     if (!reports.isRechecking()) {
       beginRecheck();

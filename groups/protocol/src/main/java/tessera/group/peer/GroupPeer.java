@@ -62,6 +62,12 @@ public final class GroupPeer implements Links.Source {
   private boolean isHeard;
   private boolean isEstranged;
 
+  /** A time at which the peer's present process was already running. */
+  private long metNanos;
+
+  /** The latest proposal that gave up waiting for that process. */
+  private long unansweredProposal = Long.MAX_VALUE;
+
   /** The configuration last sent to the peer, or null if the next status must be sent in full. */
   private @Nullable Configuration sentConfiguration;
 
@@ -83,6 +89,7 @@ public final class GroupPeer implements Links.Source {
     this.neighbour = neighbour;
     this.trigger = trigger;
     this.memberStatus = MemberStatus.unheard(roster);
+    this.metNanos = trigger.nowNanos();
     neighbour.add(this);
   }
 
@@ -131,7 +138,32 @@ public final class GroupPeer implements Links.Source {
    * again. Few replicas ever ask, so the registry does not wake them all at each change.
    */
   boolean isListed() {
-    return neighbour.isListed() || trigger.isPast(trigger.nowNanos() + REGISTRY_POLL_NANOS);
+    return pollUnless(neighbour.isListed());
+  }
+
+  /** Returns the same, but only from a copy of the registry that was complete after that time. */
+  boolean isListedAfter(long nanos) {
+    return pollUnless(neighbour.isListedAfter(nanos));
+  }
+
+  private boolean pollUnless(boolean isListed) {
+    return isListed || trigger.isPast(trigger.nowNanos() + REGISTRY_POLL_NANOS);
+  }
+
+  long metNanos() {
+    return metNanos;
+  }
+
+  /**
+   * Whether the peer has promised this proposal, or an earlier one that it answered too late. A
+   * process that is always late would otherwise be proposed and left out for ever.
+   */
+  public boolean hasAnswered(long proposal) {
+    return memberStatus.promise() >= Math.min(proposal, unansweredProposal);
+  }
+
+  public void onUnanswered(long proposal) {
+    unansweredProposal = proposal;
   }
 
   public MemberStatus memberStatus() {
@@ -210,6 +242,8 @@ public final class GroupPeer implements Links.Source {
   /** Resets the state for a new incarnation, which knows nothing of what the previous one sent. */
   void onSession() {
     memberStatus = MemberStatus.unheard(memberStatus.roster());
+    metNanos = trigger.nowNanos();
+    unansweredProposal = Long.MAX_VALUE;
     isHeard = false;
     change = null;
     request = null;
