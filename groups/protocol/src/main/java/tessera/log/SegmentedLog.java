@@ -4,7 +4,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import org.agrona.collections.Long2ObjectHashMap;
 import tessera.base.Metrics;
 import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
@@ -17,9 +16,7 @@ import tessera.runtime.Disk;
 public final class SegmentedLog implements Log {
   private final LogSettings settings;
 
-  /** Every ledger that was recovered or requested, by key. */
-  private final Long2ObjectHashMap<StoredLedger> ledgers = new Long2ObjectHashMap<>();
-
+  private final LedgerTable ledgers = new LedgerTable();
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
   private final IndexHorizon horizon;
@@ -53,7 +50,8 @@ public final class SegmentedLog implements Log {
             metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
-    reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, settings, clock, metrics);
+    reclaimer =
+        new SegmentReclaimer(segments, writer, carrier, pins, ledgers, settings, clock, metrics);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
     metrics.gauge("log_disk_full", "1 while the disk is full.", () -> isDiskFull() ? 1 : 0);
@@ -97,7 +95,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public List<Integer> ledgers(Namespace namespace) {
-    return ledgers.values().stream()
+    return ledgers.kept().stream()
         .filter(ledger -> LedgerKey.isOn(ledger.key(), namespace) && !ledger.isBlank())
         .map(ledger -> LedgerKey.number(ledger.key()))
         .sorted()
@@ -110,14 +108,13 @@ public final class SegmentedLog implements Log {
   }
 
   private StoredLedger ledger(long key) {
-    StoredLedger ledger = ledgers.get(key);
+    StoredLedger ledger = ledgers.find(key);
     return ledger != null ? ledger : open(key, new LedgerContents());
   }
 
   private StoredLedger open(long key, LedgerContents contents) {
-    var ledger = new StoredLedger(key, contents, writer, reader, carrier, pins, segments);
-    ledgers.put(key, ledger);
-    reclaimer.onOpened(ledger);
+    var ledger = new StoredLedger(key, contents, writer, reader, carrier, pins, segments, ledgers);
+    ledgers.keep(ledger);
     return ledger;
   }
 
@@ -166,8 +163,9 @@ public final class SegmentedLog implements Log {
     reader.flush();
     writer.flush();
     segments.flush();
+    ledgers.sweepIfDue();
     if (horizon.takeMove()) {
-      ledgers.values().forEach(ledger -> ledger.forgetHistoryBefore(horizon.segment()));
+      ledgers.kept().forEach(ledger -> ledger.forgetHistoryBefore(horizon.segment()));
     }
     if (hasDueRoomWaiters()) {
       List<Runnable> due = List.copyOf(roomWaiters);
@@ -182,6 +180,11 @@ public final class SegmentedLog implements Log {
         || writer.wantsFlush()
         || segments.wantsFlush()
         || hasDueRoomWaiters();
+  }
+
+  /** Returns how many ledgers the log itself keeps in memory. */
+  int keptLedgers() {
+    return ledgers.kept().size();
   }
 
   private MoveCosts moveCosts() {
