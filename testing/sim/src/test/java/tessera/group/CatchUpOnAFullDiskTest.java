@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
@@ -75,6 +76,24 @@ final class CatchUpOnAFullDiskTest extends GroupScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a flush that its group waits for uses the reserve that the snapshots need",
+      withExceptions = AssertionError.class)
+  void aFlushThatItsGroupWaitsForLeavesEnoughToFreeASegment() {
+    // Whether a snapshot still fits depends on how far each flush has come.
+    for (int calls = 10; calls <= 14; calls++) {
+      SimulatedDisk disk = fillTheDiskInAFlushOfBoardsWith(calls);
+
+      fleet.crash(E);
+      fleet.runFor(ofSeconds(10));
+      fleet.restart(E);
+      fleet.runFor(ofSeconds(60));
+
+      assertThat(disk.segments()).doesNotContain(0L);
+    }
+  }
+
+  @Test
   void aBurstAfterAPauseDoesNotOutrunTheDisk() {
     List<SimulatedBoard> boards = beginWithSmallDisk(1);
     fleet.pause(F);
@@ -116,6 +135,22 @@ final class CatchUpOnAFullDiskTest extends GroupScenario {
     SimulatedDisk disk = fleet.server(F).disk();
     disk.setCapacity(disk.usedBytes() + (long) EDITS * NOTES_PER_EDIT * NOTE_BYTES / 2);
     return boards;
+  }
+
+  private SimulatedDisk fillTheDiskInAFlushOfBoardsWith(int calls) {
+    List<SimulatedBoard> boards = beginWithSmallDisk(6);
+    for (SimulatedBoard each : boards) {
+      for (int i = 1; i <= calls; i++) {
+        String[] ops = {book("c" + i, "B1", 10L * i, 10L * i + 5), annotate("c" + i, NOTE_BYTES)};
+        fleet.runUntil(fleet.planner("ines").via(D).submit(each, ops)::isConfirmed);
+      }
+    }
+    fleet.crash(F);
+    rewriteAll(boards);
+    fleet.crash(D, E);
+    fleet.restart(D, E, F);
+    fleet.runUntil(() -> fleet.server(F).metric("log_disk_full") == 1);
+    return fleet.server(F).disk();
   }
 
   private void rewriteAll(List<SimulatedBoard> boards) {

@@ -183,6 +183,34 @@ final class FullDiskReserveTest {
     goRound(100);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the check that copies fit together leaves out the padding of their steps",
+      withExceptions = AssertionError.class)
+  void copiesThatOnlyJustSeemToFitFreeASegmentOrAreNotBegun() {
+    for (int records = 60; records < 150; records++) {
+      rig = new LogFixture(1, SETTINGS);
+      List<Ledger> ledgers = List.of(rig.group(1), rig.group(2), rig.group(3));
+      IntStream.rangeClosed(1, 3).forEach(number -> writeLedger(number, 10));
+      rig.settle();
+      rig.disk.setCapacity(20L * SEGMENT_BYTES);
+      ledgers.forEach(ledger -> ledger.onCheckpointWanted(null));
+      for (int i = 0; i < records; i++) {
+        Ledger ledger = ledgers.get(i % 3);
+        ledger.append(ledger.lastIndex() + 1, new byte[1_100]);
+      }
+      rig.runFor(SECONDS.toNanos(1));
+      long written = rig.metric("log_written_bytes_total");
+
+      ledgers.forEach(ledger -> ledger.onCheckpointWanted(ledger::carryForward));
+      rig.runFor(SECONDS.toNanos(5));
+
+      if (rig.metric("log_written_bytes_total") > written + SEGMENT_BYTES) {
+        assertThat(rig.disk.segments()).as("with %d records", records).doesNotContain(0L);
+      }
+    }
+  }
+
   private void writeLedger(int number, int checkpointBytes) {
     Ledger ledger = rig.group(number);
     ledger.putState(bytes("promise"));
