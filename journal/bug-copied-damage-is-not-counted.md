@@ -25,8 +25,13 @@ The model's rule for such copies was replaced. It allowed any damaged ledger to 
 
 ## Test
 
-`DamagedCopyTest.aRestartCountsCopiedDamageAsAFlaw` and `aCopyKeepsTheCheckpointAndTheSoundRecordsThatWereWrittenWithIt`. `LogModelTest` always runs the five seeds, and each of its three tests passed seeds 0 to 24,999.
+`DamagedCopyTest.aRestartCountsCopiedDamageAsAFlaw` and `aCopyKeepsTheCheckpointAndTheSoundRecordsThatWereWrittenWithIt`. `LogModelTest` always runs the five seeds, and its two tests with pieces passed seeds 0 to 24,999.
 
 ## Cost
 
 None.
+
+## What is left
+
+`aCrashKeepsAPrefixAndDamageIsNeverSilent` fails on three of those seeds, 3467, 16171 and 20560, with and without this fix. On each, the simulated disk flips the same bit a second time between two recoveries, which mends it.
+The later recovery then finds records that the earlier one had reported lost, and the model does not allow for that. Nothing is lost, and the test has not been changed for it.
