@@ -22,3 +22,8 @@ A first version forgot the silence when a link became dormant, and did not help 
 ## Cost
 
 With the usual buffer, a healed partition is noticed later if a server has many silent peers: by up to about 30 ms for each. With a `wmem_max` of 8 MiB that is under a millisecond for each.
+
+## The attempt to break it
+
+With 60 of 66 machines off, no edit failed in 60 s, and seven cuts and pauses among the live servers healed within 1.2 s. But a server that restarted meanwhile greeted all its dead peers at once, and filled its socket for up to 6 s.
+A peer with which there is no session now gets only three hellos without consent. A restart among several hundred dead peers can still fill the socket once, for the 3 s that Linux holds those.

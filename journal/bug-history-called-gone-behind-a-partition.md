@@ -21,3 +21,8 @@ History is `gone` only if every member of the roster says so. Otherwise the requ
 ## Cost
 
 While a member is down, a request for history that the others no longer keep gets 503 instead of 410, until that member is back or replaced. A client that searches there for an expired edit waits as long.
+
+## The attempt to break it
+
+About 6,700 requests for history amid deletions, wipes and cuts on real servers got no wrong page, no false 410 and no hang. The tester saw, by reading, that the 410 for a jump of `seq` had become a 503 too while a member was down.
+That answer is the same on every member, and is final again (`SurvivorsTailTest.theJumpInTheHistoryIsToldAlthoughAMemberIsDown`).

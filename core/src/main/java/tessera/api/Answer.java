@@ -84,6 +84,19 @@ public sealed interface Answer
        */
       NOT_POSSIBLE
     }
+
+    private static final String JUMPED = "seq jumped from ";
+
+    /** The TypeScript client reads the number in this message, to find the earlier edits. */
+    public static Invalid inGap(long keptSeq) {
+      return new Invalid(
+          Reason.GONE, JUMPED + keptSeq + " when a loss was accepted; read the board instead");
+    }
+
+    /** Whether this replica has discarded history that another may still keep. */
+    public boolean isGoneHere() {
+      return reason == Reason.GONE && !message.startsWith(JUMPED);
+    }
   }
 
   /** The answer to a read. */

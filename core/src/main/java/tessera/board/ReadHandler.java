@@ -181,7 +181,7 @@ final class ReadHandler {
     long after = history.jumps().skipGapsAfter(request.after());
     long count = Math.min(request.limit(), editsAfter(after));
     if (canAnswer && history.jumps().isInGap(after)) {
-      finish(id, inGap(history.jumps().lastSeqUpTo(after)));
+      finish(id, Answer.Invalid.inGap(history.jumps().lastSeqUpTo(after)));
     } else if (!canAnswer || (count <= 0 && !current)) {
       finish(id, board.refusal());
     } else if (count <= 0) {
@@ -244,13 +244,6 @@ final class ReadHandler {
     if (answer != null) {
       answer.accept(result);
     }
-  }
-
-  /** The TypeScript client reads the number in this message, to find the earlier edits. */
-  private static Answer inGap(long keptSeq) {
-    return new Answer.Invalid(
-        Answer.Invalid.Reason.GONE,
-        "seq jumped from " + keptSeq + " when a loss was accepted; read the board instead");
   }
 
   private static Answer gone(Request.History request) {

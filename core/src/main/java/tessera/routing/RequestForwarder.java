@@ -319,7 +319,7 @@ final class RequestForwarder {
       } else if (answer instanceof Answer.Refused refused) {
         onRefused(from, refused);
       } else if (answer instanceof Answer.Invalid invalid) {
-        if (invalid.reason() == Answer.Invalid.Reason.GONE) {
+        if (invalid.isGoneHere()) {
           // Another member may still have the history, since each keeps what its disk allows.
           goneAnswers++;
           failure = answer;
@@ -406,6 +406,7 @@ final class RequestForwarder {
             null);
       } else if (request instanceof Request.History
           && goneAnswers > 0
+          && !(answer instanceof Answer.Invalid invalid && !invalid.isGoneHere())
           && goneAnswers < route.roster().size()) {
         finish(
             RoutingRefusals.noMajority("a server that may keep that history has not answered"),

@@ -53,6 +53,11 @@ final class LocalEndpoint {
     return !silence.isLongAfterAnother(nowNanos) || network.admitsProbe(stream, bytes);
   }
 
+  /** Works like {@link #maySend}, for a peer with which there is no session, and is stricter. */
+  boolean mayGreet(Silence silence, long nowNanos) {
+    return !silence.hasBegunAfterAnother(nowNanos) || network.admitsProbe(silence, 0);
+  }
+
   /** Encrypts and sends what the {@link #writer} holds, and returns the datagram's length. */
   int sendPayload(Address to, SessionCipher cipher, long number) {
     int length = writer.seal(cipher, number, sealed);

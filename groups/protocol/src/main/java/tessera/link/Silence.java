@@ -12,6 +12,8 @@ final class Silence {
   /** A live peer leaves the last acks and answers of an exchange unanswered, but not this many. */
   private static final int MANY_DATAGRAMS = 8;
 
+  private static final int FEW_DATAGRAMS = 3;
+
   private int datagrams;
   private long sinceNanos;
 
@@ -22,6 +24,11 @@ final class Silence {
       sinceNanos = nowNanos;
     }
     return nowNanos - sinceNanos >= LONG_NANOS;
+  }
+
+  /** Counts a datagram, and returns whether a few have gone unanswered. */
+  boolean hasBegunAfterAnother(long nowNanos) {
+    return isLongAfterAnother(nowNanos) || datagrams > FEW_DATAGRAMS;
   }
 
   void end() {

@@ -93,6 +93,17 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void andAllButTheFirstHellosToOneThatHasNeverAnswered() {
+    network.loss = 1;
+    network.admitsProbes = false;
+
+    a.detector.monitor(b.id);
+    network.runMillis(10_000);
+
+    assertThat(network.sent).hasSize(3);
+  }
+
+  @Test
   void aLinkThatLooksAliveButDropsLargeDatagramsCarriesMessagesInSmallerOnes() {
     a.server.links.greet(b.server.address);
     a.detector.monitor(b.id);

@@ -73,7 +73,11 @@ final class RestoreCommand implements Callable<Integer> {
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
       // A restore of other boards is another restore, and must not continue this one.
-      report(restore(rehearsal, backup.id() + 2L * leftOut.hashCode(), admin));
+      report(
+          restore(
+              rehearsal,
+              backup.id() + 2L * String.join(",", new TreeSet<>(leftOut)).hashCode(),
+              admin));
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());

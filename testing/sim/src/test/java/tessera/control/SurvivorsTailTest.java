@@ -154,6 +154,19 @@ class SurvivorsTailTest extends FleetScenario {
     assertThat(ask(new Request.History("north", 0, 10), A)).isInstanceOf(Answer.Edits.class);
   }
 
+  @Test
+  void theJumpInTheHistoryIsToldAlthoughAMemberIsDown() {
+    cutOffTheSequencer();
+    long lostSeq = loseAnEdit();
+    awaitRoster(board, 3);
+    fleet.runFor(NOTICED);
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+
+    assertThat(ask(new Request.History("north", lostSeq, 10), A))
+        .isEqualTo(Answer.Invalid.inGap(lostSeq - 1));
+  }
+
   private void cutOffTheSequencer() {
     makeBoardsWithTheDeciderOn(D, A, B);
     fleet.network().partition(List.of(D));
