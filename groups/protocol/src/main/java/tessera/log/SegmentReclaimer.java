@@ -1,6 +1,8 @@
 package tessera.log;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.runtime.Clock;
@@ -27,7 +29,6 @@ final class SegmentReclaimer {
   private final GroupCommitWriter writer;
   private final LedgerCarrier carrier;
   private final SegmentPins pins;
-  private final LedgerTable ledgers;
 
   private final LogSettings settings;
   private final Clock clock;
@@ -44,12 +45,13 @@ final class SegmentReclaimer {
   private long nextRoundNanos;
   private long nextShrinkNanos = Clock.NEVER;
 
+  private final List<StoredLedger> ledgers = new ArrayList<>();
+
   SegmentReclaimer(
       SegmentAllocator segments,
       GroupCommitWriter writer,
       LedgerCarrier carrier,
       SegmentPins pins,
-      LedgerTable ledgers,
       LogSettings settings,
       Clock clock,
       Metrics metrics) {
@@ -57,7 +59,6 @@ final class SegmentReclaimer {
     this.writer = writer;
     this.carrier = carrier;
     this.pins = pins;
-    this.ledgers = ledgers;
 
     this.settings = settings;
     this.clock = clock;
@@ -65,6 +66,10 @@ final class SegmentReclaimer {
     this.reclaimed = metrics.counter("log_segments_reclaimed_total", "Segments deleted.");
     this.moves =
         metrics.counter("log_ledgers_moved_total", "Times a ledger was asked to free a segment.");
+  }
+
+  void onOpened(StoredLedger ledger) {
+    ledgers.add(ledger);
   }
 
   /** Is called after a change that may require or allow reclamation. */
@@ -113,10 +118,8 @@ final class SegmentReclaimer {
 
   private void free(long oldest) {
     segments.deleteOldest();
-    for (StoredLedger ledger : ledgers.kept()) {
-      if ((LedgerKey.number(ledger.key()) - oldest) % SWEEP_SEGMENTS == 0) {
-        ledger.forgetReclaimed();
-      }
+    for (int i = (int) (oldest % SWEEP_SEGMENTS); i < ledgers.size(); i += SWEEP_SEGMENTS) {
+      ledgers.get(i).forgetReclaimed();
     }
     reclaimed.increment();
     round.clear();

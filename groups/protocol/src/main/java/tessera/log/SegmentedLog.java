@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2ObjectHashMap;
 import tessera.base.Metrics;
 import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
@@ -16,7 +17,9 @@ import tessera.runtime.Disk;
 public final class SegmentedLog implements Log {
   private final LogSettings settings;
 
-  private final LedgerTable ledgers = new LedgerTable();
+  /** Every ledger that was recovered or requested, by key. */
+  private final Long2ObjectHashMap<StoredLedger> ledgers = new Long2ObjectHashMap<>();
+
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
   private final IndexHorizon horizon;
@@ -50,8 +53,7 @@ public final class SegmentedLog implements Log {
             metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
-    reclaimer =
-        new SegmentReclaimer(segments, writer, carrier, pins, ledgers, settings, clock, metrics);
+    reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, settings, clock, metrics);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
     metrics.gauge("log_disk_full", "1 while the disk is full.", () -> isDiskFull() ? 1 : 0);
@@ -95,7 +97,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public List<Integer> ledgers(Namespace namespace) {
-    return ledgers.kept().stream()
+    return ledgers.values().stream()
         .filter(ledger -> LedgerKey.isOn(ledger.key(), namespace) && !ledger.isBlank())
         .map(ledger -> LedgerKey.number(ledger.key()))
         .sorted()
@@ -108,13 +110,14 @@ public final class SegmentedLog implements Log {
   }
 
   private StoredLedger ledger(long key) {
-    StoredLedger ledger = ledgers.find(key);
+    StoredLedger ledger = ledgers.get(key);
     return ledger != null ? ledger : open(key, new LedgerContents());
   }
 
   private StoredLedger open(long key, LedgerContents contents) {
-    var ledger = new StoredLedger(key, contents, writer, reader, carrier, pins, segments, ledgers);
-    ledgers.keep(ledger);
+    var ledger = new StoredLedger(key, contents, writer, reader, carrier, pins, segments);
+    ledgers.put(key, ledger);
+    reclaimer.onOpened(ledger);
     return ledger;
   }
 
@@ -163,9 +166,8 @@ public final class SegmentedLog implements Log {
     reader.flush();
     writer.flush();
     segments.flush();
-    ledgers.sweepIfDue();
     if (horizon.takeMove()) {
-      ledgers.kept().forEach(ledger -> ledger.forgetHistoryBefore(horizon.segment()));
+      ledgers.values().forEach(ledger -> ledger.forgetHistoryBefore(horizon.segment()));
     }
     if (hasDueRoomWaiters()) {
       List<Runnable> due = List.copyOf(roomWaiters);
@@ -180,11 +182,6 @@ public final class SegmentedLog implements Log {
         || writer.wantsFlush()
         || segments.wantsFlush()
         || hasDueRoomWaiters();
-  }
-
-  /** Returns how many ledgers the log itself keeps in memory. */
-  int keptLedgers() {
-    return ledgers.kept().size();
   }
 
   private MoveCosts moveCosts() {

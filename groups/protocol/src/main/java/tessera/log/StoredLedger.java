@@ -34,8 +34,6 @@ final class StoredLedger implements Ledger {
   private final LedgerCarrier carrier;
   private final SegmentPins pins;
   private final SegmentAllocator segments;
-  private final LedgerTable table;
-  private boolean isReleased;
   private @Nullable Runnable checkpointer;
   private @Nullable BooleanSupplier shrinker;
   private boolean isDivisible;
@@ -54,8 +52,7 @@ final class StoredLedger implements Ledger {
       LogReader reader,
       LedgerCarrier carrier,
       SegmentPins pins,
-      SegmentAllocator segments,
-      LedgerTable table) {
+      SegmentAllocator segments) {
     this.key = key;
     this.contents = contents;
     this.writer = writer;
@@ -63,7 +60,6 @@ final class StoredLedger implements Ledger {
     this.carrier = carrier;
     this.pins = pins;
     this.segments = segments;
-    this.table = table;
     this.oldestSegment = segments.oldest();
   }
 
@@ -165,20 +161,18 @@ final class StoredLedger implements Ledger {
 
   @Override
   public void onCheckpointWanted(@Nullable Runnable checkpointer) {
-    use();
     this.checkpointer = checkpointer;
     isDivisible = false;
   }
 
   @Override
   public void onDivisionWanted(Runnable divider) {
-    onCheckpointWanted(divider);
+    checkpointer = divider;
     isDivisible = true;
   }
 
   @Override
   public void onShrinkWanted(@Nullable BooleanSupplier shrinker) {
-    use();
     this.shrinker = shrinker;
   }
 
@@ -382,20 +376,6 @@ final class StoredLedger implements Ledger {
         && contents.records().isEmpty();
   }
 
-  /** See {@link LedgerTable}. */
-  boolean releaseIfUnused() {
-    isReleased = checkpointer == null && shrinker == null && isBlank();
-    return isReleased;
-  }
-
-  private void use() {
-    if (isReleased) {
-      isReleased = false;
-      forgetReclaimed(); // The reclaimer has passed it over meanwhile.
-      table.keep(this);
-    }
-  }
-
   long key() {
     return key;
   }
@@ -483,7 +463,6 @@ final class StoredLedger implements Ledger {
   }
 
   private void write(Kind kind, int bounds, long index, byte[] payload, int length) {
-    use();
     LedgerOperation part = writer.add(key, kind, bounds, index, payload, length);
     contents.apply(part, writer.changeStart());
   }
