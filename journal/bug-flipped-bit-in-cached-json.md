@@ -21,3 +21,7 @@ Each entry of `SerializedStateCache` has a CRC-32C, which is checked when the en
 ## Cost
 
 One CRC of the state for each read, or for each 20 ms of reads of a large one.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. The case that first showed the bug passes on real processes.

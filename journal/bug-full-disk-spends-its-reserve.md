@@ -43,3 +43,7 @@ So it does after [crashes in the middle of large checkpoints](bug-reserve-too-sm
 The check that copies fit together is a few percent too hopeful, because each step of a copy pads a batch of its own. Copies that only just pass it use the reserve and free nothing (`FullDiskReserveTest.copiesThatOnlyJustSeemToFitFreeASegmentOrAreNotBegun` is expected to fail).
 The reserve also has no allowance for the write that fills the disk. In the simulator, where an edit can take most of a segment, a record of copied history has left too little for the next checkpoint.
 No fix was tried for these two. The check should use `MoveCosts`, and the reserve must grow by a margin at the same time, or a complete reserve could fail the stricter check.
+
+## The attempt to break it
+
+Two runs on real servers, with 9,079 confirmed edits and 26 kills, 15 of them on a full disk, lost nothing. In one, a disk was full again when room was added, so only the other shows a recovery without help. A power loss during a resumed copy was not tried.

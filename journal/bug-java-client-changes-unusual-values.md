@@ -21,3 +21,7 @@ A `state` of `null` is kept. JSON with a lone surrogate is refused when the edit
 ## Cost
 
 One more pass over the text of each edit.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. The case that first showed the bug passes on real processes.

@@ -21,3 +21,7 @@ The routing table leaves out servers whose address has no host. The client uses 
 ## Cost
 
 None. Such servers cannot be dialed directly, since Java's HTTP client and TLS refuse those names too.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. The case that first showed the bug passes on real processes.

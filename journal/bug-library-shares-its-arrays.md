@@ -21,3 +21,7 @@ Every array that passes between the group and an application is copied (`Applica
 ## Cost
 
 A program that uses the library pays one copy of each message and snapshot, unless it declines it too.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. The case that first showed the bug passes on real processes.

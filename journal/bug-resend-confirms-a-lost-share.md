@@ -35,3 +35,7 @@ and `aResendWaitsForItsVoterAndIsConfirmedIfTheLossHasSparedItsPart`. The simula
 
 The resend of a confirmed move takes a round trip and a barrier on each voter, and no write. It is refused while a voter is out of reach or lacks its majority, and by a stalled replica of the decider. It used to be answered at once.
 There is a new step between boards, `Verify` (wire 7).
+
+## The attempt to break it
+
+Resends through 25 rounds of true losses on real servers got no false `confirmed`. If a survivor applies its held part at a new `seq`, the move is whole and a resend is `expired`, since the first `seqs` are no longer true. A voter that lost its part and was then deleted still counts as having it.

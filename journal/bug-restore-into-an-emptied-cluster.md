@@ -22,3 +22,7 @@ Before it enters the first board, a restore checks the backup's names against th
 ## Cost
 
 One more request for each 512 deleted names. The cluster makes no board for the seconds that the command takes. If the command is interrupted meanwhile, run it again.
+
+## The attempt to break it
+
+On real servers an emptied cluster refused the backup, and worked on.

@@ -44,3 +44,7 @@ If the coordinator fails between the two entries, the move waits up to 0.4 s mor
 ## What is left
 
 A loss that takes a board's share of a move leaves the move half applied, which is what the operator accepts. If that board decided the move, a voter that had not yet heard of the commit drops its share too. Such a move was never confirmed.
+
+## The attempt to break it
+
+On real servers, 18 rounds of true losses of deciders and voters with about 17,000 moves, and 17,000 edits under cuts, kills, wipes, drains and power losses, left no move half applied. One run upgraded from disk format 9 with moves under way. A mistaken `accept-loss` between the two entries was not tried.

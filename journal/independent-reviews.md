@@ -212,3 +212,16 @@ Each was judged by someone who had not written the change, by reading unless the
 | `quay.test.ts` (`f4e29e97`) and `undo.test.ts` (`b5488537`) | Both are stricter on safety. An undo in an array of 300 KB, which had to be confirmed, must now be refused. That is a recorded cost. |
 | `RecoveryCheck` (`c1409394`) | The old check took a server for removed only if `status` omitted it, which `3cacfc25` rightly changed. The new one is as strict. In all eight seeds that had failed, the unready server had been removed. |
 | `LargeCheckpointTest` and `SmallHeapTest` (`c748bfd6`) | Their limits are tighter, so that they fail without their fixes. They pass on seeds 1 to 4 with room to spare. |
+
+## Tests that changed with disk format 10
+
+| change | verdict |
+| --- | --- |
+| `PartlyLostMoveTest` (`10274fc3`) and `ExactlyOnce` (`b9c8c31e`) | The first is as strict, and fails on the commit before. The second is stricter. |
+| `GuardTest`, `FullDiskReserveTest`, `RestoreOntoSmallHeapsTest`, `CatchUpOnAFullDiskTest` and `RestoreTest` (`9865ed99` to `c90b79fb`) | All are as strict. Three lost only their marks as expected failures. The restore is interrupted one request later, since it makes one more. |
+| `FailingSeedsTest`, removed in `683efc1b` | Both of its seeds pass, and the scenarios in its place assert the outcome directly. |
+| `TiedBoardsTest` and `PartitionTest` (`f3de83f6`) | The old setups were wrong, and the assertions are unchanged. |
+| `IdleSurvivors` (`85c19f65`) | **It was weaker,** since half of its runs no longer demand the working side's edits. `SwarmTest` now runs twice as many of them. |
+| `TiedBoardsTest` (`df3736d6`) | **It is weaker.** It accepts the loss of the working side's edit if the hold was released first, so a seed may not reach the case in its name. It still demands a whole move. |
+| `ReplacedServerTest`, `GroupMessageTest` and `skip-recheck.patch` (`5c3b70d8`) | As strict, except that the scenarios of the remaining waits moved from a board to the directory. |
+| An outside checker's rule for a failed disk | The old rule was wrong: it demanded a stop although the server had nothing to write. The new one counts from the first failed write or sync, and is as strict. |

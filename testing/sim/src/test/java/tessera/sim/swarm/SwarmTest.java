@@ -31,7 +31,7 @@ final class SwarmTest {
     var runner = new SeedRunner(3, failed -> {});
     long first = SeedRun.FIRST_WITH_IDLE_SURVIVORS;
 
-    runner.run(first, first + SEEDS / 30, Runtime.getRuntime().availableProcessors());
+    runner.run(first, first + SEEDS / 15, Runtime.getRuntime().availableProcessors());
 
     assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
   }
