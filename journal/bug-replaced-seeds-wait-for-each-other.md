@@ -12,7 +12,7 @@ A seed admits an empty server only if [its cluster knows most of that server's o
 
 ## Fix
 
-An address also counts as known if the answering seed has a session there with a server whose name its cluster has on record (`JoinAdmission`).
+An address also counts as known if the answering seed has a session there with a server whose name its cluster has on record, and the joiner's name is on record too (`JoinAdmission`). Removed servers do not count.
 A server of another cluster gets no session, and neither does one whose namesake answers.
 
 ## Test
@@ -22,3 +22,9 @@ A server of another cluster gets no session, and neither does one whose namesake
 ## Cost
 
 Two empty seeds now join a cluster that their third address wrongly points at, if it has their secret, and has servers of both their names that do not answer. That is just what a replacement looks like.
+A seed with a new name does not benefit from the rule. If it arrives together with a replaced one, they wait until the third is restarted with the new list, since they look just like two strangers that share one name with the cluster.
+
+## The attempt to break it
+
+The first version did not look at the joiner's name. A tester on real servers showed that one shared name, even that of a removed server, then let both seeds into the wrong cluster:
+the stranger was admitted on its neighbour's name, and the neighbour on the stranger's address. `WhichClusterTest.norDoTheyIfOneHasTheNameOfAServerThatIsDownThere` tests the correction.

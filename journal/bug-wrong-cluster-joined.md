@@ -36,3 +36,7 @@ Nothing, unless most of the list points at the other cluster, which makes that t
 
 A server that had joined, or was upgraded, with an outdated list of seeds [was stopped later](bug-outdated-seeds-stop-a-healthy-fleet.md); that is fixed.
 A server that listed its seeds by host names [could not join while half of them were down](bug-host-names-keep-a-server-out.md); that is fixed too.
+
+A tester on real servers started two empty seeds that listed each other and one server of another cluster. In 3 of 25 such starts they joined it. A seed watches the other seeds until it is in doubt, and it looked for doubt only every 50 ms.
+The wrong seed's snapshot could come sooner after their session began. An empty mirror now checks again before it takes an event (`MirrorSubscriber`), which costs nothing.
+`WhichClusterTest.aNewSeedDoesNotFollowAWrongOneWheneverTheirSessionBegins` tests that.

@@ -66,7 +66,7 @@ public final class JoinAdmission {
   public Answer answer(Command.Join join) {
     if (!mirror.isWhole() || mirror.directory().cluster() == 0) {
       return comeBack("the seed does not know the cluster yet");
-    } else if (!join.seeds().isEmpty() && !isListed(join) && !knowsMostOf(join.seeds())) {
+    } else if (!join.seeds().isEmpty() && !isListed(join) && !knowsMostSeedsOf(join)) {
       return new Answer.Invalid(
           Answer.Invalid.Reason.NOT_POSSIBLE,
           "its cluster knows too few of the seeds " + join.seeds() + "; check --seeds");
@@ -93,12 +93,14 @@ public final class JoinAdmission {
   }
 
   /** A removed server counts too, because lists of seeds are often out of date. */
-  private boolean knowsMostOf(List<Address> asked) {
-    return 2 * asked.stream().filter(this::knows).count() > asked.size();
+  private boolean knowsMostSeedsOf(Command.Join join) {
+    List<Address> asked = join.seeds();
+    return 2 * asked.stream().filter(seed -> knows(seed, join.server())).count() > asked.size();
   }
 
-  private boolean knows(Address seed) {
-    return seeds.include(seed) || isOnRecord(seed) || hasMovedTo(seed);
+  /** One name that two clusters happen to share must not let a stranger in. */
+  private boolean knows(Address seed, ServerId joiner) {
+    return seeds.include(seed) || isOnRecord(seed) || (belongs(joiner) && hasMovedTo(seed));
   }
 
   /**
@@ -107,7 +109,12 @@ public final class JoinAdmission {
    */
   private boolean hasMovedTo(Address address) {
     ServerId server = seeds.inSessionAt(address);
-    return server != null && isRegistered(server);
+    return server != null && belongs(server);
+  }
+
+  private boolean belongs(ServerId server) {
+    FleetPosition position = mirror.directory().position(server);
+    return position != null && position.duty() != FleetPosition.Duty.REMOVED;
   }
 
   private boolean isOnRecord(Address address) {

@@ -475,6 +475,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
               }
             },
             event -> {
+              if (mirror.seq() == 0 && !introduced.contains(source) && !mayFollowSeeds()) {
+                // The doubt arose after the watch began, with the very session that serves it.
+                stop();
+                chooser.setWithin(0);
+                return;
+              }
               isStalled = event instanceof Event.Stalled;
               if (isStalled) {
                 avoid(source);

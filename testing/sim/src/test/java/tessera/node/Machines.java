@@ -126,7 +126,11 @@ final class Machines {
   }
 
   void runSeconds(int seconds) {
-    long limitNanos = world.nanos() + SECONDS.toNanos(seconds);
+    runMillis(SECONDS.toMillis(seconds));
+  }
+
+  void runMillis(long millis) {
+    long limitNanos = world.nanos() + MILLISECONDS.toNanos(millis);
     while (world.timeline().step(limitNanos)) {
       // Each machine schedules its own next turn.
     }

@@ -518,6 +518,35 @@ final class WhichClusterTest {
   }
 
   @Test
+  void norDoTheyIfOneHasTheNameOfAServerThatIsDownThere() {
+    foundSix();
+    machines.get(6).kill();
+    machines.runSeconds(5);
+
+    machines.startEmpty(List.of(1, 7, 8), 7);
+    machines.startNamesake(List.of(1, 7, 8), 8, 6);
+    machines.runSeconds(20);
+
+    assertThat(List.of(machines.get(7).cluster(), machines.get(8).cluster())).containsOnly(0L);
+  }
+
+  /** The wrong seed's snapshot may come before the new seed has noticed that it is in doubt. */
+  @Test
+  void aNewSeedDoesNotFollowAWrongOneWheneverTheirSessionBegins() {
+    foundSix();
+
+    for (int millis = 0; millis < 1000; millis += 25) {
+      machines.route((from, to) -> from == 7 && to == 1 ? NOWHERE : to);
+      machines.startEmpty(List.of(1, 7, 8), 7, 8);
+      machines.runMillis(millis);
+      machines.heal();
+      machines.runSeconds(3);
+
+      assertThat(List.of(machines.get(7).cluster(), machines.get(8).cluster())).containsOnly(0L);
+    }
+  }
+
+  @Test
   void oneSeedOfTwoIsEnoughThoughTheListHasHostNames() {
     foundSix();
     machines.get(1).kill();
