@@ -45,6 +45,8 @@ A rightful successor looks just like a replaced process once its predecessor has
 
 A server on a disk from before a wipe rejoins its boards only after it has registered. If the directory is down, and another member of such a board fails or restarts, that board waits for the directory.
 That breaks P108, and is accepted because the alternative is a fork. `ReplacedServerTest.aBoardBearsThatWhileTheDirectoryIsDown` is expected to fail, and `aBoardThatWaitsForTheDirectoryGoesOnOnceThatIsBack` shows that the wait ends.
+The board also waits if the other member only crashes, however much later (`aBoardFailsOverToADiskFromBeforeAWipeWhileTheDirectoryIsDown`, also expected to fail). A working majority could safely take the process back without the directory, and that was tried.
+But it then takes back a replaced machine that has restarted as well, which looks the same, and `aFirstMachineThatHasRestartedIsNotTakenBackBeforeItHasRegistered` ends in [a wait for the operator](bug-dead-predecessor-is-taken-back.md). The wait for the directory ends by itself, so it was kept.
 The fourth rule adds one barrier at the directory to such a recovery, which all boards of a server share. It also extends the wait to a server that had registered, but had not yet been flushed, when the directory went down.
 
 An admission may have one more field (disk format 9 and wire 6), and a recheck carries admissions (wire 7). A view change that admits a new log takes one more sync.

@@ -298,6 +298,22 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only the directory can tell a server on an old disk from a replaced machine",
+      withExceptions = AssertionError.class)
+  void aBoardFailsOverToADiskFromBeforeAWipeWhileTheDirectoryIsDown() {
+    goBackToBeforeAWipe(E);
+    fleet.crash(B, C);
+    fleet.restart(E);
+    fleet.runFor(AGES.multipliedBy(5));
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
   void aBoardThatWaitsForTheDirectoryGoesOnOnceThatIsBack() {
     restartDAndAnOldDiskOfEWithoutTheDirectory();
 
