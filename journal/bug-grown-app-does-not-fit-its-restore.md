@@ -30,3 +30,17 @@ On three real servers with heaps of 200 MiB, eight boards were grown until they 
 Format: the flag is new in wire 7 and disk format 10. Speed: the state is written about three more times between two bases. At the limit, each edit costs every replica about as much as saving and restoring the state, even if it is refused. A server therefore tries one edit of a board at a time, and refuses the others meanwhile.
 
 Availability: a board that its edits have grown counts for up to 1.7 times as much as before, so a nearly full server can need a larger heap after the upgrade. A new base can add a quarter to its count, so at the limit such a board must lose about a fifth before there is room to grow. Multi-board edits still need room, as they do in the built-in apps. A board that shrinks while there is room gives its memory back only at its next base.
+
+## The attempt to break it
+
+A tester found three faults, on real servers.
+
+- The trial of an edit [ran the servers of a large board out of memory](bug-second-state-outgrows-the-heap.md).
+- A trial began by writing the state as it was, so the edit that repaired a state which the app could not write was rejected as `app_failed`. The length of the replay log now stands in for that of such a state, which is the same on every replica. A growing edit of a state that cannot be restored is `overloaded` too (`GuardTest.withoutRoomAStateThatCannotBeSavedRefusesGrowthAndIsRepairedByAnotherEdit`).
+- The count assumed that an edit adds at most its own size, so the backup of an app that fills in defaults still did not fit. The JSON is now measured once soon after each base, which costs one more `toJson`, and later edits count for as much as the last ones added. If the JSON would still count for over a quarter more than the board does, a backup saves the replay log instead (`UsersAppMemoryTest.editsThatAddMoreThanTheirSizeAreCountedForIt` and `aStateThatHasOutgrownItsCountALittleIsSavedInAFormThatCountsForLess`).
+
+The tester's reproductions of the last two pass now.
+
+## What is left
+
+Edits that suddenly add far more than the earlier ones did are not seen until the next measurement. Until then the board counts for too little, so it can overfill the heap, and a restore can need a larger one (`UsersAppMemoryTest.aStateThatOneSmallEditHasMultipliedFitsItsRestore`, which is expected to fail). An app tells its size only through `toJson`, and calling that after every edit would make each edit cost as much as the whole state.

@@ -33,3 +33,7 @@ A backup costs a server one more `toJson` and `restore` for each board of a user
 ## What is left
 
 A board that is stuck, that is too large, or whose app is not deterministic still fails the whole backup, with a message that names it. There is no partial backup.
+
+## The attempt to break it
+
+The test of a board that was large for its heap [ran its servers out of memory](bug-second-state-outgrows-the-heap.md). Such a board is now saved as its replay log.

@@ -1,7 +1,10 @@
 package tessera.board;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
@@ -13,12 +16,19 @@ import tessera.guard.GuardedState;
 
 /** Answers a backup's reads. They leave no state behind, and never block an edit. */
 final class BackupReader {
+  /** A state is restored as a test only if this many times its size is free. */
+  private static final int FREE_PER_TESTED_BYTE = 4;
+
+  /** A longer replay log would leave a restore too little room for the edits that follow it. */
+  private static final int MAX_LOG_BYTES = RestoreUpload.MAX_BYTES / 4 * 3;
+
   private BackupReader() {}
 
   static void serve(
       Board board,
       ReadHandler reads,
       SeqJumps jumps,
+      BoardMemory memory,
       BackupRequest.Export export,
       Consumer<Answer> answer) {
     if (!board.canAnswer() || board.isSealed()) {
@@ -36,7 +46,7 @@ final class BackupReader {
       reads.whenCurrent(
           answer,
           export instanceof BackupRequest.Copy
-              ? now -> reads.show(shown -> now.accept(restorable(board, shown)))
+              ? now -> reads.show(shown -> now.accept(restorable(board, shown, memory)))
               : now -> now.accept(mark(board)));
     }
   }
@@ -45,7 +55,7 @@ final class BackupReader {
    * A user's app may be unable to write or restore its present state. The backup command need not
    * have the app, so the test is made here.
    */
-  private static Answer restorable(Board board, Answer shown) {
+  private static Answer restorable(Board board, Answer shown, BoardMemory memory) {
     boolean hasAppFailed =
         shown instanceof Answer.Invalid invalid
             && invalid.reason() == Answer.Invalid.Reason.APP_FAILED;
@@ -54,15 +64,35 @@ final class BackupReader {
       return shown;
     }
     try {
+      byte[] saved =
+          copyOf(
+              guarded,
+              shown instanceof Answer.Found found ? found.snapshot().stateJson() : null,
+              memory);
       return new Answer.Found(
-          new Event.Snapshot(
-              board.name(), board.seq(), board.hash(), 0, guarded.toBackup(), List.of()));
+          new Event.Snapshot(board.name(), board.seq(), board.hash(), 0, saved, List.of()));
     } catch (AppFailure failure) {
       board.machine().content().onFailure(failure, board.hash());
       return new Answer.Invalid(
           Answer.Invalid.Reason.APP_FAILED,
           "the application cannot rebuild this board's state; see the server's log");
     }
+  }
+
+  /**
+   * The test builds a second state. Without room for that, the replay log is sent, which needs no
+   * test. So it is if the JSON would count for more than a restore has room for.
+   *
+   * @param json the state's JSON, or null if the app cannot write it
+   */
+  private static byte[] copyOf(GuardedState state, byte @Nullable [] json, BoardMemory memory) {
+    long counted = state.memoryBytes();
+    boolean mayTest = FREE_PER_TESTED_BYTE * counted <= memory.freeHeapBytes();
+    boolean prefersLog =
+        !mayTest || (json != null && GuardedState.memoryBytesOf(json) > counted + counted / 4);
+    Optional<byte[]> log = prefersLog ? state.logToBackup(MAX_LOG_BYTES) : Optional.empty();
+    Supplier<byte[]> written = () -> json != null ? json : state.toJson();
+    return log.orElseGet(() -> mayTest ? state.toBackup(written) : written.get());
   }
 
   private static Answer mark(Board board) {

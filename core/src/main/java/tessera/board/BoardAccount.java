@@ -1,5 +1,6 @@
 package tessera.board;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ final class BoardAccount {
   private static final String RESTORE_DOES_NOT_FIT =
       "the boards would take over half of the heap of one of this board's servers; raise its heap, or restore onto more servers";
 
+  /** An edit that was tried at this {@code seq}. */
+  private record Trial(EditId id, int opsHash, long seq) {}
+
   private final Group group;
   private final BoardMemory memory;
   private final BoardCounters counters;
@@ -69,6 +73,9 @@ final class BoardAccount {
 
   /** Whether an edit that {@linkplain BoardMessage.Edit#mayNotGrow may not grow} is in flight. */
   private boolean isTrying;
+
+  /** The last such edit that was refused. While the state is the same, it is not tried again. */
+  private @Nullable Trial refusedTrial;
 
   /** What is reserved on each server to which the board is moving. */
   private final Map<ServerId, Long> arrivals = new HashMap<>(0);
@@ -205,7 +212,10 @@ final class BoardAccount {
     if (runIfRoomFor(current, edit.opsJson(), false, answer, done -> submit.accept(edit, done))) {
       return;
     }
-    if (isTrying || !(current.content().state() instanceof GuardedState)) {
+    var trial = new Trial(edit.id(), Arrays.hashCode(edit.opsJson()), current.content().seq());
+    if (isTrying
+        || trial.equals(refusedTrial)
+        || !(current.content().state() instanceof GuardedState)) {
       answer.accept(refuseGrowth());
       return;
     }
@@ -216,7 +226,9 @@ final class BoardAccount {
         given -> {
           isTrying = false;
           reserve(0, 0, false, -1);
-          answer.accept(given.equals(BoardRefusals.noRoomToGrow()) ? refuseGrowth() : given);
+          boolean grows = given.equals(BoardRefusals.noRoomToGrow());
+          refusedTrial = grows ? trial : null;
+          answer.accept(grows ? refuseGrowth() : given);
         });
   }
 
@@ -246,9 +258,10 @@ final class BoardAccount {
     long hold = isHeld ? holdBytes(opsJson.length) : 0;
     long own = growth > 0 ? countedBytes : openBytes(current);
     long needed = growth + hold;
+    // Saving, testing and rebuilding a user's app each take about as much again as its state.
+    long leftFree = (own + needed) / (state instanceof GuardedState ? 1 : SIZE_PER_FREE_BYTE);
     if (needed > 0
-        && needed + (own + needed) / SIZE_PER_FREE_BYTE + unseenGrowth(needed, multiplies)
-            > memory.states().roomOn(group)) {
+        && needed + leftFree + unseenGrowth(needed, multiplies) > memory.states().roomOn(group)) {
       return false;
     }
     reserve(growth, hold, multiplies, 1);

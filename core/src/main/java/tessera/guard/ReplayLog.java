@@ -2,7 +2,6 @@ package tessera.guard;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +50,9 @@ final class ReplayLog {
   private long measuredBytes;
   private long measuredAtStepBytes;
 
+  /** What each byte of edits added to the JSON between the last two measurements, or at least 1. */
+  private double growthPerStepByte = 1;
+
   private ReplayLog(byte[] baseJson, StateHash hash) {
     this.baseJson = baseJson;
     this.hash = hash;
@@ -69,8 +71,7 @@ final class ReplayLog {
   }
 
   byte[] toBackup() {
-    byte[] bytes = toBytes();
-    return ByteBuffer.allocate(1 + bytes.length).put(NOT_JSON).put(bytes).array();
+    return writeTo(newEncoder().number(NOT_JSON));
   }
 
   static ReplayLog read(byte[] bytes) {
@@ -83,7 +84,16 @@ final class ReplayLog {
   }
 
   byte[] toBytes() {
-    return new Encoder()
+    return writeTo(newEncoder());
+  }
+
+  /** Returns an encoder that need not grow, because a step takes less in it than it counts for. */
+  private Encoder newEncoder() {
+    return new Encoder(Math.toIntExact(baseJson.length + stepBytes + STEP_OVERHEAD_BYTES));
+  }
+
+  private byte[] writeTo(Encoder encoder) {
+    return encoder
         .bytes(baseJson)
         .fixed64(hash.high())
         .fixed64(hash.low())
@@ -106,25 +116,33 @@ final class ReplayLog {
 
   /** Returns the heap of this log and its state, if each edit has added its size to the state. */
   long memoryBytes() {
-    return (1L + HEAP_PER_JSON_BYTE) * baseJson.length + 2 * stepBytes;
+    return memoryBytesOfBase(baseJson.length) + 2 * stepBytes;
+  }
+
+  static long memoryBytesOfBase(int jsonBytes) {
+    return (1L + HEAP_PER_JSON_BYTE) * jsonBytes;
   }
 
   /**
    * Works like {@link #memoryBytes()}, but is never less than the objects of a state that has been
    * grown by its edits. A new base, as after a restore, then adds at most a quarter. The JSON is
-   * measured only if it may matter, which is a few times between two bases.
+   * measured once to learn how much the edits add, and then only if it may matter, which is a few
+   * times between two bases.
    */
   long memoryBytes(Supplier<OptionalInt> jsonBytes) {
-    if (HEAP_PER_JSON_BYTE * mostJsonBytes() > memoryBytes()
-        && stepBytes - measuredAtStepBytes > measuredBytes / MEASURED_PER_NEW_BYTE) {
-      measuredBytes = jsonBytes.get().orElse(baseJson.length);
+    if ((measuredAtStepBytes == 0 || HEAP_PER_JSON_BYTE * likelyJsonBytes() > memoryBytes())
+        && likelyJsonBytes() - measuredBytes > measuredBytes / MEASURED_PER_NEW_BYTE) {
+      long length = jsonBytes.get().orElse(baseJson.length);
+      growthPerStepByte =
+          Math.max(1, (double) (length - measuredBytes) / (stepBytes - measuredAtStepBytes));
+      measuredBytes = length;
       measuredAtStepBytes = stepBytes;
     }
-    return Math.max(memoryBytes(), HEAP_PER_JSON_BYTE * mostJsonBytes());
+    return Math.max(memoryBytes(), HEAP_PER_JSON_BYTE * likelyJsonBytes());
   }
 
-  private long mostJsonBytes() {
-    return measuredBytes + stepBytes - measuredAtStepBytes;
+  private long likelyJsonBytes() {
+    return measuredBytes + (long) (growthPerStepByte * (stepBytes - measuredAtStepBytes));
   }
 
   boolean isLong() {

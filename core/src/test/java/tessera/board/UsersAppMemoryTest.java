@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Request;
 import tessera.app.App;
 import tessera.app.HoldAttempt;
@@ -16,6 +19,7 @@ import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Group;
+import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
 
 /** Tests boards of a user's app, whose growth only an edit itself can show, on a full heap. */
@@ -23,7 +27,8 @@ class UsersAppMemoryTest {
   private static final int HEAP = 10 << 20;
   private static final int STEP = 20_000;
 
-  private final ScriptedReplica replica = ScriptedReplica.ofUsersApp(new LengthApp(), HEAP);
+  private final LengthApp app = new LengthApp();
+  private final ScriptedReplica replica = ScriptedReplica.ofUsersApp(app, HEAP);
   private long lastN;
 
   @Test
@@ -103,6 +108,91 @@ class UsersAppMemoryTest {
     }
   }
 
+  @Test
+  void aBoardLeavesAsMuchFreeAsItTakes() {
+    fill();
+
+    assertThat(5 * replica.tally()).isLessThan(HEAP / 5 * 5 / 4);
+  }
+
+  @Test
+  void anEditThatWasRefusedForItsGrowthIsNotTriedAgainOnTheSameState() {
+    fill();
+    Request.Edit growing = edit(STEP);
+    replica.ask(growing);
+    app.restores = 0;
+
+    assertThat(replica.ask(growing)).isEqualTo(BoardRefusals.noRoomToGrow());
+    assertThat(app.restores).isZero();
+  }
+
+  @Test
+  void aBackupWithoutRoomBuildsNoSecondStateAndCanBeRestored() {
+    fill();
+    replica.heapBytes = HEAP / 4 * 3;
+    replica.restart();
+    replica.redeliverAfter(0);
+    app.restores = 0;
+
+    byte[] saved = backUp();
+
+    assertThat(app.restores).isZero();
+    assertThat(restore(saved).hash()).isEqualTo(replica.board.hash());
+  }
+
+  @Test
+  void editsThatAddMoreThanTheirSizeAreCountedForIt() {
+    for (int i = 0; i < 100; i++) {
+      replica.ask(edit(3_000, 1_000));
+      var state = (GuardedState) replica.board.state();
+
+      assertThat(state.memoryBytes()).isGreaterThan(4L * state.toJson().length * 97 / 100);
+    }
+  }
+
+  @Test
+  void aStateThatHasOutgrownItsCountALittleIsSavedInAFormThatCountsForLess() {
+    growUnseenBy(60_000);
+
+    assertRestoreCountsForAtMostAQuarterMore();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the JSON is not measured after each edit",
+      withExceptions = AssertionError.class)
+  void aStateThatOneSmallEditHasMultipliedFitsItsRestore() {
+    growUnseenBy(600_000);
+    replica.ask(edit(0, 1));
+    long counted = ((GuardedState) replica.board.state()).memoryBytes();
+
+    assertThat(counted).isGreaterThan(4L * replica.board.state().toJson().length * 4 / 5);
+  }
+
+  /** Makes a base of 100,000 bytes, and then adds so much with one small edit. */
+  private void growUnseenBy(long growth) {
+    replica.ask(edit(100_000));
+    replica.ask(edit(0));
+    replica.ask(edit(growth, 1));
+  }
+
+  private void assertRestoreCountsForAtMostAQuarterMore() {
+    long counted = ((GuardedState) replica.board.state()).memoryBytes();
+    assertThat(restore(backUp()).memoryBytes()).isLessThanOrEqualTo(counted * 5 / 4);
+  }
+
+  private byte[] backUp() {
+    var answers = new ArrayList<Answer>();
+    replica.board.archive(new BackupRequest.Copy("north"), answers::add);
+    replica.pass(ofSeconds(1));
+    replica.settle();
+    return ((Answer.Found) answers.get(0)).snapshot().stateJson();
+  }
+
+  private GuardedState restore(byte[] saved) {
+    return (GuardedState) new GuardedApp(app, "1").fromBackup(saved);
+  }
+
   /** Returns the length at which the board was refused. */
   private long fill() {
     while (replica.ask(edit(STEP)) instanceof Answer.Confirmed) {
@@ -113,12 +203,18 @@ class UsersAppMemoryTest {
   }
 
   private Request.Edit edit(long growth) {
+    return edit(growth, STEP);
+  }
+
+  private Request.Edit edit(long growth, int padding) {
     lastN++;
-    return replica.edit("ines", lastN, 0, growth + " ".repeat(STEP));
+    return replica.edit("ines", lastN, 0, growth + " ".repeat(padding));
   }
 
   /** Its state is a zero that is followed by blanks. An edit says how many to add. */
   private static final class LengthApp implements App {
+    int restores;
+
     @Override
     public String name() {
       return "length";
@@ -131,6 +227,7 @@ class UsersAppMemoryTest {
 
     @Override
     public State restore(byte[] stateJson) {
+      restores++;
       return new State() {
         private int length = stateJson.length - 1;
 

@@ -20,6 +20,7 @@ final class FaultyApp implements App {
   int restores;
   int writes;
   boolean isAmnesiac;
+  Runnable onRestore = () -> {};
 
   /** If set, every state is written as this. */
   byte @Nullable [] written;
@@ -37,6 +38,7 @@ final class FaultyApp implements App {
   @Override
   public State restore(byte[] stateJson) {
     restores++;
+    onRestore.run();
     return new Word(isAmnesiac ? "" : failIf("restore", wordIn(stateJson)));
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.guard.FaultyApp.json;
 import static tessera.guard.FaultyApp.wordIn;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,6 +20,7 @@ import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
 import tessera.app.Rejection;
 import tessera.app.State;
+import tessera.app.StateHash;
 import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -125,6 +127,34 @@ class GuardTest {
     assertThat(state.applyUnlessItGrows(json("less"), 2)).isEmpty();
     hold.apply(3);
     assertThat(wordIn(app.restore(state.snapshot()).toJson())).isEqualTo("held");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"toJson", "restore"})
+  void withoutRoomAStateThatCannotBeSavedRefusesGrowthAndIsRepairedByAnotherEdit(String failure) {
+    state.apply(json(failure), 1);
+
+    assertThat(state.applyUnlessItGrows(json("x".repeat(99)), 2).filter(GuardedState::isForGrowth))
+        .isPresent();
+    assertThat(state.applyUnlessItGrows(json("fine"), 2)).isEmpty();
+
+    assertThat(wordIn(state.toJson())).isEqualTo("fine");
+  }
+
+  @Test
+  void aStateIsDiscardedBeforeItsSuccessorIsBuilt() {
+    StateHash none = GuardedState.restore(saboteur, ReplayLog.read(unusableLog())).hash();
+    var hashes = new ArrayList<StateHash>();
+    saboteur.onRestore = () -> hashes.add(state.hash());
+
+    state.applyUnlessItGrows(json("much longer"), 1);
+    state.applyUnlessItGrows(json("less"), 1);
+
+    assertThat(hashes).containsExactly(none, none);
+  }
+
+  private static byte[] unusableLog() {
+    return new Encoder().bytes(json("restore")).fixed64(0).fixed64(0).number(0).toBytes();
   }
 
   @Test
