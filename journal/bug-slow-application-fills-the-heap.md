@@ -22,3 +22,10 @@ That is the pause which a member already makes while its disk is busy. It acknow
 ## Cost
 
 Availability: a group runs at the pace of such a member's application if it needs that member for its majority, or while that member holds the token.
+
+## The attempt to break it
+
+A tester found, on real servers, that the limit only kept a member from beginning a fetch. One that had begun went on for as long as the group was faster than the fetch, and the member again held a million entries.
+
+A fetch now stops at the same limit (`StateTransferReceiver.onOverrun`). A member ends it, and fetches its gap again when it may log. A joiner pauses it, keeps its catch-up permit meanwhile, and may then be sent a second snapshot, which completes the transfer. The fetch of a flush goes on, because its group has stopped.
+The tests are `ExpensiveEditsTest.aMemberThatAppliesSlowlyDoesNotFetchWithoutEnd` and `aMemberThatAppliesSlowlyRejoinsWithABoundedBacklog`. In the tester's reproduction the slow member now ends with 40,000 entries.

@@ -88,6 +88,41 @@ class ExpensiveEditsTest extends GroupScenario {
   }
 
   @Test
+  void aMemberThatAppliesSlowlyDoesNotFetchWithoutEnd() {
+    begin(THREE.withSmallSettings().withOrdinaryLog());
+
+    assertThat(largestBacklogInAFlood()).isLessThan(4 * GroupSettings.small().unstableBytes());
+    recover();
+  }
+
+  @Test
+  void aMemberThatAppliesSlowlyRejoinsWithABoundedBacklog() {
+    begin(THREE.withSmallSettings().withOrdinaryLog());
+    fleet.crash(F);
+    confirmManyVia(D, EDITS);
+    fleet.server(F).start();
+
+    assertThat(largestBacklogInAFlood()).isLessThan(4 * GroupSettings.small().unstableBytes());
+    recover();
+  }
+
+  /** Returns the most bytes that F kept for its groups, and then lets it apply at full speed. */
+  private long largestBacklogInAFlood() {
+    fleet.server(F).setDeliveryNanos(ofMillis(20).toNanos());
+    fleet.server(F).disk().slowDown(ofMillis(150).toNanos());
+    long largest = 0;
+    for (int round = 0; round < 300; round++) {
+      List<Submission> edits = IntStream.range(0, 10).mapToObj(i -> submitVia(D)).toList();
+      fleet.runUntil(() -> edits.stream().allMatch(Submission::isConfirmed));
+      fleet.runFor(ofMillis(10));
+      largest = Math.max(largest, fleet.server(F).metric("group_unstable_bytes"));
+    }
+    fleet.server(F).setDeliveryNanos(0);
+    fleet.server(F).disk().slowDown(0);
+    return largest;
+  }
+
+  @Test
   void aMajorityThatAppliesSlowlySetsThePace() {
     begin(THREE.withSmallSettings());
     List.of(E, F).forEach(id -> fleet.server(id).setDeliveryNanos(ofMillis(60).toNanos()));

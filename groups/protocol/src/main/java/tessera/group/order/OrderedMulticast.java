@@ -19,6 +19,7 @@ import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.SequencerBalancer;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
+import tessera.group.state.SafeDelivery;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 import tessera.log.Log;
@@ -366,15 +367,8 @@ public final class OrderedMulticast {
     return !isOverrun;
   }
 
-  /**
-   * Whether the application is far behind the log. Even a spilled entry takes memory, so the member
-   * must fall behind its group instead, and skip the backlog with a snapshot. A diverged member
-   * delivers nothing, and its group may need its log to mend it.
-   */
   private boolean isOverrun() {
-    return memory.isTight()
-        && groupLog.isSafe(groupLog.deliveredPosition() + resources.settings().longestTail())
-        && !divergenceDetector.hasDiverged();
+    return SafeDelivery.isOverrun(groupLog, divergenceDetector, resources);
   }
 
   /** Whether this member may have messages of its own to send to a sequencer elsewhere. */

@@ -119,7 +119,7 @@ public final class StateTransferReceiver {
   /** Fetches a view's order, including entries that are not safe, from one of the donors. */
   public void fetchView(List<GroupPeer> donors, long view) {
     if (!donors.isEmpty()) {
-      begin(donors, view, false);
+      begin(donors, view, false).isForFlush = true;
     }
   }
 
@@ -302,6 +302,13 @@ public final class StateTransferReceiver {
     } else if (memoryWait.isWaiting()) {
       partial.clear();
       end(); // Entries that cannot be delivered would only take the other groups' memory.
+    } else if (current.awaitsDelivery) {
+      current.awaitsDelivery = delivery.isOverrun();
+      if (current.awaitsDelivery) {
+        trigger.isPast(trigger.nowNanos() + RETRY_DELAY_NANOS); // It schedules the next look.
+      } else {
+        requestAfterSync(current, current.after);
+      }
     } else if (current.awaitsRoom) {
       if (resources.log().hasRoom() && diskWait.reserve(current.answerBytes)) {
         current.awaitsRoom = false;
@@ -351,7 +358,7 @@ public final class StateTransferReceiver {
     current.askedNanos = trigger.nowNanos();
     // A snapshot would drop this log, from which such a donor may have yet to copy.
     boolean isLogNeeded = after > 0 && current.donor.memberStatus().holdsLeavers();
-    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed() || isLogNeeded;
+    boolean needsEntries = current.prefersEntries() || delivery.isDisputed() || isLogNeeded;
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
     current.donor.request(
         new StateTransferMessage.Fetch(
@@ -391,7 +398,9 @@ public final class StateTransferReceiver {
         return;
       }
     }
-    if (tail.more()) {
+    if (tail.more() && !current.isForFlush && delivery.isOverrun()) {
+      onOverrun(current, position);
+    } else if (tail.more()) {
       // One batch per round trip may be slower than the group's traffic, and the group may need
       // this member, so the size grows. But a large response keeps the other groups
       // waiting, so the size shrinks when responses are slow.
@@ -404,6 +413,21 @@ public final class StateTransferReceiver {
     } else {
       finish(current);
     }
+  }
+
+  /**
+   * A member ends the transfer, and fetches its gap again when it may log. A joiner only pauses,
+   * because one that began anew each time might never complete a transfer.
+   */
+  private void onOverrun(Transfer current, long position) {
+    if (current.view == StateTransferMessage.Fetch.DELIVERED) {
+      current.awaitsDelivery = true;
+      current.hasAwaitedDelivery = true;
+      current.after = position;
+    } else {
+      end();
+    }
+    trigger.wake();
   }
 
   private void finish(Transfer current) {

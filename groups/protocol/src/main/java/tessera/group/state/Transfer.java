@@ -28,6 +28,14 @@ final class Transfer {
   boolean hasPermit;
   boolean isPersistent;
 
+  /** Whether a flush waits for this transfer. Its group has stopped, so it is bound to end. */
+  boolean isForFlush;
+
+  /** Whether the transfer has stopped until the application has caught up with the log. */
+  boolean awaitsDelivery;
+
+  boolean hasAwaitedDelivery;
+
   /** Says whether the group can go on without this transfer, which then spares a full disk. */
   BooleanSupplier isDispensable = () -> false;
 
@@ -41,6 +49,11 @@ final class Transfer {
     this.view = view;
     this.donorView = donor.memberStatus().workingView();
     this.incarnation = donor.incarnation();
+  }
+
+  /** One snapshot is enough, unless the application is too slow for the entries that follow it. */
+  boolean prefersEntries() {
+    return hasHadSnapshot && !hasAwaitedDelivery;
   }
 
   boolean hasLostDonor() {

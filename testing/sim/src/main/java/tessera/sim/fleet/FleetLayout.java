@@ -22,12 +22,17 @@ import tessera.sim.world.ObservedApp;
  * @param fleet the fleet settings, whose default timeouts are so long that a roster changes only on
  *     an operator's command
  */
-public record FleetLayout(int servers, int seeds, boolean small, FleetSettings fleet) {
+public record FleetLayout(
+    int servers, int seeds, boolean small, boolean smallLog, FleetSettings fleet) {
   private static final long YEAR_NANOS = Duration.ofDays(365).toNanos();
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
   private static final int PORT = 7400;
   private static final int ZONES = 3;
   private static final int SEGMENT_BYTES = 128 << 10;
+
+  public FleetLayout(int servers, int seeds, boolean small, FleetSettings fleet) {
+    this(servers, seeds, small, small, fleet);
+  }
 
   public FleetLayout(int servers, int seeds, boolean small) {
     this(servers, seeds, small, new FleetSettings(YEAR_NANOS, YEAR_NANOS / 100));
@@ -38,7 +43,7 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
   }
 
   public FleetLayout withSeeds(int count) {
-    return new FleetLayout(servers, count, small, fleet);
+    return new FleetLayout(servers, count, small, smallLog, fleet);
   }
 
   // Small settings let a few edits reach checkpoints, reclaiming and the budgets. They are off
@@ -48,8 +53,13 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
     return new FleetLayout(servers, seeds, true, fleet);
   }
 
+  /** Lets donors keep thousands of entries, whatever the groups' settings are. */
+  public FleetLayout withOrdinaryLog() {
+    return new FleetLayout(servers, seeds, small, false, fleet);
+  }
+
   public FleetLayout with(FleetSettings settings) {
-    return new FleetLayout(servers, seeds, small, settings);
+    return new FleetLayout(servers, seeds, small, smallLog, settings);
   }
 
   static ServerId name(int index) {
@@ -64,7 +74,7 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
         IntStream.range(0, seeds).mapToObj(FleetLayout::address).toList(),
         SECRET,
         List.of(new ObservedApp(new BerthPlanApp())),
-        small ? LogSettings.small() : ordinaryLog(),
+        smallLog ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT,
         fleet.withoutListening());
   }
