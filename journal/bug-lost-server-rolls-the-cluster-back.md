@@ -47,7 +47,7 @@ Servers that were declared lost, and are a quorum behind a partition or while th
 
 If the two edits book the same crane, no order contains both, and P2 or P3 fails. That is why those promises assume that nobody declares a working server lost.
 
-The forced side also prevails, although only the other has edits, if one of its servers does not answer within 10 s, if the other side is not at work when they meet, or if that side was forced too.
+The forced side also prevails, although only the other has edits, if one of its servers does not answer within 10 s, or if the other side is not at work when they meet.
 
 For the same reason only clocks can order two commands whose sides never spoke: a run in which they come in the other order, with other clock errors, looks the same to every server.
 If the clocks differ by more than the time between the commands, the earlier choice prevails, and it is the other side's edits that are set aside.

@@ -24,7 +24,7 @@ The members of a working side also answered each other's questions with question
 
 ## Fix
 
-1. A replica insists only if it has delivered a view of the forced chain (`LocalEdits.hasNoneInChain`). One that has not may concede, since every server of the roster must, and a confirmed edit is on a majority of them.
+1. A replica insists only if it has delivered a view of the forced chain (`LocalEdits.areAllKeptBy`). One that has not may concede, since every server of the roster must, and a confirmed edit is on a majority of them.
 2. A peer that goes by a rival chain counts as failed (`GroupPeer.isEstranged`). A failure detector may always be wrong, so this endangers nothing.
 3. A side overrules a sole survivor only if that began at a `seq` which the side has passed since its own beginning (`LocalEdits.isOriginOf`). Otherwise the later choice stands.
 4. A share that is committed counts as an edit of the working side.

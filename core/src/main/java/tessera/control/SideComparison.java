@@ -93,17 +93,22 @@ final class SideComparison {
     isInFlux |= findings.sides().stream().allMatch(side -> side.concededSeq() == null);
     List<Report.Side> forced = chosenLast(findings.sides());
     for (Report.Side side : findings.sides()) {
-      Long keptSeq = side.concededSeq();
       side.shared().stream()
-          .filter(edit -> keptSeq != null && edit.seq() > keptSeq)
+          .filter(edit -> isAfterParting(edit, side))
           .filter(edit -> !surelyHave(forced, edit.board(), edit.timestamp()))
           .forEach(edit -> follow(board, edit));
     }
     List<Report.Side> working = findings.working();
     forced.stream()
         .flatMap(side -> side.carried().stream())
-        .filter(edit -> !working.isEmpty() && !surelyHave(working, edit.board(), edit.timestamp()))
+        .filter(edit -> working.stream().anyMatch(side -> isAfterParting(edit, side)))
+        .filter(edit -> !surelyHave(working, edit.board(), edit.timestamp()))
         .forEach(edit -> followCarried(board, edit, working));
+  }
+
+  private static boolean isAfterParting(SharedEdit edit, Report.Side working) {
+    Long keptSeq = working.concededSeq();
+    return keptSeq != null && edit.seq() > keptSeq;
   }
 
   /**

@@ -11,6 +11,8 @@ import static tessera.sim.world.EventQueue.MILLIS;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -120,6 +122,27 @@ class ContestTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
 
     assertThat(groupOn(F).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSoleSurvivorThatHasRestartedGivesWayUnlessItWasEdited(boolean isEdited) {
+    beginWithNorthOn(6, D, E, F);
+    goOnWithout(List.of(D, E), List.of(D, E));
+    if (isEdited) {
+      assertThat(add("chosen", F)).isInstanceOf(Answer.Confirmed.class);
+    }
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    if (isEdited) {
+      order(new Command.Vouch(F, "north", true), F);
+      fleet.runFor(NOTICED);
+    }
+
+    assertEveryServerShows("before", isEdited ? "chosen" : "working");
   }
 
   /** H was wiped. F has invited it, but cannot send it the board. */

@@ -127,6 +127,20 @@ public interface Application {
     return false;
   }
 
+  /** Whether more than the beginning of eras has taken {@link #progress} beyond that number. */
+  default boolean hasChangedAfter(long progress) {
+    return progress() > progress;
+  }
+
+  /**
+   * Whether anything may have been delivered between the first era that began after that {@link
+   * #progress} and the latest. If not, a group that is {@linkplain #isUnchangedInEra unchanged}
+   * gives way even after several eras.
+   */
+  default boolean hasChangedBetweenErasAfter(long progress) {
+    return true;
+  }
+
   /**
    * Whether something that was delivered after that {@link #progress} must stand or fall with what
    * other groups delivered. If either of two rival chains says so, the working one prevails over

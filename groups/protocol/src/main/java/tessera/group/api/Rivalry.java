@@ -8,7 +8,7 @@ public interface Rivalry {
   /** Returns the latest roster of the forced chain. */
   Roster forced();
 
-  /** Returns the {@link Application#progress} with which the forced chain began. */
+  /** Returns the {@link Application#progress} with which the forced chain parted from this. */
   long keptProgress();
 
   /**

@@ -3,13 +3,12 @@ package tessera.group.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
-import tessera.group.api.Mandate;
+import tessera.group.api.Parting;
 import tessera.group.api.Rivalry;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
@@ -20,9 +19,9 @@ import tessera.group.schedule.StepTrigger;
 /**
  * Makes a mistaken forced reconfiguration harmless if nobody has edited its side. A working replica
  * that has edits which the forced chain lacks does not yield to it at once. It stops serving, and
- * asks that chain's servers. Each of them that has had no edit stops serving too, and concedes. If
- * all do, no edit was or will be confirmed there, and the working chain overtakes theirs. They add
- * no server meanwhile, since that one would not have conceded.
+ * asks that chain's servers. Each of them that has no edit which the asker lacks stops serving too,
+ * and concedes. If all do, no such edit was or will be confirmed there, and the working chain
+ * overtakes theirs. They add no server meanwhile, since that one would not have conceded.
  *
  * <p>If one insists, or the time runs out, the operator's choice stands. Nothing here is logged, so
  * a restart has the same effect.
@@ -57,15 +56,21 @@ final class Contest implements Rivalry {
   /** The latest roster of the chain that this replica contests, or has contested in vain. */
   private @Nullable Roster contested;
 
+  private long keptProgress;
   private Stage stage = Stage.CLOSED;
   private boolean needsDecision;
   private long closingNanos;
   private long nextAskingNanos;
 
-  /** What this replica has answered to another chain, and until when that holds. */
-  private Stance.@Nullable Kind answer;
+  /** The chain that has last contested this replica's, and until when it is answered. */
+  private @Nullable Roster challenger;
 
   private long answerEndsNanos;
+
+  /** The chain to which this replica has last conceded, and until when that holds. */
+  private @Nullable Roster concededTo;
+
+  private long concessionEndsNanos;
 
   Contest(GroupPeers peers, LocalEdits edits, StepTrigger trigger) {
     this.peers = peers;
@@ -81,10 +86,13 @@ final class Contest implements Rivalry {
     } else if (contested != null && told.isOfSameChain(contested)) {
       contested = contested.orLater(told);
       return isOpen();
+    } else if (isOpen() && told.affirmedMillis() < forced().affirmedMillis()) {
+      return true; // Whichever side wins this contest outranks that chain.
     } else if (!isWorthContesting(told)) {
       return false;
     }
     contested = told;
+    keptProgress = requireNonNull(told.partingFrom(own)).progress();
     ask(Stage.ASKING);
     return true;
   }
@@ -108,7 +116,7 @@ final class Contest implements Rivalry {
 
   @Override
   public long keptProgress() {
-    return requireNonNull(requireNonNull(forced().mandate()).keptProgress());
+    return keptProgress;
   }
 
   @Override
@@ -129,25 +137,30 @@ final class Contest implements Rivalry {
   }
 
   /**
-   * A chain that was itself forced to go on without those servers may lack edits that they kept.
-   * One that has no majority without them could never overtake, and would mislead other groups.
+   * A chain that has no majority without those servers could never overtake, and would mislead
+   * other groups.
    */
   private boolean isWorthContesting(Roster told) {
     return !(told.isDecreed() && told.contains(peers.identity().server()))
         && peers.self().memberStatus().voter().trust() == LogTrust.PROVEN
         && peers.isMajority(peer -> peer.isAlive() && !told.contains(peer.server()))
-        && Collections.disjoint(peers.roster().lost(), told.servers())
-        && !edits.hasNoneInEra()
-        && told.mayLack(edits.hasShareToApply() ? Long.MAX_VALUE : edits.progressIfCurrent());
+        && edits.mayExceed(told);
   }
 
   void onStance(ServerId sender, Stance stance) {
     if (stance.kind() == Stance.Kind.CONTESTS) {
       if (stance.later().isOfSameChain(peers.roster()) && edits.areAllDelivered()) {
-        answer = edits.hasNoneInChain() ? concession() : Stance.Kind.INSISTS;
+        challenger = stance.earlier();
         answerEndsNanos = trigger.nowNanos() + CONCESSION_NANOS;
+        if (edits.areAllKeptBy(challenger)) {
+          concededTo = challenger;
+          concessionEndsNanos = answerEndsNanos;
+        }
       }
-    } else if (isOpen() && contested != null && stance.later().isOfSameChain(contested)) {
+    } else if (isOpen()
+        && contested != null
+        && stance.later().isOfSameChain(contested)
+        && stance.earlier().isOfSameChain(peers.roster())) {
       contested = contested.orLater(stance.later());
       if (isConcession(stance.kind())) {
         conceders.add(sender);
@@ -158,15 +171,17 @@ final class Contest implements Rivalry {
     }
   }
 
-  private Stance.Kind concession() {
-    Mandate mandate = peers.roster().mandate();
-    Long kept = mandate == null ? null : mandate.keptProgress();
-    return kept != null && edits.involveOthersAfter(kept)
+  private Stance.Kind answerTo(Roster rival) {
+    Parting parting = peers.roster().partingFrom(rival);
+    if (parting == null || !hasConceded() || !rival.equals(concededTo)) {
+      return Stance.Kind.INSISTS;
+    }
+    return edits.involveOthersAfter(parting.progress())
         ? Stance.Kind.CONCEDES_IF_DECIDED
         : Stance.Kind.CONCEDES;
   }
 
-  private static boolean isConcession(Stance.@Nullable Kind kind) {
+  private static boolean isConcession(Stance.Kind kind) {
     return kind == Stance.Kind.CONCEDES || kind == Stance.Kind.CONCEDES_IF_DECIDED;
   }
 
@@ -178,7 +193,9 @@ final class Contest implements Rivalry {
     if (!isOpen() || contested == null) {
       return null;
     } else if (contested.era() < peers.roster().era()) {
-      stage = Stage.CLOSED; // Another member has won already.
+      // Another member has won already, but perhaps over a third chain. This one may then return.
+      stage = Stage.CLOSED;
+      contested = null;
       return null;
     }
     boolean isWon = stage != Stage.LOST && conceders.containsAll(contested.servers());
@@ -213,10 +230,11 @@ final class Contest implements Rivalry {
   /** Returns what this replica has to say to the other chain now, if anything. */
   @Nullable Stance stance() {
     if (isOpen() && contested != null) {
-      return new Stance(Stance.Kind.CONTESTS, contested);
+      return new Stance(Stance.Kind.CONTESTS, contested, peers.roster());
+    } else if (challenger != null && trigger.isPast(answerEndsNanos)) {
+      challenger = null;
     }
-    Stance.Kind kind = currentAnswer();
-    return kind == null ? null : new Stance(kind, peers.roster());
+    return challenger == null ? null : new Stance(answerTo(challenger), peers.roster(), challenger);
   }
 
   /** Whether this replica must serve no client for now. */
@@ -225,15 +243,11 @@ final class Contest implements Rivalry {
   }
 
   boolean hasConceded() {
-    return isConcession(currentAnswer());
-  }
-
-  private Stance.@Nullable Kind currentAnswer() {
-    if (answer != null && trigger.isPast(answerEndsNanos)) {
-      answer = null;
-    } else if (isConcession(answer) && !edits.hasNoneInChain()) {
-      answer = Stance.Kind.INSISTS; // Another member has taken an edit.
+    // Another member may have taken an edit.
+    if (concededTo != null
+        && (trigger.isPast(concessionEndsNanos) || !edits.areAllKeptBy(concededTo))) {
+      concededTo = null;
     }
-    return answer;
+    return concededTo != null;
   }
 }

@@ -3,7 +3,9 @@ package tessera.group.membership;
 import java.util.function.Supplier;
 import tessera.group.api.Application;
 import tessera.group.api.Mandate;
+import tessera.group.api.Parting;
 import tessera.group.api.Roster;
+import tessera.group.message.LogTrust;
 import tessera.group.peer.GroupPeers;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
@@ -29,8 +31,11 @@ public record LocalEdits(
         : Long.MAX_VALUE;
   }
 
+  /** A replica that has not worked since its start has taken no edit, whatever it waits to send. */
   boolean areAllDelivered() {
-    return groupLog.deliveredPosition() == groupLog.last() && pendingMulticasts.isEmpty();
+    return groupLog.deliveredPosition() == groupLog.last()
+        && (pendingMulticasts.isEmpty()
+            || peers.self().memberStatus().voter().trust() != LogTrust.PROVEN);
   }
 
   boolean involveOthersAfter(long progress) {
@@ -42,18 +47,55 @@ public record LocalEdits(
     return involveOthersAfter(progress());
   }
 
-  boolean hasNoneInEra() {
-    return application.get().isUnchangedInEra();
+  /**
+   * Lets a sole survivor that has restarted deliver the end of its log, so that it can tell what it
+   * has. It was a quorum by itself when it logged its last view.
+   */
+  void settleSoleLog() {
+    Roster logged = groupLog.logged().view().roster();
+    if (logged.isOfSameChain(peers.roster()) && logged.servers().equals(peers.roster().servers())) {
+      groupLog.markSafe(groupLog.last());
+    }
+  }
+
+  /** Whether the servers of this chain's loss might still win a contest. */
+  boolean hasNoneSinceLoss() {
+    return peers.roster().isDecreed() || application.get().isUnchangedInEra();
+  }
+
+  /** Whether this chain may have an edit that the forced one lacks, and may have all of its. */
+  boolean mayExceed(Roster forced) {
+    Parting parting = forced.partingFrom(peers.roster());
+    return parting != null
+        && !application.get().hasSkipped(parting.progress())
+        && (progressIfCurrent() == Long.MAX_VALUE
+            || hasShareToApply()
+            || application.get().hasChangedAfter(parting.progress()));
   }
 
   /**
-   * Whether this replica has no edit that its forced chain has made. A learner that has only heard
-   * of the chain has none. A chain that has since overtaken another may have some in an earlier
-   * era.
+   * Whether the rival has every confirmed edit that this replica of a forced chain has. That takes
+   * two things: the rival has what this one took from their common chain, and no edit was made here
+   * since. A learner that has only heard of the forced chain has none of its edits.
    */
-  boolean hasNoneInChain() {
+  boolean areAllKeptBy(Roster rival) {
+    Roster own = peers.roster();
+    Parting parting = own.partingFrom(rival);
     Roster delivered = groupLog.deliveredView().roster();
-    return !delivered.isOfSameChain(peers.roster()) || (delivered.isInFirstEra() && hasNoneInEra());
+    if (parting == null) {
+      return false;
+    } else if (!delivered.isOfSameChain(own) && !own.descendsFrom(delivered)) {
+      return true;
+    }
+    Application state = application.get();
+    if (!parting.isFromRival() && state.hasChangedAfter(parting.rivalProgress())) {
+      return false;
+    }
+    Parting reached = delivered.partingFrom(rival);
+    return reached == null
+        || (state.isUnchangedInEra()
+            && ((reached.isDirect() && delivered.isInFirstEra())
+                || !state.hasChangedBetweenErasAfter(parting.progress())));
   }
 
   /**

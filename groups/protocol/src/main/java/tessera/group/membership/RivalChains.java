@@ -95,7 +95,7 @@ final class RivalChains {
 
   @Nullable Stance stance() {
     return latestOther != null && isOutranked()
-        ? new Stance(Stance.Kind.OUTRANKED, latestOther)
+        ? new Stance(Stance.Kind.OUTRANKED, latestOther, peers.roster())
         : null;
   }
 
@@ -111,7 +111,8 @@ final class RivalChains {
     Roster own = peers.roster();
     boolean isEarlier =
         told.affirmedMillis() < own.affirmedMillis()
-            || (rival != null && told.affirmedMillis() <= rival.affirmedMillis());
+            || (rival != null && told.affirmedMillis() <= rival.affirmedMillis())
+            || (claim != null && told.affirmedMillis() <= claim.affirmedMillis());
     if (told.isOfSameChain(own) || told.era() < own.era()) {
       return false;
     } else if (isEarlier) {
@@ -139,7 +140,7 @@ final class RivalChains {
         && theirs.lost().contains(peers.identity().server())
         && own.size() > 1
         && !own.contains(sender)
-        && !own.lost().contains(sender)
+        && (theirs.descendsFrom(own) || !own.lost().contains(sender))
         && peers.isMajority(
             peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)
         && edits.isOriginOf(theirs)
@@ -150,11 +151,18 @@ final class RivalChains {
     }
   }
 
-  /** Has this chain overtake one that an operator chose later. */
+  /**
+   * Has this chain overtake one that an operator chose later. Of several, the latest choice and the
+   * highest era count, and they need not be those of one chain.
+   */
   void prevailOver(Roster theirs) {
-    claimedNanos = claim == null ? trigger.nowNanos() : claimedNanos;
+    if (claim == null || theirs.affirmedMillis() > claim.affirmedMillis()) {
+      claimedNanos = trigger.nowNanos();
+      claim = theirs;
+    } else if (theirs.isOfSameChain(claim)) {
+      claim = claim.orLater(theirs);
+    }
     isClaimInDoubt = false;
-    claim = claim == null ? theirs : claim.orLater(theirs);
     rival = rival == null ? theirs : rival.orLater(theirs);
   }
 

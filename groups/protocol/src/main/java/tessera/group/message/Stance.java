@@ -10,15 +10,16 @@ import tessera.group.api.Roster;
  * MembershipBatch}.
  *
  * @param later the roster of the chain that an operator chose last
+ * @param earlier the roster of the chain that contests it, or is outranked by it
  */
-public record Stance(Kind kind, Roster later) implements GroupMessage {
+public record Stance(Kind kind, Roster later, Roster earlier) implements GroupMessage {
   static final int TAG = 24;
 
   /** The first comes from the earlier chain. A concession or {@code INSISTS} answers it. */
   public enum Kind {
     /** The sender's chain is at work, and has edits that the later one lacks. */
     CONTESTS,
-    /** The sender has had no edit since its chain began, and takes none for a while. */
+    /** The sender has no edit that the earlier chain lacks, and takes none for a while. */
     CONCEDES,
     /** The sender's chain has edits of its own. */
     INSISTS,
@@ -29,11 +30,12 @@ public record Stance(Kind kind, Roster later) implements GroupMessage {
   }
 
   static Stance read(Decoder in) {
-    return new Stance(in.choice(Kind.values()), Roster.read(in));
+    return new Stance(in.choice(Kind.values()), Roster.read(in), Roster.read(in));
   }
 
   @Override
   public void write(Encoder out) {
     later.write(out.number(TAG).choice(kind));
+    earlier.write(out);
   }
 }

@@ -40,18 +40,22 @@ final class IdleSurvivors {
     return fleet;
   }
 
-  void run() {
+  private void begin() {
     fleet.foundCluster();
     for (int left = random.between(2, 8); left > 0; left--) {
       int size = random.oneIn(2) ? 3 : random.between(3, Math.min(5, fleet.servers().size()));
       fleet.runUntil(fleet.requestBoard("board-" + left, size, List.of())::isCreated);
     }
     edits.demandFromNowOn();
+  }
+
+  void run() {
+    begin();
     editThrough(fleet.serverIds(), 2);
 
     List<ServerId> survivors =
         random.some(random.between(1, fleet.servers().size() / 2), fleet.serverIds());
-    List<ServerId> lost = fleet.serverIds().stream().filter(id -> !survivors.contains(id)).toList();
+    List<ServerId> lost = allBut(survivors);
     boolean cutsAMove = random.oneIn(2);
     if (cutsAMove) {
       edits.book(random.some(2, fleet.boards()), random.pick(fleet.serverIds()));
@@ -63,14 +67,99 @@ final class IdleSurvivors {
       lost.forEach(fleet::pause);
     }
     fleet.runFor(Duration.ofSeconds(random.between(2, 5)));
-    var command = new Command.AcceptLoss(lost, Command.ALL_BOARDS, true);
-    fleet.runUntil(fleet.order(command, random.pick(survivors), 1)::isAnswered);
+    force(survivors);
     runForUpTo(30 * SECONDS);
     lost.forEach(fleet::resume);
     editThrough(lost, cutsAMove ? 1 : 2);
 
     meet(survivors, lost);
     edits.check();
+  }
+
+  /**
+   * Has up to three mistakes in turn, so that the later ones meet boards that have been forced, or
+   * have overtaken a side. The survivors may be forced twice, or fall into two sides.
+   */
+  void runWithRepeatedLosses() {
+    begin();
+    for (int left = random.between(1, 3); left > 0; left--) {
+      if (random.oneIn(2)) {
+        loseAllButOneForAWhile();
+      }
+      if (!random.oneIn(4)) {
+        editThrough(fleet.serverIds(), 2);
+      }
+      List<ServerId> survivors =
+          random.some(random.between(1, fleet.servers().size() / 2), fleet.serverIds());
+      List<ServerId> lost = allBut(survivors);
+      fleet.network().partition(survivors);
+      fleet.runFor(Duration.ofSeconds(random.between(2, 5)));
+      boolean isForcedTogether = survivors.size() == 1 || random.oneIn(2);
+      if (isForcedTogether) {
+        force(survivors);
+        runForUpTo(30 * SECONDS);
+      }
+      List<ServerId> some =
+          survivors.subList(0, random.between(1, Math.max(1, survivors.size() - 1)));
+      List<ServerId> rest = survivors.subList(some.size(), survivors.size());
+      if (!rest.isEmpty()) {
+        forceApart(some, rest);
+      }
+      editThrough(lost, 2);
+      if (random.oneIn(3)) {
+        survivors.forEach(fleet::restart);
+        fleet.runFor(Duration.ofSeconds(3));
+      }
+      // The servers of one side must all answer within 10 s.
+      for (List<ServerId> side : random.some(2, List.of(some, rest))) {
+        side.forEach(survivor -> lost.forEach(other -> mend(survivor, other)));
+        runForUpTo(isForcedTogether ? 3 * SECONDS : 30 * SECONDS);
+      }
+      fleet.runFor(MEETING);
+      fleet.network().heal();
+      fleet.runFor(MEETING);
+      survivors.forEach(this::vouchFor);
+    }
+    fleet.heal();
+    edits.check();
+  }
+
+  /** This loss is true as far as the boards can tell: nothing is confirmed without the survivor. */
+  private void loseAllButOneForAWhile() {
+    List<ServerId> survivor = random.some(1, fleet.serverIds());
+    fleet.runFor(Duration.ofSeconds(3));
+    fleet.network().partition(survivor);
+    fleet.runFor(Duration.ofSeconds(3));
+    force(survivor);
+    fleet.runFor(Duration.ofSeconds(3));
+    fleet.network().heal();
+    fleet.runFor(MEETING);
+  }
+
+  private void forceApart(List<ServerId> some, List<ServerId> rest) {
+    some.forEach(one -> rest.forEach(other -> fleet.network().cut(one, other)));
+    fleet.runFor(Duration.ofSeconds(random.between(2, 5)));
+    force(some);
+    if (random.oneIn(2)) {
+      force(rest);
+    }
+    runForUpTo(30 * SECONDS);
+  }
+
+  /** A sole survivor that has restarted waits for this, unless it has given way. */
+  private void vouchFor(ServerId server) {
+    var command = new Command.Vouch(server, Command.ALL_BOARDS, true);
+    fleet.runUntil(fleet.order(command, server, 1)::isAnswered);
+    fleet.runFor(Duration.ofSeconds(20));
+  }
+
+  private void force(List<ServerId> survivors) {
+    var command = new Command.AcceptLoss(allBut(survivors), Command.ALL_BOARDS, true);
+    fleet.runUntil(fleet.order(command, random.pick(survivors), 1)::isAnswered);
+  }
+
+  private List<ServerId> allBut(List<ServerId> servers) {
+    return fleet.serverIds().stream().filter(id -> !servers.contains(id)).toList();
   }
 
   /** Ends with a pause, so that no edit is under way that could yet reach a survivor. */

@@ -26,6 +26,17 @@ final class SwarmTest {
   }
 
   @Test
+  void severalMistakenLossesCostNoEditIfNobodyUsesTheSurvivors()
+      throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(3, failed -> {});
+    long first = SeedRun.FIRST_WITH_REPEATED_LOSSES;
+
+    runner.run(first, first + SEEDS / 100, Runtime.getRuntime().availableProcessors());
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
+
+  @Test
   void aMistakenLossCostsNoEditIfNobodyUsesTheSurvivors()
       throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
