@@ -22,4 +22,9 @@ It does not count as diverged at once, because an upgrade of Tessera or of an ap
 
 ## Cost
 
-None for a checkpoint that matches. One of a disk format before 9 has another kind of hash, so until it is replaced, each restart costs its board a warning and one comparison of hashes.
+None for a checkpoint that matches. One of a disk format before 9 is read a second time at each restart, to compute its former hash.
+
+## The attempt to break it
+
+The first version doubted every checkpoint from before disk format 9. If such a board then had no majority for 30 s, its replica was rebuilt from that same checkpoint, which erased its history. A tester showed that on real servers, before a `vouch` and before an `accept-loss`.
+A checkpoint is now doubted only if it lacks its former hash too, which `OldDiskFormatTest` checks, and such a doubt causes no rebuild from the log.

@@ -295,7 +295,15 @@ final class HttpApiTest {
       idlers.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
       idlers.get(i).getOutputStream().write(request("GET /v1/boards/north", "").getBytes(UTF_8));
     }
-    Await.until("some are refused", () -> admin.metric("tessera_gateway_overloads_total") > 0);
+    // These only just exceed the budget, and a slow run closes the first before it takes the last.
+    while (admin.metric("tessera_gateway_overloads_total") == 0) {
+      assertThat(admin.metric("tessera_gateway_unsent_bytes")).isLessThan(50 * ((16 << 20) + 1024));
+      assertThat(idlers).hasSizeLessThan(500);
+      var another = new Socket(InetAddress.getLoopbackAddress(), server.port());
+      idlers.add(another);
+      another.getOutputStream().write(request("GET /v1/boards/north", "").getBytes(UTF_8));
+      Await.until("it is answered", () -> another.getInputStream().available() > 0);
+    }
 
     for (Socket idler : idlers) {
       idler.close();

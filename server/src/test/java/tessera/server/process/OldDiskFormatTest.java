@@ -50,6 +50,9 @@ final class OldDiskFormatTest {
         for (String board : HASHES.keySet()) {
           assertThat(read(server, board).field("hash")).as(board).isEqualTo(HASHES.get(board));
         }
+        assertThat(server.process().out() + server.process().err())
+            .contains(server.name)
+            .doesNotContain("its checkpoint's hash");
       }
 
       assertThat(cluster.server("s1").http.insist("POST", "/v1/edits", EDIT).json().path("seqs"))

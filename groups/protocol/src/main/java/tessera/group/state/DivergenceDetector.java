@@ -70,6 +70,7 @@ public final class DivergenceDetector {
   private long retryView;
   private long uncomparedSinceNanos = Clock.NEVER;
   private long mismatchPosition;
+  private boolean doubtsCheckpoint;
   private long changedPosition;
   private long digestPosition;
   private long deliveredDigest;
@@ -95,6 +96,11 @@ public final class DivergenceDetector {
 
   public boolean isInDoubt() {
     return finding != Finding.SOUND;
+  }
+
+  /** Whether a replay of the log may help. It cannot if the doubt is about its checkpoint. */
+  boolean needsReplay() {
+    return hasDiverged() || (isInDoubt() && !doubtsCheckpoint);
   }
 
   boolean isDisputed() {
@@ -259,15 +265,18 @@ public final class DivergenceDetector {
 
   /**
    * Doubts a state that was just restored from the log if it lacks the checkpoint's hash. That
-   * proves no divergence, since an upgrade can change the hash on every member.
+   * proves no divergence, since an upgrade can change the hash on every member. An application that
+   * knows the former hash can rule that out.
    */
   void checkAgainst(GroupSnapshot checkpoint) {
-    if (digest() != checkpoint.digest()) {
+    if (digest() != checkpoint.digest()
+        && application.digestOf(checkpoint.state()) != checkpoint.digest()) {
       LOG.warn(
           "Group {} does not have its checkpoint's hash, and waits for a majority to vouch for it",
           id.number());
       mismatchPosition = checkpoint.position();
       conclude(Finding.IN_DOUBT);
+      doubtsCheckpoint = true;
     }
   }
 
@@ -351,6 +360,7 @@ public final class DivergenceDetector {
    * step, which an idle group would otherwise not take.
    */
   private void conclude(Finding next) {
+    doubtsCheckpoint &= next == Finding.IN_DOUBT;
     if (finding != next) {
       finding = next;
       trigger.wake();

@@ -64,7 +64,7 @@ public final class LocalReplay {
 
   /** Is called after delivery, when no message is deferred. */
   public void step() {
-    if (!divergenceDetector.isInDoubt()) {
+    if (!divergenceDetector.needsReplay()) {
       sinceNanos = Clock.NEVER;
       replays = 0;
       return;
