@@ -46,6 +46,6 @@ A chain that was forced from a forced chain before disk format 10 has no descent
 
 ## What is left
 
-The later choice still goes on in the cases that [the first entry](bug-lost-server-rolls-the-cluster-back.md#what-is-left) lists. A share of a move that the survivors finished after their first loss counts as an edit once they have begun another era.
+The later choice still goes on in the cases that [the first entry](bug-lost-server-rolls-the-cluster-back.md#what-is-left) lists. A share of a move that the survivors finished after their first loss counts as an edit once they have begun another era, since a board counts such shares only for its latest (`UnderWayAtTheCutTest.aSecondLossCostsNoEditThatTheFirstWouldHaveSpared`).
 
-Nobody can tell whether a restarted survivor's disk is an old copy. If it is, and its side has since grown and been edited, it concedes for that side. Both sides then have edits, and it is the later choice that is set aside.
+Nobody can tell whether a restarted survivor's disk is an old copy. If it is, and its side has since grown and been edited, it concedes for that side. Both sides then have edits, and it is the later choice that is set aside (`RepeatedLossTest.anOldDiskOfASoleSurvivorDoesNotConcedeForItsSide`). The working side sees the same as when the disk is current, so one of the two cases must go wrong, and a plain restart is by far the likelier. Both tests are expected to fail.

@@ -14,11 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.SimulatedDisk;
 
 /** Tests which side goes on if a board has had more than one accepted loss. */
 class RepeatedLossTest extends TwoSidesScenario {
@@ -127,6 +129,31 @@ class RepeatedLossTest extends TwoSidesScenario {
     heal();
 
     assertThat(stateVia(D)).contains("before", "missed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody can tell that the disk is from before its side grew",
+      withExceptions = AssertionError.class)
+  void anOldDiskOfASoleSurvivorDoesNotConcedeForItsSide() {
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    fleet.wipe(H);
+    cutOff(D, E, G);
+    force(F, D, E, G, H);
+    SimulatedDisk.Image alone = fleet.server(F).disk().image();
+    fleet.restart(H);
+    await(() -> north.on(F).replica().group().roster().size() == 2);
+    confirm("chosen", F);
+    confirm("working", D);
+
+    fleet.crash(F, H);
+    fleet.server(F).restoreDisk(alone);
+    fleet.restart(F);
+    heal();
+    fleet.restart(H);
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(D)).contains("chosen");
   }
 
   private SimulatedBoard beginWithNorthOn(int servers, ServerId... roster) {

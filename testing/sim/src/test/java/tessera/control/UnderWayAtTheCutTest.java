@@ -93,6 +93,30 @@ class UnderWayAtTheCutTest extends TwoSidesScenario {
         .isEqualTo(edit.lastAnswer() instanceof Answer.Confirmed);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a share that was finished in an earlier era counts as an edit",
+      withExceptions = AssertionError.class)
+  void aSecondLossCostsNoEditThatTheFirstWouldHaveSpared() {
+    for (int micros = 0; micros <= 3_000; micros += 150) {
+      boolean isSpared = keepsWorkingSide(micros, false);
+
+      assertThat(!isSpared || keepsWorkingSide(micros, true)).as("at %d µs", micros).isTrue();
+    }
+  }
+
+  private boolean keepsWorkingSide(int micros, boolean isForcedTwice) {
+    beginWithNorth();
+    part(beginMove(fleet.createBoard("east", C, D, E), micros));
+    if (isForcedTwice) {
+      fleet.restart(F);
+      fleet.runFor(NOTICED);
+      fleet.server(F).inNextTurn(() -> north.on(F).replica().group().acceptLoss(List.of(F), 0));
+    }
+    meet();
+    return stateVia(A).contains("working");
+  }
+
   private void beginWithNorth() {
     beginUnchecked(FleetLayout.of(6));
     north = fleet.createBoard("north", F, D, E);
