@@ -147,10 +147,10 @@ public sealed interface Command extends Request {
   }
 
   /**
-   * Asks another server to let only this one rebuild the directory.
+   * Asks whether another server objects to a rebuild of the directory. If it does not, it answers
+   * with its {@link Report.Claimants}.
    *
    * @param epoch the epoch of the roster that has no replica left
-   * @param lost the servers that the operator has named
    */
-  record ClaimRebuild(ServerId rebuilder, long epoch, List<ServerId> lost) implements Command {}
+  record ClaimRebuild(Report.Site rebuilder, long epoch) implements Command {}
 }

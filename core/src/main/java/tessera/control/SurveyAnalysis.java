@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
@@ -102,6 +103,11 @@ final class SurveyAnalysis {
 
   boolean hasAnswered(ServerId server) {
     return first.hasAnswered(server);
+  }
+
+  /** The servers that answered the second survey, including any that the mirror does not list. */
+  Set<ServerId> answered() {
+    return new TreeSet<>(second.vitals().keySet());
   }
 
   /** Returns those that answered the second survey, and so have listed any copy that they have. */

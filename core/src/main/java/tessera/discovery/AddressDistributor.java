@@ -5,6 +5,7 @@ import java.util.Objects;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
 import tessera.link.DatagramLinks;
 
 /**
@@ -22,6 +23,15 @@ public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links) {
                 new Report.Site(
                     position.id(), position.server().address(), position.server().zone()))
         .toList();
+  }
+
+  /** Returns the addresses of all servers that the mirror lists as neither down nor removed. */
+  public List<Report.Site> sitesThatMayRun() {
+    return sitesOf(
+        mirror.directory().positions().stream()
+            .filter(position -> !position.isDown() && position.duty() != FleetPosition.Duty.REMOVED)
+            .map(FleetPosition::id)
+            .toList());
   }
 
   /** Returns the servers that have a session with this one, but are missing from its mirror. */

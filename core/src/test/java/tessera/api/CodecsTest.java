@@ -97,7 +97,7 @@ class CodecsTest {
             new Command.Bypass(),
             new Command.CompareSides("north"),
             new Command.ShowSides(List.of(7)),
-            new Command.ClaimRebuild(SOME.get(0), 3, SOME),
+            new Command.ClaimRebuild(SITES.get(0), 3),
             new Command.ListServers(),
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
@@ -144,6 +144,7 @@ class CodecsTest {
             new Answer.Voted(5),
             new Report.Accepted("done"),
             new Report.Sites(SITES),
+            new Report.Claimants(SITES, SITES),
             new Report.Sides(
                 List.of(
                     new Report.Side(

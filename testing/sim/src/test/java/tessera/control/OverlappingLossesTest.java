@@ -65,6 +65,39 @@ class OverlappingLossesTest extends TwoSidesScenario {
     assertThat(both).filteredOn(it -> it.lastAnswer() instanceof Report).hasSize(1);
   }
 
+  /** G was down while H joined, so only the others can tell it of H's command. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyOneServerRebuildsItIfOneDoesNotKnowTheOther(boolean isNewcomerFirst) {
+    beginUnchecked(FleetLayout.of(7));
+    fleet.runFor(NOTICED);
+    fleet.crash(G);
+    fleet.addServer();
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B, C);
+    fleet.restart(G);
+    fleet.runFor(AGES);
+
+    Submission first = fleet.order(REBUILD, isNewcomerFirst ? H : G, 1);
+    fleet.runFor(Duration.ofMillis(1));
+    Submission second = fleet.order(REBUILD, isNewcomerFirst ? G : H, 1);
+    fleet.runUntil(() -> first.isAnswered() && second.isAnswered());
+
+    assertThat(Stream.of(first, second).filter(it -> it.lastAnswer() instanceof Report)).hasSize(1);
+  }
+
+  @Test
+  void aClaimThatHasFailedIsInNobodysWay() {
+    beginWithoutADirectory();
+    fleet.network().cut(E, G);
+    fleet.runFor(NOTICED);
+    for (ServerId via : List.of(E, G)) {
+      assertTurnedDown(REBUILD, via, Answer.Invalid.Reason.NOT_POSSIBLE, "has not said");
+    }
+
+    order(REBUILD, F);
+  }
+
   @Test
   void anotherServerRebuildsTheDirectoryIfTheFirstIsLostAtOnce() {
     beginWithoutADirectory();
