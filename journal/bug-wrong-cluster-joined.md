@@ -30,7 +30,7 @@ Seeds that were [replaced together](bug-replaced-seeds-wait-for-each-other.md) u
 
 ## What is left
 
-Nothing, unless most of the list points at the other cluster, which makes that the server's cluster.
+Nothing, unless most of the list points at the other cluster, which makes that the server's cluster, or two seeds look just like [that cluster's replacements](bug-replaced-seeds-wait-for-each-other.md#cost).
 
 ## The attempt to break it
 
@@ -40,3 +40,7 @@ A server that listed its seeds by host names [could not join while half of them 
 A tester on real servers started two empty seeds that listed each other and one server of another cluster. In 3 of 25 such starts they joined it. A seed watches the other seeds until it is in doubt, and it looked for doubt only every 50 ms.
 The wrong seed's snapshot could come sooner after their session began. An empty mirror now checks again before it takes an event (`MirrorSubscriber`), which costs nothing.
 `WhichClusterTest.aNewSeedDoesNotFollowAWrongOneWheneverTheirSessionBegins` tests that.
+
+A second developer then attacked that check, and the rule about shared names, in simulated time. Two attacks succeeded, and both are fixed:
+a seed followed a wrong one [that was founded while it watched](bug-seed-follows-a-wrong-founding.md), and a namesake got in [through its groups](bug-namesake-joins-through-its-groups.md).
+The names of removed servers, on either seed or on both, let nobody in (`WhichClusterTest.twoNewSeedsDoNotPassForReplacementsUnlessBothNamesAreInUse`).

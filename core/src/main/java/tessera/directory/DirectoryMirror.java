@@ -259,7 +259,7 @@ public final class DirectoryMirror {
     return isWhole() && directory.roster().size() == 1 && directory.roster().era() == 0;
   }
 
-  private static @Nullable Directory wholeCopyIn(Event.Snapshot snapshot) {
+  public static @Nullable Directory wholeCopyIn(Event.Snapshot snapshot) {
     boolean isExcerpt = DirectoryExcerpt.isFirst(snapshot) || DirectoryExcerpt.isSequel(snapshot);
     return isExcerpt ? null : Directory.fromJson(snapshot.stateJson());
   }

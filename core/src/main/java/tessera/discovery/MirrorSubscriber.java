@@ -404,6 +404,18 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
         && (boards.get(DirectoryApp.GROUP) != null || !seeds.areInDoubt());
   }
 
+  /**
+   * Whether a source that no seed has named may fill the empty mirror with this event. The watch
+   * may have begun before its server had a session or a cluster, and so before there was any doubt.
+   */
+  private boolean mayBeginWith(Event event) {
+    if (!(event instanceof Event.Snapshot snapshot) || boards.get(DirectoryApp.GROUP) != null) {
+      return true;
+    }
+    Directory copy = DirectoryMirror.wholeCopyIn(snapshot);
+    return copy != null && copy.cluster() != 0 && seeds.agreeOn(copy.cluster());
+  }
+
   private void chooseSource() {
     List<Route> sources = sources();
     avoidedUntil.entrySet().removeIf(entry -> entry.getValue() <= clock.nanos());
@@ -475,10 +487,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
               }
             },
             event -> {
-              if (mirror.seq() == 0 && !introduced.contains(source) && !mayFollowSeeds()) {
-                // The doubt arose after the watch began, with the very session that serves it.
+              if (mirror.seq() == 0 && !introduced.contains(source) && !mayBeginWith(event)) {
                 stop();
-                chooser.setWithin(0);
+                avoid(source);
                 return;
               }
               isStalled = event instanceof Event.Stalled;

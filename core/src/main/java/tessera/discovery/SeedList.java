@@ -53,15 +53,22 @@ public final class SeedList {
    * secret. There are none if most seeds name that cluster.
    */
   List<Address> toBeVouchedBy(ServerId server) {
+    return agreeOn(links.clusterOf(server))
+        ? List.of()
+        : others().stream().map(links::advertisedAt).toList();
+  }
+
+  /** Whether a server without a cluster finds that one at most of its seeds, or has no others. */
+  boolean agreeOn(long cluster) {
     List<Address> agreeing =
         others().stream()
             .filter(
                 seed -> {
                   ServerId occupant = links.serverAt(seed);
-                  return occupant != null && links.clusterOf(occupant) == links.clusterOf(server);
+                  return occupant != null && links.clusterOf(occupant) == cluster;
                 })
             .toList();
-    return areMost(agreeing) ? List.of() : others().stream().map(links::advertisedAt).toList();
+    return others().isEmpty() || areMost(agreeing);
   }
 
   /** Whether a seed names a cluster that would have to vouch for the others. */
@@ -91,6 +98,12 @@ public final class SeedList {
 
   @Nullable ServerId claimant(Claim least) {
     return links.claimant(least);
+  }
+
+  /** Whether that server's cluster has lately said that it lists this server's address. */
+  boolean isClaimedByClusterOf(ServerId server) {
+    ServerId claimant = claimant(Claim.LISTED);
+    return claimant != null && links.clusterOf(claimant) == links.clusterOf(server);
   }
 
   /**

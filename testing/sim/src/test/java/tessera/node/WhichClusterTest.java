@@ -1,5 +1,6 @@
 package tessera.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.api.Request.FoundCluster.Step.BEGIN_RESTORE;
@@ -24,6 +25,7 @@ import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
 import tessera.discovery.ClusterIds;
+import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
@@ -515,6 +517,75 @@ final class WhichClusterTest {
     machines.runSeconds(20);
 
     assertThat(List.of(machines.get(7).cluster(), machines.get(8).cluster())).containsOnly(0L);
+  }
+
+  /** The wrong cluster's s5 and s6 are silent, and it has never had an s7. */
+  @ParameterizedTest
+  @CsvSource({"7, 0", "7, 6", "5, 5", "5, 6"})
+  void twoNewSeedsDoNotPassForReplacementsUnlessBothNamesAreInUse(int firstName, int removed) {
+    machines.startEmpty(SEEDS, 1, 2, 3, 5, 6);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.awaitReady(1, 2, 3, 5, 6);
+    if (removed != 0) {
+      assertThat(machines.get(1).ask(new Command.Remove(name(removed)))).isInstanceOf(Report.class);
+    }
+    IntStream.of(5, 6).forEach(number -> machines.get(number).kill());
+
+    machines.startNamesake(List.of(1, 7, 8), 7, firstName);
+    machines.startNamesake(List.of(1, 7, 8), 8, 6);
+    machines.runSeconds(20);
+
+    assertThat(List.of(machines.get(7).cluster(), machines.get(8).cluster())).containsOnly(0L);
+  }
+
+  /** The wrong seed shares the directory with its silent s2, and a board with its silent s6. */
+  @ParameterizedTest
+  @CsvSource({"2, 8", "6, 8", "2, 9", "6, 9"})
+  void aNamesakeDoesNotJoinAWrongSeedsClusterThroughItsGroups(int original, int thirdSeed) {
+    foundSix();
+    assertThat(machines.get(4).create("south", 1, 5, 6)).isEqualTo(FOUNDED);
+    machines.get(original).kill();
+    machines.runSeconds(3);
+
+    machines.startEmpty(List.of(1, 7, thirdSeed), 7);
+    machines.startNamesake(List.of(1, 7, thirdSeed), 8, original);
+    machines.runSeconds(40);
+
+    assertThat(machines.get(8).node.stack().identity().cluster()).isZero();
+    assertThat(machines.get(7).cluster()).isZero();
+  }
+
+  /** The seed offers the board before it admits the server, and has no reason to do so again. */
+  @Test
+  void aReplacementThatHadToBeAdmittedTakesUpItsBoards() {
+    foundSix();
+    assertThat(machines.get(4).create("south", 1, 5, 6)).isEqualTo(FOUNDED);
+    IntStream.of(4, 6).forEach(number -> machines.get(number).kill());
+    machines.runSeconds(3);
+    machines.route((from, to) -> from + to == 5 + 8 ? NOWHERE : to);
+
+    machines.startNamesake(List.of(1, 4, 6), 8, 6);
+
+    GroupId south = requireNonNull(machines.get(1).node.directory().board("south")).group();
+    machines.await(
+        "it has a replica", () -> machines.get(8).node.stack().groups().hasHeardOf(south));
+  }
+
+  /** Until its founding, the wrong seed names no cluster that could be doubted. */
+  @Test
+  void noNewSeedTakesTheDirectoryFromAWrongThirdAsThatIsFounded() {
+    int[] strays = IntStream.range(10, 30).toArray();
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    for (int number : strays) {
+      machines.startEmpty(List.of(1, number, number ^ 1), number);
+    }
+    machines.runSeconds(5);
+
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.runSeconds(5);
+
+    assertThat(IntStream.of(strays).filter(number -> machines.get(number).cluster() != 0))
+        .isEmpty();
   }
 
   @Test

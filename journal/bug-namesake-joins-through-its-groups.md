@@ -1,0 +1,31 @@
+# A namesake joined the wrong cluster through the groups that it was offered
+
+## How it showed
+
+Two clusters shared a secret. The empty seeds s7 and s6 listed each other and, by mistake, one server of the other cluster. That cluster had an s6 of its own, which was down and shared a board or the directory with that server.
+Both joined it, although it [admitted](bug-wrong-cluster-joined.md) neither at first. A namesake that was no seed took that cluster's id and replicas in the same way.
+
+Found by a developer who tried to break the [rule about shared names](bug-replaced-seeds-wait-for-each-other.md#the-attempt-to-break-it) (`8708ebaa`), in simulated time.
+
+## Cause
+
+Admission guarded only the mirror. As soon as the session began, the wrong seed sent its status for each group that it shared with an s6. The namesake opened those replicas,
+and [saved the cluster's id with the first](wrong-name-wrong-folder.md). It then named that cluster to s7, most of whose seeds now agreed.
+
+## Fix
+
+While a server has no cluster id and its seeds are in doubt, a peer's status opens no replica (`JoinGate`). The exception is a peer whose cluster says that it lists this server's address, since that cluster would admit it anyway.
+So a wiped server that keeps its address rejoins its groups as before, even if it gets no mirror.
+
+A peer does not repeat its status. The server therefore remembers who offered which group, and asks again once it has a cluster or the doubt has ended (`PostponedGroups`).
+
+This is safe because it only delays a status, and no quorum counts a server without a replica. Nothing is opened from what was remembered: the question goes only to a peer that still has a session, which one of another cluster has not.
+
+## Test
+
+`WhichClusterTest.aNamesakeDoesNotJoinAWrongSeedsClusterThroughItsGroups` fails without the gate, and `aReplacementThatHadToBeAdmittedTakesUpItsBoards` fails without the second question.
+
+## Cost
+
+An empty server at a new address, most of whose seeds are silent or empty, rejoins its groups only after a seed has admitted it and it has a mirror. If its list is refused, it stays out of them until that is corrected.
+No format or message changes.
