@@ -20,16 +20,18 @@ The wait stays, and the group avoids the state. It takes a supplanted process ba
   If the answer comes later, it counts for the next proposal, so that a distant server is not left out for ever (`GroupPeer.hasAnswered`).
 - The coordinator's mirror lists that process under its name (`GroupPeers.isBarred`). A program with no registry of names, and a forced roster, do without this. So does the directory, for a process that has restarted.
 
+The first rule holds for every log that a view admits to its roster, even an empty one. In seed 44007385 a member proposed a former machine that was empty and had just ended, and logged in the recheck that the running successor was supplanted.
+
 Both rules only leave a process out of a view, which is always safe. A supplanted log counts towards no majority, so no quorum is lost by that.
 
 ## Test
 
-In `ReplacedServerTest`, `aFirstProcessThatEndsAsItIsProposedIsNotTakenBack`, `aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard`, `aFirstMachineThatHasRestartedIsNotTakenBackBeforeItHasRegistered`
-and `aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast`. The three seeds pass, with the same simulated operator.
+In `ReplacedServerTest`, `aFirstProcessThatEndsAsItIsProposedIsNotTakenBack`, `aFirstProcessThatWakesAsAnotherMemberRestartsDoesNotStopTheBoard`, `aFirstMachineThatHasRestartedIsNotTakenBackBeforeItHasRegistered`,
+`anEmptyLogThatFallsSilentAsItIsProposedIsNotNamed` and `aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast`. The four seeds pass, with the same simulated operator.
 
 ## Cost
 
-A view change that invites a supplanted process waits for its answer, until it is suspected or for a second. One sequencer waits that long only once for a process that then answers. A replica that waits for a registration looks at its mirror ten times a second.
+A view change that admits a supplanted or empty log of its roster waits for its answer, until it is suspected or for a second. One sequencer waits that long only once for a process that then answers. A replica that waits for a registration looks at its mirror ten times a second.
 
 ## What is left
 
@@ -37,7 +39,7 @@ A first process is still taken back if it runs, and the directory lists it becau
 If the first process then ends, and another member restarts before the successor's next flush, the group waits, and `status` names the successor. Restarting that, or `vouch` for the other member, ends the wait.
 `ReplacedServerTest.aFirstProcessThatWasTakenBackAndEndsAsAnotherMemberRestartsDoesNotStopTheGroup` is expected to fail.
 
-Of 12,539 fresh seeds with replaced servers, four still failed that way at `c14027fe` (54076730, 54078745, 54086051 and 54112584), and none in any other way. That is about the rate from before the fix, so it has removed only some of the ways to this state.
+Of 12,539 fresh seeds with replaced servers, four still failed that way at `c14027fe` (54076730, 54078745, 54086051 and 54112584), and none in any other way. That is about the rate from before the fix, so it has removed only some of the ways to this state. All but 54086051 still failed once empty logs had to answer too.
 In all four, a running first process was taken back in the seconds that a successor needs to register at a new address, and was then switched off.
 A delay of some seconds before taking it back would probably let those seeds pass, and was not added. A first process that runs and is listed usually refutes its successor's claim, and keeps the name.
 The group would then be open to the same wait during the whole delay, in the more likely of the two cases.

@@ -557,6 +557,23 @@ class ReplacedServerTest extends GroupScenario {
     recover();
   }
 
+  /** Such a view would supplant any other process of that name, which may be the one that runs. */
+  @Test
+  void anEmptyLogThatFallsSilentAsItIsProposedIsNotNamed() {
+    begin(THREE);
+    fleet.wipe(F);
+    fleet.runUntil(() -> board.hasView(D, E));
+    fleet.restart(F);
+    runUntilNext(board.sequencer().orElseThrow(), VIEWS_PROPOSED);
+
+    fleet.pause(F);
+    fleet.runFor(ofSeconds(2));
+
+    assertThat(board.hasView(D, E)).isTrue();
+    fleet.resume(F);
+    recover();
+  }
+
   @Test
   void aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast() {
     takeCBackBeforeItsSuccessorRegisters().crash();

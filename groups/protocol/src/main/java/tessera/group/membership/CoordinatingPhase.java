@@ -49,7 +49,7 @@ final class CoordinatingPhase implements MembershipPhase {
    */
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
 
-  /** How long a quorum waits for a sign of life from a supplanted process. */
+  /** How long a quorum waits for a sign of life from a log that it is to admit. */
   private static final long SIGN_OF_LIFE_NANOS = SECONDS.toNanos(1);
 
   private final long number;
@@ -196,17 +196,24 @@ final class CoordinatingPhase implements MembershipPhase {
 
   /** A member that fails this test is left out, and a later proposal admits it. */
   private boolean mayBeNamed(GroupPeer peer) {
-    return proposed.mayName(requireNonNull(invited.get(peer)), peers.voterOf(peer), number)
-        && !owesSignOfLife(peer);
+    return isAdmitted(peer) && !owesSignOfLife(peer);
+  }
+
+  private boolean isAdmitted(GroupPeer peer) {
+    return proposed.mayName(requireNonNull(invited.get(peer)), peers.voterOf(peer), number);
   }
 
   /**
    * A replaced process usually stops soon after it wakes, and is suspected only later. A view that
-   * named it meanwhile would supplant its successor for nothing. Its promise is sign enough, since
-   * its report waits for a disk that may be slow.
+   * admitted its log meanwhile, even an empty one, would supplant its successor for nothing. Its
+   * promise is sign enough, since its report waits for a disk that may be slow.
    */
   private boolean owesSignOfLife(GroupPeer peer) {
-    return peers.isSupplanted(peer) && !reports.has(peer) && !peer.hasAnswered(number);
+    return peer.isOnRoster()
+        && peers.voterOf(peer).trust() == LogTrust.NONE
+        && isAdmitted(peer)
+        && !reports.has(peer)
+        && !peer.hasAnswered(number);
   }
 
   private Optional<ViewChangeReports.Cut> decide() {
