@@ -5,7 +5,7 @@
 Two clusters shared a secret. The empty seeds s7 and s6 listed each other and, by mistake, one server of the other cluster. That cluster had an s6 of its own, which was down and shared a board or the directory with that server.
 Both joined it, although it [admitted](bug-wrong-cluster-joined.md) neither at first. A namesake that was no seed took that cluster's id and replicas in the same way.
 
-Found by a developer who tried to break the [rule about shared names](bug-replaced-seeds-wait-for-each-other.md#the-attempt-to-break-it) (`8708ebaa`), in simulated time.
+Found by a developer who tried to break the [rule about shared names](bug-replaced-seeds-wait-for-each-other.md#the-attempt-to-break-it) (`8708ebaa`), in simulated time. It was then reproduced on real servers, where both were ready and served the other cluster's board.
 
 ## Cause
 
@@ -24,8 +24,14 @@ This is safe because it only delays a status, and no quorum counts a server with
 ## Test
 
 `WhichClusterTest.aNamesakeDoesNotJoinAWrongSeedsClusterThroughItsGroups` fails without the gate, and `aReplacementThatHadToBeAdmittedTakesUpItsBoards` fails without the second question.
+With the fix, both servers are refused in the reproduction on real servers too.
 
 ## Cost
 
 An empty server at a new address, most of whose seeds are silent or empty, rejoins its groups only after a seed has admitted it and it has a mirror. If its list is refused, it stays out of them until that is corrected.
 No format or message changes.
+
+## What is left
+
+The doubt needs a session with a seed or with a server that invites this one. Without any, a server still takes replicas from the cluster that its one answering seed has named, as a wiped server must (`ClusterIdTest`).
+A wrong cluster does not know a namesake's address, so it has no way to offer them except through that seed. This is argued and not tested, and so is the rule that only the offering cluster's own claim opens the gate.
