@@ -33,6 +33,7 @@ A side may meet several rivals at once. It keeps to the contest with the latest 
 If the survivors are forced again before any edit, the servers of the first loss stay on record as lost. The comparison of tied boards would otherwise not ask them, and would take their shares for lost. The random runs found that.
 
 A sole survivor that has restarted delivers the rest of its log when it is contested. It was a quorum by itself when it logged that, and it still serves nobody. What its board then waits to send is no client's edit, and does not keep it from answering.
+Several survivors that have restarted, and cannot reach each other, deliver nothing. Each answers if the rest of its log has no message, and so no edit. The random runs found that too, in seeds 30000000541 and 30000000779.
 
 ## Test
 
@@ -46,6 +47,8 @@ A chain that was forced from a forced chain before disk format 10 has no descent
 
 ## What is left
 
-The later choice still goes on in the cases that [the first entry](bug-lost-server-rolls-the-cluster-back.md#what-is-left) lists. A share of a move that the survivors finished after their first loss counts as an edit once they have begun another era, since a board counts such shares only for its latest (`UnderWayAtTheCutTest.aSecondLossCostsNoEditThatTheFirstWouldHaveSpared`).
+The later choice still goes on in the cases that [the first entry](bug-lost-server-rolls-the-cluster-back.md#what-is-left) lists. Among the survivors that do not answer is one of several that has restarted, cannot rejoin the others, and has a message in its log that it cannot yet deliver.
+
+A share of a move that the survivors finished after their first loss counts as an edit once they have begun another era, since a board counts such shares only for its latest (`UnderWayAtTheCutTest.aSecondLossCostsNoEditThatTheFirstWouldHaveSpared`).
 
 Nobody can tell whether a restarted survivor's disk is an old copy. If it is, and its side has since grown and been edited, it concedes for that side. Both sides then have edits, and it is the later choice that is set aside (`RepeatedLossTest.anOldDiskOfASoleSurvivorDoesNotConcedeForItsSide`). The working side sees the same as when the disk is current, so one of the two cases must go wrong, and a plain restart is by far the likelier. Both tests are expected to fail.

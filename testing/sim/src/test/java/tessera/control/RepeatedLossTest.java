@@ -102,6 +102,25 @@ class RepeatedLossTest extends TwoSidesScenario {
   }
 
   @Test
+  void survivorsThatHaveRestartedAndCannotReachEachOtherGiveWay() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    cutOff(G, H);
+    goOnWith(G, H);
+    confirm("working", D);
+    fleet.network().cut(G, H);
+    fleet.restart(G, H);
+    fleet.runFor(NOTICED);
+
+    for (ServerId survivor : List.of(G, H)) {
+      List.of(D, E, F).forEach(server -> fleet.network().repair(server, survivor));
+    }
+    fleet.runFor(AGES);
+    heal();
+
+    assertEveryServerShows("before", "working");
+  }
+
+  @Test
   void aWorkingSideThatWasForcedTooGoesOn() {
     beginWithNorthOn(7, D, E, F, G);
     cutOff(F, G);

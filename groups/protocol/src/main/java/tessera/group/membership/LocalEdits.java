@@ -1,10 +1,12 @@
 package tessera.group.membership;
 
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import tessera.group.api.Application;
 import tessera.group.api.Mandate;
 import tessera.group.api.Parting;
 import tessera.group.api.Roster;
+import tessera.group.message.LogEntry;
 import tessera.group.message.LogTrust;
 import tessera.group.peer.GroupPeers;
 import tessera.group.store.GroupLog;
@@ -31,11 +33,16 @@ public record LocalEdits(
         : Long.MAX_VALUE;
   }
 
-  /** A replica that has not worked since its start has taken no edit, whatever it waits to send. */
+  /**
+   * Whether the application has seen every edit that this replica has. One that has not worked
+   * since its start has taken none, whatever it waits to send, and may never deliver its last view.
+   */
   boolean areAllDelivered() {
-    return groupLog.deliveredPosition() == groupLog.last()
-        && (pendingMulticasts.isEmpty()
-            || peers.self().memberStatus().voter().trust() != LogTrust.PROVEN);
+    if (peers.self().memberStatus().voter().trust() == LogTrust.PROVEN) {
+      return groupLog.deliveredPosition() == groupLog.last() && pendingMulticasts.isEmpty();
+    }
+    return LongStream.rangeClosed(groupLog.deliveredPosition() + 1, groupLog.last())
+        .noneMatch(at -> groupLog.isSpilled(at) || groupLog.entry(at) instanceof LogEntry.Message);
   }
 
   boolean involveOthersAfter(long progress) {
