@@ -25,14 +25,15 @@ None of this changes what a log replays to.
 
 ## Cost
 
-Availability: one board of a user's app can take a fifth of the heap, where it could take over a third. One that is larger after an upgrade can shrink, but needs a larger heap to grow or to take part in multi-board edits. The backup of a board that is large for its heap can be up to five times as long as its JSON.
+Availability: one board of a user's app can take a fifth of the heap, where it could take over a third. One that is larger after an upgrade can shrink, but needs a larger heap to grow or to take part in multi-board edits. The backup of a board that is large for its heap can be up to five times as long as its JSON, and is refused if that is over 48 MiB.
 
 ## The attempt to break it
 
 The tester's client was run again, up to the new limit of 12.7 MiB, and a backup was taken. No server ended. A board of 21.5 MiB was also made with larger heaps, and its servers were restarted with 256 MiB, as after an upgrade. It was backed up in 3 s while the other board confirmed every edit, and it could be shrunk.
 
-## What is left
+Without room for the test, a state whose replay log was over 48 MiB was at first saved untested. Another tester showed on real servers that such a backup succeeded, and did not restore.
+The backup now fails in that case, says that the heap is too small, and leaves the former file (`UsersAppMemoryTest.aBackupFailsIfItCanNeitherTestTheStateNorSaveTheLog`).
 
-If there is no room for the test and the replay log is over 48 MiB, the log would not fit a restore, and the JSON is saved untested. `backup --app` still tests it.
+## What is left
 
 Each new edit at the limit still occupies the board's servers for as long as saving and restoring the state takes. For that board of 21.5 MiB, on a busy machine, this was seconds, in which edits of the other board failed and had to be sent again.

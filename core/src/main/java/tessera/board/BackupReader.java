@@ -69,6 +69,12 @@ final class BackupReader {
               guarded,
               shown instanceof Answer.Found found ? found.snapshot().stateJson() : null,
               memory);
+      if (saved == null) {
+        return new Answer.Invalid(
+            Answer.Invalid.Reason.NOT_POSSIBLE,
+            "its server has too little free memory to test that the application can restore it;"
+                + " give its servers a larger heap");
+      }
       return new Answer.Found(
           new Event.Snapshot(board.name(), board.seq(), board.hash(), 0, saved, List.of()));
     } catch (AppFailure failure) {
@@ -84,15 +90,20 @@ final class BackupReader {
    * test. So it is if the JSON would count for more than a restore has room for.
    *
    * @param json the state's JSON, or null if the app cannot write it
+   * @return null if there is no room for the test, and the log is too long
    */
-  private static byte[] copyOf(GuardedState state, byte @Nullable [] json, BoardMemory memory) {
+  private static byte @Nullable [] copyOf(
+      GuardedState state, byte @Nullable [] json, BoardMemory memory) {
     long counted = state.memoryBytes();
     boolean mayTest = FREE_PER_TESTED_BYTE * counted <= memory.freeHeapBytes();
     boolean prefersLog =
         !mayTest || (json != null && GuardedState.memoryBytesOf(json) > counted + counted / 4);
     Optional<byte[]> log = prefersLog ? state.logToBackup(MAX_LOG_BYTES) : Optional.empty();
     Supplier<byte[]> written = () -> json != null ? json : state.toJson();
-    return log.orElseGet(() -> mayTest ? state.toBackup(written) : written.get());
+    if (log.isPresent()) {
+      return log.get();
+    }
+    return mayTest ? state.toBackup(written) : null;
   }
 
   private static Answer mark(Board board) {

@@ -141,6 +141,26 @@ class UsersAppMemoryTest {
   }
 
   @Test
+  void aBackupFailsIfItCanNeitherTestTheStateNorSaveTheLog() {
+    var large = ScriptedReplica.ofUsersApp(app, 4L << 30);
+    large.ask(large.edit("ines", 1, 0, String.valueOf(13 << 20)));
+    for (int n = 2; n < 200; n++) {
+      assertThat(large.ask(large.edit("ines", n, 0, "0" + " ".repeat(200_000))))
+          .isInstanceOf(Answer.Confirmed.class);
+    }
+    large.heapBytes = 512 << 20;
+    large.restart();
+    large.redeliverAfter(0);
+
+    var answers = new ArrayList<Answer>();
+    large.board.archive(new BackupRequest.Copy("north"), answers::add);
+    large.pass(ofSeconds(10));
+    large.settle();
+
+    assertThat(answers.get(0).getClass()).isEqualTo(Answer.Invalid.class);
+  }
+
+  @Test
   void editsThatAddMoreThanTheirSizeAreCountedForIt() {
     for (int i = 0; i < 100; i++) {
       replica.ask(edit(3_000, 1_000));
