@@ -175,6 +175,48 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertThat(stateVia(D)).contains("chosen");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a forced chain records what was delivered, and not what it keeps",
+      withExceptions = AssertionError.class)
+  void aWorkingSideThatWasForcedAfterARestartGoesOn() {
+    beginWithNorthOn(6, D, E, F);
+    confirm("logged", D);
+    fleet.runFor(NOTICED);
+    cutOff(E);
+    cutOff(F);
+    fleet.restart(E);
+    fleet.runFor(NOTICED);
+    goOnWith(E);
+    confirm("working", E);
+    goOnWith(F);
+
+    heal();
+
+    assertEveryServerShows("before", "logged", "working");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the winner of a contest inherits the loser's time of choice",
+      withExceptions = AssertionError.class)
+  void anEditedSideOutlastsAContestBetweenTwoUneditedOnes() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    cutOff(H);
+    confirm("missed", D);
+    fleet.runFor(NOTICED);
+    cutOff(G);
+    goOnWith(G);
+    confirm("chosen", G);
+    goOnWith(H);
+
+    List.of(D, E, F).forEach(server -> fleet.network().repair(server, H));
+    fleet.runFor(AGES);
+    heal();
+
+    assertEveryServerShows("before", "missed", "chosen");
+  }
+
   private SimulatedBoard beginWithNorthOn(int servers, ServerId... roster) {
     beginUnchecked(FleetLayout.of(servers));
     SimulatedBoard north = fleet.createBoard("north", roster);
