@@ -35,3 +35,8 @@ No format or message changes.
 
 The doubt needs a session with a seed or with a server that invites this one. Without any, a server still takes replicas from the cluster that its one answering seed has named, as a wiped server must (`ClusterIdTest`).
 A wrong cluster does not know a namesake's address, so it has no way to offer them except through that seed. This is argued and not tested, and so is the rule that only the offering cluster's own claim opens the gate.
+
+## The attempt to break it
+
+A tester found a cost on real servers. A seed that is replaced at a new address no longer joins if its list already names another seed's future address, since its cluster then knows too few of its seeds. It says so in its log.
+It looks exactly like the namesake above, so the wait is kept, and [the guide](../docs/fleet.md) says to list only addresses that are in use.

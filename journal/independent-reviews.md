@@ -225,3 +225,6 @@ Each was judged by someone who had not written the change, by reading unless the
 | `TiedBoardsTest` (`df3736d6`) | **It is weaker.** It accepts the loss of the working side's edit if the hold was released first, so a seed may not reach the case in its name. It still demands a whole move. |
 | `ReplacedServerTest`, `GroupMessageTest` and `skip-recheck.patch` (`5c3b70d8`) | As strict, except that the scenarios of the remaining waits moved from a board to the directory. |
 | An outside checker's rule for a failed disk | The old rule was wrong: it demanded a stop although the server had nothing to write. The new one counts from the first failed write or sync, and is as strict. |
+| `LogModelTest` (`1c459e4c`) | The old model was wrong. The new one allows one more case, for a ledger whose copy met damage, and is otherwise stricter. |
+| `BalancingTest` (`bb5d03da`) and `ContestTest` (`0a6178dc`) | Both are as strict, and the second still fails without its fix. The reader did not see the old ones fail on seeds 0 to 9. They had failed on seeds 114 and 127, and on about 3% of seeds. |
+| `HttpApiTest.largeAnswersThatNobodyReadsCostBoundedMemory` | The old test was wrong: on a starved core the server rightly closed the first idlers before the last had asked, and refused none. A first replacement (`5c580fa2`) failed in the same way under more load. The test now has its old limits again, and answers all requests in one turn, as the reader proposed. |

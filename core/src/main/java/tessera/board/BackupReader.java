@@ -72,8 +72,9 @@ final class BackupReader {
       if (saved == null) {
         return new Answer.Invalid(
             Answer.Invalid.Reason.NOT_POSSIBLE,
-            "its server has too little free memory to test that the application can restore it;"
-                + " give its servers a larger heap");
+            "there is too little free memory to test that the application can restore board "
+                + board.name()
+                + "; give its servers a larger heap");
       }
       return new Answer.Found(
           new Event.Snapshot(board.name(), board.seq(), board.hash(), 0, saved, List.of()));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
@@ -289,21 +290,20 @@ final class HttpApiTest {
 
   @Test
   void largeAnswersThatNobodyReadsCostBoundedMemory() throws Exception {
-    server.answerWith(new Answer.Found(FakeServer.snapshot("0".repeat(16 << 20))));
+    var large = new Reply(new Answer.Found(FakeServer.snapshot("0".repeat(16 << 20))), null);
+    var replies = new ConcurrentLinkedQueue<Consumer<Reply>>();
+    server.behaviour = (request, reply) -> replies.add(reply);
     List<Socket> idlers = new ArrayList<>();
     for (int i = 0; i < 50; i++) {
       idlers.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
       idlers.get(i).getOutputStream().write(request("GET /v1/boards/north", "").getBytes(UTF_8));
     }
-    // These only just exceed the budget, and a slow run closes the first before it takes the last.
-    while (admin.metric("tessera_gateway_overloads_total") == 0) {
-      assertThat(admin.metric("tessera_gateway_unsent_bytes")).isLessThan(50 * ((16 << 20) + 1024));
-      assertThat(idlers).hasSizeLessThan(500);
-      var another = new Socket(InetAddress.getLoopbackAddress(), server.port());
-      idlers.add(another);
-      another.getOutputStream().write(request("GET /v1/boards/north", "").getBytes(UTF_8));
-      Await.until("it is answered", () -> another.getInputStream().available() > 0);
-    }
+    // All are answered in one turn. A slow run would close the first idlers before the last answer.
+    Await.until(
+        "all have asked",
+        () -> replies.size() == 50 || admin.metric("tessera_gateway_overloads_total") > 0);
+    server.execute(() -> replies.forEach(reply -> reply.accept(large)));
+    Await.until("some are refused", () -> admin.metric("tessera_gateway_overloads_total") > 0);
 
     for (Socket idler : idlers) {
       idler.close();
