@@ -268,33 +268,37 @@ which test shows it, and what the fix cost.
 
 ### Open
 
-- [The backup of a user's app did not fit the servers that it came from](bug-grown-app-does-not-fit-its-restore.md)
-- [A resend is confirmed for a move of which a board has lost its share](bug-resend-confirms-a-lost-share.md)
-- [A survivor applies its share of a move that the lost servers had aborted](bug-survivor-applies-an-aborted-move.md)
-- [The wrong side sometimes goes on when the sides of a mistaken `accept-loss` meet](bug-wrong-side-after-a-heal.md)
 - [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 
 ### Fixed, except for a case that the README lists as a known issue
 
 - [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
-- [A server that caught up on a small disk stayed full for good](bug-catching-up-fills-the-disk.md)
+- [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
+- [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
 - [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
+- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
+- [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
+- [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
+- [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
 - [After a restore, a name that the backup lacked could mean a second board](bug-names-that-a-backup-lacks.md)
 - [An old disk from when its server was alone forked the group](bug-old-disk-of-a-sole-member.md)
 - [One name meant two boards after a loss of the directory](bug-one-name-means-two-boards.md)
+- [Two `accept-loss` commands that overlapped made two sides on a whole network](bug-overlapping-accept-loss.md)
 - [The timeouts of pipelined HTTP requests added up](bug-pipelined-timeouts-add-up.md)
 - [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
+- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
-- [A restore that did not fit killed the new servers](bug-restore-outgrows-the-heap.md)
+- [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
+- [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
 
 ### Fixed
@@ -317,19 +321,24 @@ which test shows it, and what the fix cost.
 - [Boards outgrew the heap, at once or at the next restart](bug-boards-outgrow-the-heap.md)
 - [Requests were refused for a wait that they never had](bug-busy-socket-is-refused.md)
 - [Copies of a ledger that was carried forward piled up](bug-carried-logs-pile-up.md)
+- [A server that caught up on a small disk stayed full for good](bug-catching-up-fills-the-disk.md)
 - [After slow syncs the log outgrew four times its boards](bug-checkpoint-falls-behind-its-pace.md)
 - [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
 - [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
 - [A flood of connections took the descriptors that were kept for the log](bug-connections-take-descriptors.md)
+- [Damage that a full disk had copied was not counted at a restart](bug-copied-damage-is-not-counted.md)
+- [A checkpoint with a flipped bit was shown to readers after a restart](bug-corrupt-checkpoint-is-served.md)
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
 - [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
+- [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
+- [A restore that had ended came back with a survivor of the directory](bug-ended-restore-comes-back.md)
 - [An erased replica's state stayed on the heap](bug-erased-replicas-stay-on-the-heap.md)
 - [A directory that had lost every keeper could not be rescued](bug-every-keeper-lost.md)
 - [A flood of small but expensive edits froze a board's servers](bug-expensive-edits-freeze-servers.md)
@@ -339,6 +348,7 @@ which test shows it, and what the fix cost.
 - [The watcher of a failed application was told `live`](bug-failed-app-told-live.md)
 - [A server stopped for a namesake that did not exist](bug-false-namesake-on-another-side.md)
 - [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
+- [A flipped bit in the cached JSON of a board was shown for as long as the board was idle](bug-flipped-bit-in-cached-json.md)
 - [A board waited for ever for a flush that did not fit a member's disk](bug-flush-that-does-not-fit-the-disk.md)
 - [The check of the data folder could stop a healthy server](bug-folder-check-stops-a-healthy-server.md)
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
@@ -353,12 +363,15 @@ which test shows it, and what the fix cost.
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
 - [Held `json` patches crashed servers at every restart](bug-held-json-patches.md)
+- [A move that was held while its board was refilled never entered the history](bug-held-move-missing-from-history.md)
 - [A server that changed its advertised address caused a storm of hellos](bug-hello-storm-at-a-former-address.md)
+- [A server that was cut off called history gone that its peers still kept](bug-history-called-gone-behind-a-partition.md)
 - [A copy of history could chase a busy board for ever](bug-history-copy-chases-new-edits.md)
 - [A copy of the history outran its disk](bug-history-copy-outruns-its-disk.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
 - [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
 - [The page's history left out edits](bug-history-panel-has-gaps.md)
+- [One reader of history stopped other subjects' edits at its server](bug-history-readers-crowd-out-edits.md)
 - [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
 - [The Java client gave an edit up although the history was kept](bug-history-search-times-out.md)
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
@@ -369,6 +382,8 @@ which test shows it, and what the fix cost.
 - [The TypeScript client resent an invalid edit for ever](bug-invalid-edit-resent.md)
 - [The Java client took another user's edit for its own](bug-java-another-users-edit.md)
 - [In the Java client an edit from a callback overtook earlier ones](bug-java-callback-overtakes.md)
+- [The Java client changed two unusual JSON values](bug-java-client-changes-unusual-values.md)
+- [The Java client hung if servers advertised names with an underscore](bug-java-client-hangs-on-underscores.md)
 - [The Java client never loaded a large board on a slow link](bug-java-client-on-a-slow-link.md)
 - [The Java client kept to a board's former roster](bug-java-former-roster.md)
 - [One exception from the supplier of tokens killed a Java session](bug-java-token-supplier-throws.md)
@@ -376,25 +391,31 @@ which test shows it, and what the fix cost.
 - [A large `json` undo was sent without its guards](bug-json-undo-drops-its-guards.md)
 - [A `json` undo erased a colleague's edit](bug-json-undo-hits-another-element.md)
 - [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
+- [A path that dropped only large datagrams hung a healthy member's edits](bug-large-datagrams-are-dropped.md)
+- [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
 - [The library accepted a roster that it could not count](bug-library-accepts-a-huge-roster.md)
 - [A wiped member of a library's group believed the roster that `createGroup` named](bug-library-believes-a-wrong-roster.md)
 - [The library founded a group again after its first servers had lost their disks](bug-library-founds-a-grown-group-again.md)
 - [The library's recipe for changing a roster killed members, and three smaller faults](bug-library-recipe-and-calls.md)
+- [The group library kept using arrays that its application could change](bug-library-shares-its-arrays.md)
 - [After a reload, a board was still briefly live without the planner's edits](bug-live-too-early-after-a-reload.md)
 - [The index of the log outgrew the heap](bug-log-index-outgrows-the-heap.md)
 - [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
 - [Replicas could have different logical clocks after an upgrade from disk format 6](bug-logical-clocks-differ-after-format-6.md)
 - [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
+- [`accept-loss` misjudged the server that a board was moving to](bug-loss-during-a-move.md)
 - [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
+- [A batch of membership messages could be too large for a link](bug-membership-batch-outgrows-a-link.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
 - [A move that was under way at a mistaken `accept-loss` cost the working side](bug-move-under-way-counts-as-an-edit.md)
 - [The heap that a refusal named could be too small](bug-named-heap-too-small.md)
 - [A restart lost the servers that `accept-loss` was told to wait for](bug-named-servers-are-forgotten.md)
 - [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
+- [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)
 - [A Java session never returned to its load balancer](bug-never-back-to-the-load-balancer.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)
@@ -403,6 +424,8 @@ which test shows it, and what the fix cost.
 - [Under a faked clock, the log's first segment was never created](bug-no-segment-under-a-faked-clock.md)
 - [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
 - [A sole seed's old disk gave out group numbers again](bug-old-seed-gives-out-group-numbers-again.md)
+- [One board of a user's app made a whole backup useless](bug-one-board-spoils-a-backup.md)
+- [One DNS lookup that hung delayed all others](bug-one-lookup-delays-all.md)
 - [One server that turned a token down ended a Java watch](bug-one-server-ends-a-watch.md)
 - [An undo, or the quay's form, erased a colleague's order of cranes](bug-order-of-cranes-is-overwritten.md)
 - [After an outage, one server that turned a token down still ended a Java watch](bug-outage-uses-up-a-second-opinion.md)
@@ -414,6 +437,7 @@ which test shows it, and what the fix cost.
 - [A replica that had overruled a survivor in vain stayed out for good](bug-overruling-in-vain.md)
 - [The TypeScript client hid its own confirmed edit](bug-own-confirmed-edit-hidden.md)
 - [Padded tokens ran a server out of memory](bug-padded-tokens.md)
+- [After `accept-loss`, the page's history lacked the edits from before the loss](bug-page-history-ends-at-a-jump.md)
 - [Interrupted snapshots from many donors could fill the heap](bug-partial-snapshots-fill-the-heap.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
@@ -422,12 +446,17 @@ which test shows it, and what the fix cost.
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
+- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
+- [A resend was confirmed for a move of which a board had lost its share](bug-resend-confirms-a-lost-share.md)
 - [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
+- [A restore left a cluster whose boards were all deleted unable to make any](bug-restore-into-an-emptied-cluster.md)
+- [A restore that did not fit killed the new servers](bug-restore-outgrows-the-heap.md)
 - [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
+- [A restore reserved no room for the boards' recent clients](bug-restored-clients-are-not-reserved.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
 - [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
 - [A server with a full disk kept a retired secret valid](bug-retired-secret-on-a-full-disk.md)
@@ -437,12 +466,15 @@ which test shows it, and what the fix cost.
 - [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
 - [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
 - [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
+- [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
+- [An empty seed followed a wrong seed into the cluster that was being founded there](bug-seed-follows-a-wrong-founding.md)
 - [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
 - [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
 - [Two sides of a board did not meet while both of their directories were down](bug-sides-without-a-directory-never-meet.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
+- [A member whose application was slow kept its whole backlog in memory](bug-slow-application-fills-the-heap.md)
 - [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
 - [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
@@ -450,6 +482,7 @@ which test shows it, and what the fix cost.
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
 - [A proposal from a stale member made a good log count as lost](bug-stale-proposal-discounts-a-log.md)
+- [The Java client's `readAtLeast` could be older than history that it had read](bug-stale-read-behind-the-history.md)
 - [A subject's stalled boards delayed its healthy ones](bug-stalled-boards-delay-their-subject.md)
 - [A newcomer's stalled disk stopped a board that had one member down](bug-stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
@@ -458,6 +491,7 @@ which test shows it, and what the fix cost.
 - [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
 - [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
 - [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
+- [A survivor applied its share of a move that the lost servers had aborted](bug-survivor-applies-an-aborted-move.md)
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
 - [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)
 - [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
@@ -468,9 +502,11 @@ which test shows it, and what the fix cost.
 - [Two members that differed stopped their board while the third was down](bug-two-members-that-differ.md)
 - [The TypeScript copy and the server named different cranes](bug-two-removed-cranes.md)
 - [Watches of large boards froze a server](bug-unbounded-work-for-watchers.md)
+- [An undo changed another ship, or another object, that had taken the same place](bug-undo-changes-a-successor.md)
 - [An undo erased a colleague's edit that the watch had not yet brought](bug-undo-erases-a-colleagues-edit.md)
 - [Undoing a pending edit put one ship on two boards](bug-undo-of-a-rejected-edit.md)
 - [Unfinished TLS handshakes killed a server, without a token](bug-unfinished-tls-handshakes.md)
+- [A board that was deleted during its founding left its name free](bug-unfounded-board-keeps-no-name.md)
 - [Unread downloads of the page hung the gateway, without a token](bug-unread-downloads.md)
 - [Unread error answers killed a server, without a token](bug-unread-error-answers.md)
 - [One unreadable journal of the audit log refused every later action](bug-unreadable-audit-journal.md)
@@ -478,10 +514,12 @@ which test shows it, and what the fix cost.
 - [The upgrade to disk format 9 erased the history of `json` boards with arrays](bug-upgrade-erases-history.md)
 - [`verify` and `audit` believed a server of another cluster](bug-verify-and-audit-believe-a-stranger.md)
 - [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
+- [Both clients dropped `view` events after a restore](bug-views-dropped-after-a-restore.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
 - [Tied boards gave up their working sides although nobody had edited a survivor](bug-working-side-given-up-on-a-guess.md)
 - [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
 - [The reclaiming of seeds stopped the wrong cluster](bug-wrong-cluster-reclaims-the-seeds.md)
+- [The wrong side sometimes went on when the sides of a mistaken `accept-loss` met](bug-wrong-side-after-a-heal.md)
 - [A wrong state was not compared while edits kept coming](bug-wrong-state-under-steady-load.md)

@@ -35,3 +35,7 @@ None.
 
 `aCrashKeepsAPrefixAndDamageIsNeverSilent` fails on three of those seeds, 3467, 16171 and 20560, with and without this fix. On each, the simulated disk flips the same bit a second time between two recoveries, which mends it.
 The later recovery then finds records that the earlier one had reported lost, and the model does not allow for that. Nothing is lost, and the test has not been changed for it.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

@@ -21,3 +21,7 @@ A server whose mirror was ahead of the survivor, and had seen the restore end, e
 ## Cost
 
 None. No format has changed. If no mirror remembers the end, it is lost like any other edit that only the lost servers held, and the refusals say to run the restore again.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

@@ -21,3 +21,7 @@ A part is copied only if the log really lacks its message, as after a refill. Th
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Two runs on real servers with large moves, kills, wipes and pauses had all 4,433 confirmed edits in the history through every server.

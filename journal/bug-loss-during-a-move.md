@@ -25,3 +25,7 @@ In `QuorumLossRecoveryTest`: `aMoveTargetWithoutACopyNeedNotBeNamedAsLost`, `aLe
 ## Cost
 
 Availability: a forced roster needs all of its survivors, so the board now also waits for that server to catch up. Naming it as lost leaves it out.
+
+## The attempt to break it
+
+On real servers, 24 boards lost two or three servers during a resize. Those that lost two went on whole. Of those that lost three, 20 were written off, and four went on from a learner's partial copy.

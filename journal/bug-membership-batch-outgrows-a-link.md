@@ -21,3 +21,7 @@ A batch takes no further group once its messages have 512 KiB without interning.
 ## Cost
 
 Speed: each membership message is encoded once more, to measure it. That was not timed. Edits are not affected.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

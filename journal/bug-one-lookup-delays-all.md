@@ -21,3 +21,7 @@ Up to 64 lookups run at once, and each address has at most one. A thread ends af
 ## Cost
 
 A thread for each recent lookup, up to that limit. If 64 lookups hang at once, others still wait until one of them gives up.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

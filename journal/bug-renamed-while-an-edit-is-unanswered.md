@@ -26,3 +26,7 @@ None.
 
 An edit in doubt that the history lacks still ends `unknown`, which is true, and its test is expected to fail. The client cannot do better: only the board can say that a name will never be applied, and the client may no longer send that name.
 A gateway that accepted the former name would let anyone appear under any name. The remaining way is to recognise a resend by the first 64 characters of its `client`, which changes the identity of edits in every log, snapshot and backup. That was not tried.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

@@ -22,3 +22,7 @@ The command counts them when it measures a board (`RestoreUpload.heapBytesOf`).
 ## Cost
 
 If a cluster's states have filled its heaps, and its recent clients take over a tenth of a heap besides, its backup needs larger heaps or more servers. The restore says so, and nothing is lost.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

@@ -21,3 +21,7 @@ Edits, reads and watches raised the highest `seq` that the session had seen, and
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

@@ -21,3 +21,7 @@ It records the deletion, as for any other board. Such a board has taken no edit,
 ## Cost
 
 Format: the directory's `Delete` has one more field in disk format 10, and a deletion without it is replayed as before. An operator who deletes a board whose founding hangs must choose another name for the next.
+
+## The attempt to break it
+
+On real servers, six boards that were deleted during their founding kept their names retired.

@@ -21,3 +21,7 @@ A snapshot at a later `seq` may lower the client's view. Within one cluster it n
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester read the change, and found no fault in it. It was not tried on real servers.

@@ -40,3 +40,7 @@ They take the place of a test that replayed the two seeds. The random runs had n
 ## Cost
 
 A survivor that has conceded, and then goes on after all, adds servers up to 10 s later. No format changes.
+
+## The attempt to break it
+
+The real servers' case passed three more times, and ten runs with about 28,000 edits and moves through one mistaken loss lost nothing. The tester then found [four cases with several losses or a restart](bug-contest-after-several-losses.md), which are fixed.
