@@ -268,6 +268,9 @@ which test shows it, and what the fix cost.
 
 ### Open
 
+- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
+- [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
+- [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 - [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 
 ### Fixed, except for a case that the README lists as a known issue
@@ -277,7 +280,6 @@ which test shows it, and what the fix cost.
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
 - [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
-- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
@@ -295,10 +297,8 @@ which test shows it, and what the fix cost.
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
-- [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
-- [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
 
 ### Fixed
