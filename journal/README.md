@@ -268,6 +268,7 @@ which test shows it, and what the fix cost.
 
 ### Open
 
+- [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
@@ -415,7 +416,6 @@ which test shows it, and what the fix cost.
 - [The heap that a refusal named could be too small](bug-named-heap-too-small.md)
 - [A restart lost the servers that `accept-loss` was told to wait for](bug-named-servers-are-forgotten.md)
 - [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
-- [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)
 - [A Java session never returned to its load balancer](bug-never-back-to-the-load-balancer.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)

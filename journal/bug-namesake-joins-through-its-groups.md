@@ -14,29 +14,22 @@ and [saved the cluster's id with the first](wrong-name-wrong-folder.md). It then
 
 ## Fix
 
-While a server has no cluster id and its seeds are in doubt, a peer's status opens no replica (`JoinGate`). The exception is a peer whose cluster says that it lists this server's address, since that cluster would admit it anyway.
-So a wiped server that keeps its address rejoins its groups as before, even if it gets no mirror.
-
-A peer does not repeat its status. The server therefore remembers who offered which group, and asks again once it has a cluster or the doubt has ended (`PostponedGroups`).
-
-This is safe because it only delays a status, and no quorum counts a server without a replica. Nothing is opened from what was remembered: the question goes only to a peer that still has a session, which one of another cluster has not.
+None is in place. One was made (`7e25ae7a`): while a server had no cluster id and its seeds were in doubt, a peer's status opened no replica. It kept the namesake out, and was undone for the reason below.
 
 ## Test
 
-`WhichClusterTest.aNamesakeDoesNotJoinAWrongSeedsClusterThroughItsGroups` fails without the gate, and `aReplacementThatHadToBeAdmittedTakesUpItsBoards` fails without the second question.
-With the fix, both servers are refused in the reproduction on real servers too.
+`WhichClusterTest.aNamesakeDoesNotJoinAWrongSeedsClusterThroughItsGroups`, which is expected to fail. `seedsCanBeMovedOneAtATimeUnderTheFinalList` fails with the fix that was undone.
 
 ## Cost
 
-An empty server at a new address, most of whose seeds are silent or empty, rejoins its groups only after a seed has admitted it and it has a mirror. If its list is refused, it stays out of them until that is corrected.
-No format or message changes.
-
-## What is left
-
-The doubt needs a session with a seed or with a server that invites this one. Without any, a server still takes replicas from the cluster that its one answering seed has named, as a wiped server must (`ClusterIdTest`).
-A wrong cluster does not know a namesake's address, so it has no way to offer them except through that seed. This is argued and not tested, and so is the rule that only the offering cluster's own claim opens the gate.
+None.
 
 ## The attempt to break it
 
-A tester found a cost on real servers. A seed that is replaced at a new address no longer joins if its list already names another seed's future address, since its cluster then knows too few of its seeds. It says so in its log.
-It looks exactly like the namesake above, so the wait is kept, and [the guide](../docs/fleet.md) says to list only addresses that are in use.
+A tester showed on real servers that the fix stopped two correct procedures for good. A seed could not move to a new address if its list already named another seed's future address, and moving that one too then cost the directory its majority.
+Two seeds that were replaced together waited for each other if only one kept its name. Both procedures depend on the replacement getting in through its groups.
+
+## What is left
+
+To the seed, the namesake and the moved seed are the same: an empty server with the name of a silent member, and a list that is mostly unknown. One of the two must be treated wrongly.
+The wrong join needs two clusters with one secret, a mistyped seed and a silent server of the same name, while the wait needed no mistake at all. Give each cluster a secret of its own.

@@ -42,5 +42,5 @@ The wrong seed's snapshot could come sooner after their session began. An empty 
 `WhichClusterTest.aNewSeedDoesNotFollowAWrongOneWheneverTheirSessionBegins` tests that.
 
 A second developer then attacked that check, and the rule about shared names, in simulated time. Two attacks succeeded, and both are fixed:
-a seed followed a wrong one [that was founded while it watched](bug-seed-follows-a-wrong-founding.md), and a namesake got in [through its groups](bug-namesake-joins-through-its-groups.md).
+a seed followed a wrong one [that was founded while it watched](bug-seed-follows-a-wrong-founding.md), and a namesake got in [through its groups](bug-namesake-joins-through-its-groups.md), which is still open.
 The names of removed servers, on either seed or on both, let nobody in (`WhichClusterTest.twoNewSeedsDoNotPassForReplacementsUnlessBothNamesAreInUse`).

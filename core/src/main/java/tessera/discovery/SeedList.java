@@ -100,12 +100,6 @@ public final class SeedList {
     return links.claimant(least);
   }
 
-  /** Whether that server's cluster has lately said that it lists this server's address. */
-  boolean isClaimedByClusterOf(ServerId server) {
-    ServerId claimant = claimant(Claim.LISTED);
-    return claimant != null && links.clusterOf(claimant) == links.clusterOf(server);
-  }
-
   /**
    * Says why the seeds' answers cannot be trusted for a founding. The network may have taken
    * greetings to other servers than they were meant for, or back to this one. A few wiped seeds

@@ -92,6 +92,8 @@ final class OldDiskFormatTest {
           assertThat(answer.path("state")).as(board).isEqualTo(boards.path(board).path("state"));
         }
         assertThat(read(server, "gone").field("reason")).isEqualTo("no_such_board");
+        assertThat(server.process().out() + server.process().err())
+            .doesNotContain("its checkpoint's hash");
       }
     }
   }

@@ -199,6 +199,11 @@ public interface Application {
     return digestOf(snapshot());
   }
 
+  /** Whether the snapshot is so old that {@link #digest} gave another kind of hash then. */
+  default boolean hasFormerDigest(byte[] snapshot) {
+    return false;
+  }
+
   /** Computes from a snapshot's content what {@link #digest} would return after restoring it. */
   default long digestOf(byte[] snapshot) {
     var checksum = new CRC32C();

@@ -265,12 +265,10 @@ public final class DivergenceDetector {
 
   /**
    * Doubts a state that was just restored from the log if it lacks the checkpoint's hash. That
-   * proves no divergence, since an upgrade can change the hash on every member. An application that
-   * knows the former hash can rule that out.
+   * proves no divergence, since an upgrade can change the hash on every member.
    */
   void checkAgainst(GroupSnapshot checkpoint) {
-    if (digest() != checkpoint.digest()
-        && application.digestOf(checkpoint.state()) != checkpoint.digest()) {
+    if (!application.hasFormerDigest(checkpoint.state()) && digest() != checkpoint.digest()) {
       LOG.warn(
           "Group {} does not have its checkpoint's hash, and waits for a majority to vouch for it",
           id.number());
