@@ -268,6 +268,7 @@ which test shows it, and what the fix cost.
 
 ### Open
 
+- [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
@@ -276,6 +277,7 @@ which test shows it, and what the fix cost.
 
 ### Fixed, except for a case that the README lists as a known issue
 
+- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
 - [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
@@ -446,7 +448,6 @@ which test shows it, and what the fix cost.
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
-- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)

@@ -24,6 +24,10 @@ A server of another cluster gets no session, and neither does one whose namesake
 Two empty seeds now join a cluster that their third address wrongly points at, if it has their secret, and has servers of both their names that do not answer. That is just what a replacement looks like.
 A seed with a new name does not benefit from the rule. If it arrives together with a replaced one, they wait until the third is restarted with the new list, since they look just like two strangers that share one name with the cluster.
 
+## What is left
+
+Two seeds that had been removed, and are then started on empty machines at new addresses, wait in the same way. `FailingSeedsTest` replays simulator seed 45007020, in which that happens, and is expected to fail.
+
 ## The attempt to break it
 
 The first version did not look at the joiner's name. A tester on real servers showed that one shared name, even that of a removed server, then let both seeds into the wrong cluster:
