@@ -268,16 +268,15 @@ which test shows it, and what the fix cost.
 
 ### Open
 
+- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
-- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
+- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 - [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
-- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 
 ### Fixed, except for a case that the README lists as a known issue
 
-- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
 - [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
@@ -297,6 +296,7 @@ which test shows it, and what the fix cost.
 - [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
 - [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
+- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
@@ -445,6 +445,7 @@ which test shows it, and what the fix cost.
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
 - [A power loss during the founding of a library's group stopped it for good](bug-power-loss-during-a-founding.md)
 - [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
+- [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)

@@ -15,6 +15,8 @@ for (const [device, viewport, colorScheme] of [
     const context = { viewport, colorScheme, reducedMotion: "reduce" } as const;
     const admin = await open("admin", [board], { context });
     const { page } = admin;
+    await expect(admin.ship("Aurora")).toBeAttached();
+    if (device === "desktop") await expect(admin.history).toContainText("Aurora");
     await expectAccessible(page, "the plan");
     if (device === "phone") {
       await page.keyboard.press("h");
