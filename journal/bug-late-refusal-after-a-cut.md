@@ -2,22 +2,26 @@
 
 ## How it showed
 
-In simulator seed 45023530, a move was sent through a server of its first board's minority 2,014 ms after a partition. It was answered `unknown`, where P51 demands `refused`. The same happens at `77439475`.
+In simulator seed 45023530, a move was sent 2,014 ms after a partition, on a side that lacked the majority of one of its boards. It was answered `unknown`, where P51 demands `refused`. The same happened at `77439475`.
 
 Found by the random simulator.
 
 ## Cause
 
-It has not been traced. The partition came just after a replaced machine had ended, and while links were being mended. The asked server reported a cut-off member as suspected once more just as the edit ended.
+That side had two of the decider's three servers, but one of them had an empty disk, so they could make no view. A replica that reached a majority counted as changing its view for 1.2 s, and took edits meanwhile, whether or not that majority was a quorum.
+Those 1.2 s begin when it suspects the others. After false suspicions that takes up to 1.5 s, so it could take edits for 2.7 s after a cut.
 
 ## Fix
 
-None has been tried yet.
+A replica that suspects a member, and whose other members meet no quorum rule, counts as stalled 300 ms after it stopped working (`ReplicaAvailability`). That is at most 1.85 s after the cut.
+The delay lets the statuses of members that have just been flushed arrive.
+
+The rule only makes a replica refuse sooner. It takes no part in a view change, and the replica serves again as soon as it is in a view.
 
 ## Test
 
-`FailingSeedsTest.aMinoritySideRefusesEditsWithinTwoSeconds`, which is expected to fail.
+`PartitionTest.aSideWithoutAQuorumRefusesWithinTwoSecondsThoughItNoticesTheCutLate`, with a member that has restarted and with one that was wiped.
 
 ## Cost
 
-None.
+If a member fails just after another has restarted, and is back within 1.2 s, edits that used to wait for it may now be refused, and are sent again.

@@ -15,9 +15,12 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedClient;
 
 /**
@@ -39,6 +42,32 @@ final class PartitionTest extends GroupScenario {
     assertThat(answerTo(reader.read(board))).isInstanceOf(Answer.Refused.class);
     assertThat(answerTo(reader.readAtLeast(board, 0))).isInstanceOf(Answer.Found.class);
     assertThat(answerTo(reader.readAtLeast(board, 1))).isInstanceOf(Answer.Refused.class);
+    recover();
+  }
+
+  /** E and F are two of three, but F has lost its standing, so they can make no view. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSideWithoutAQuorumRefusesWithinTwoSecondsThoughItNoticesTheCutLate(boolean isWiped) {
+    begin(THREE);
+    fleet.crash(F);
+    fleet.runFor(ofSeconds(1));
+    // Each false suspicion makes E wait longer for D the next time.
+    for (int mistakes = 0; mistakes < 3; mistakes++) {
+      network.cut(D, E);
+      fleet.runUntil(() -> board.on(E).status() == Group.Status.STALLED);
+      network.repair(D, E);
+      confirmVia(E);
+    }
+
+    network.partition(List.of(D));
+    if (isWiped) {
+      fleet.wipe(F);
+    }
+    fleet.restart(F);
+    fleet.runFor(ofSeconds(2));
+
+    assertThat(answerTo(attemptVia(E))).isInstanceOf(Answer.Refused.class);
     recover();
   }
 

@@ -21,9 +21,15 @@ import tessera.runtime.Clock;
 public final class ReplicaAvailability {
   /**
    * How long a replica may be between views before it counts as stalled. This is longer than a
-   * failover takes, and short enough to refuse clients within 2 s of a partition.
+   * failover takes.
    */
   private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
+
+  /**
+   * The same limit if the servers that are left are no quorum. It lets their latest statuses
+   * arrive. A suspicion may take 1.5 s, and clients must be refused within 2 s of a partition.
+   */
+  private static final long NO_QUORUM_NANOS = MILLISECONDS.toNanos(300);
 
   /**
    * After this long a low-priority view change becomes high priority, so that it ends before the
@@ -76,10 +82,18 @@ public final class ReplicaAvailability {
     isChanging =
         reachesMajority
             && !isLeftOut()
+            && !(hasLostQuorum() && trigger.isPast(unhealthySinceNanos + NO_QUORUM_NANOS))
             && !(trigger.isPast(unhealthySinceNanos + LOW_PRIORITY_NANOS)
                 && trigger.isPast(unhealthySinceNanos + STALL_TIMEOUT_NANOS));
     seesGroupAtWork |= isChanging;
     return isChanging ? Group.Status.CHANGING_VIEW : Group.Status.STALLED;
+  }
+
+  /** A majority is not enough for a view change if some of it has restarted or lost its disk. */
+  private boolean hasLostQuorum() {
+    List<GroupPeer> left =
+        peers.all().stream().filter(peer -> peer.isOnRoster() && !peer.isSuspected()).toList();
+    return left.size() < peers.roster().size() && !peers.couldFormQuorum(left, false);
   }
 
   /**
