@@ -112,9 +112,12 @@ public final class JoinAdmission {
     return server != null && belongs(server);
   }
 
+  /** A removed server is still expected back for as long as this one lists it as a seed. */
   private boolean belongs(ServerId server) {
     FleetPosition position = mirror.directory().position(server);
-    return position != null && position.duty() != FleetPosition.Duty.REMOVED;
+    return position != null
+        && (position.duty() != FleetPosition.Duty.REMOVED
+            || seeds.include(position.server().address()));
   }
 
   private boolean isOnRecord(Address address) {

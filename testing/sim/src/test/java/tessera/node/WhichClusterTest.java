@@ -506,6 +506,33 @@ final class WhichClusterTest {
     assertRejoined(7, 8);
   }
 
+  /**
+   * The second is removed too, or only drained. A removed server stays so until it is undrained.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seedsThatWereRemovedAndAreReplacedTogetherJoin(boolean areBothRemoved) {
+    foundSix();
+    moveDirectoryOffSeeds(false);
+    for (int number : areBothRemoved ? List.of(2, 3) : List.of(2)) {
+      assertThat(machines.get(4).ask(new Command.Remove(name(number)))).isInstanceOf(Report.class);
+    }
+    IntStream.of(2, 3).forEach(number -> machines.get(number).kill());
+    machines.runSeconds(3);
+
+    machines.startNamesake(List.of(1, 7, 8), 7, 2);
+    machines.startNamesake(List.of(1, 7, 8), 8, 3);
+    machines.runSeconds(20);
+
+    assertThat(List.of(machines.get(7).cluster(), machines.get(8).cluster()))
+        .containsOnly(machines.get(1).cluster());
+    assertThat(machines.get(7).isReady()).isFalse();
+    for (int number : List.of(2, 3)) {
+      assertThat(machines.get(7).ask(new Command.Undrain(name(number)))).isInstanceOf(Report.class);
+    }
+    assertRejoined(7, 8);
+  }
+
   /** They have the names of two servers that run in the wrong cluster, or names of their own. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
