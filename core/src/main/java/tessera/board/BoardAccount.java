@@ -65,6 +65,11 @@ final class BoardAccount {
   /** What a board that is being restored counts for, until it is opened. */
   private long uploadBytes;
 
+  private final Map<String, Long> outcomeBytesBySubject = new HashMap<>(0);
+
+  /** What the edits in flight from here have reserved for their outcomes. */
+  private long pendingOutcomeBytes;
+
   /** The most that the edits in flight from here can add to the state. */
   private long pendingGrowth;
 
@@ -93,9 +98,15 @@ final class BoardAccount {
     machine = next;
     uploadBytes = 0;
     if (next != null) {
-      next.dedupTable().observe(memory::addOutcomes);
+      next.dedupTable().observe(this::addOutcomes);
     }
     onChanged();
+  }
+
+  private void addOutcomes(String subject, long bytes) {
+    long before = outcomeBytesBySubject.getOrDefault(subject, 0L);
+    BoardMemory.addTo(outcomeBytesBySubject, subject, bytes);
+    memory.addOutcomes(subject, before, bytes);
   }
 
   void onUploaded(long heapBytes) {
@@ -188,7 +199,9 @@ final class BoardAccount {
     DedupTable table = current.dedupTable();
     long room = Math.min(memory.outcomes().roomOn(group), MAX_TABLE_BYTES - table.bytes());
     long excess = memory.outcomeBytesOf(id.subject()) - room;
+    long bytesHere = outcomeBytesBySubject.getOrDefault(id.subject(), 0L) + pendingOutcomeBytes;
     if (excess <= 0
+        || memory.isWithinAllowance(id.subject(), bytesHere, room)
         || isDirectory(current)
         || excess <= 2 * table.bytesSettledBy(id, settled)
         || (table.bytes() < MAX_TABLE_BYTES && memory.isModest(id.subject(), group.roster()))) {
@@ -307,6 +320,7 @@ final class BoardAccount {
     }
     pendingGrowth += times * growth;
     memory.states().reserve(times * (growth + hold));
+    pendingOutcomeBytes += (long) times * OUTCOME_BYTES;
     memory.outcomes().reserve((long) times * OUTCOME_BYTES);
   }
 

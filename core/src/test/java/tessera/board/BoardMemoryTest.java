@@ -48,9 +48,47 @@ class BoardMemoryTest {
     ScriptedReplica south = neighbour("0");
 
     fill(replica, n -> edit("flood", "c" + n, 1, 0, "0"));
+    long before = replica.metric("outcome_bytes");
 
-    assertOverloaded(south.ask(edit("flood", "c", 1, 0, "0")));
+    fill(south, n -> edit("flood", "c" + n, 1, 0, "0"));
+
+    assertThat(replica.metric("outcome_bytes") - before).isLessThan(HEAP / 2_000);
     assertThat(south.ask(edit("other", "c", 1, 0, "0"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void floodsOfSomeBoardsDoNotShutTheirSubjectsOutOfAnother() {
+    ScriptedReplica bystander = neighbour("0");
+    List<String> subjects = List.of("first", "second", "third");
+    for (String subject : subjects) {
+      fill(neighbour("0"), n -> edit(subject, "c" + n, 1, 0, "0"));
+      fill(neighbour("0"), n -> edit(subject, "c" + n, 1, 0, "0"));
+    }
+
+    for (String subject : subjects) {
+      for (int n = 1; n <= 1_000; n++) {
+        assertThat(bystander.ask(edit(subject, "c", n, n - 1, "0")))
+            .isInstanceOf(Answer.Confirmed.class);
+      }
+    }
+  }
+
+  @Test
+  void aSubjectsFloodOfAllBoardsLeavesRoomForOtherSubjects() {
+    fill(replica, n -> edit("flood", "c" + n, 1, 0, "0"));
+    for (int board = 0; board < 600; board++) {
+      ScriptedReplica next = neighbour("0");
+      for (int client = 0; client < 100; client++) {
+        next.submit(edit("flood", "c" + client, 1, 0, "0"));
+      }
+      next.deliverAll();
+    }
+    long flooded = replica.metric("outcome_bytes");
+
+    fill(replica, n -> edit("other", "c" + n, 1, 0, "0"));
+
+    assertThat(flooded).isLessThan(HEAP / 5);
+    assertThat(replica.metric("outcome_bytes") - flooded).isGreaterThan(HEAP / 40);
   }
 
   @Test
