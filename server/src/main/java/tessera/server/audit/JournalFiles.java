@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.io.FileSync;
 import tessera.server.audit.AuditLog.Cursor;
 import tessera.server.audit.AuditLog.Page;
 
@@ -40,6 +41,7 @@ final class JournalFiles {
 
   private final Path folder;
   private final JournalReserve reserve;
+  private final FileSync sync;
   private boolean isReserveAllocated;
 
   /** The ends of the journals that are in the reserve, and not yet in their own files. */
@@ -48,8 +50,9 @@ final class JournalFiles {
   /** How many bytes of each journal are synced. It is null until the folder has been checked. */
   private @Nullable NavigableMap<Long, Long> lengths;
 
-  JournalFiles(Path folder, Path reserve) {
-    this.reserve = new JournalReserve(reserve);
+  JournalFiles(Path folder, Path reserve, FileSync sync) {
+    this.reserve = new JournalReserve(reserve, sync);
+    this.sync = sync;
     this.folder = folder;
   }
 
@@ -170,7 +173,7 @@ final class JournalFiles {
       while (rest.hasRemaining()) {
         file.write(rest, offset + rest.position());
       }
-      file.force(false);
+      sync.force(file, pathOf(journal), false);
     }
     if (offset == 0) {
       syncFolder();
@@ -250,15 +253,15 @@ final class JournalFiles {
     }
     try (var file = FileChannel.open(path, WRITE)) {
       // The sync is needed even if nothing is cut: the last run may have crashed before its own.
-      file.truncate(sound).force(true);
+      sync.force(file.truncate(sound), path, true);
     }
     return sound;
   }
 
-  private static void setAside(Path path, long damagedAt) throws IOException {
+  private void setAside(Path path, long damagedAt) throws IOException {
     Path copy = path.resolveSibling(path.getFileName() + ".damaged-at-" + damagedAt);
     try (var file = FileChannel.open(Files.copy(path, copy, REPLACE_EXISTING), WRITE)) {
-      file.force(true);
+      sync.force(file, copy, true);
     }
     LOG.warn("{} is damaged; it is kept as {}, and peers will send the rest again", path, copy);
   }
@@ -271,7 +274,7 @@ final class JournalFiles {
 
   private void syncFolder() throws IOException {
     try (var entries = FileChannel.open(folder, READ)) {
-      entries.force(true);
+      sync.force(entries, folder, true);
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import tessera.io.FileSync;
 
 /**
  * A file that is allocated in advance, and takes what the journals cannot while the disk is full.
@@ -29,9 +30,11 @@ final class JournalReserve {
   record Piece(long journal, long offset, byte[] bytes) {}
 
   private final Path path;
+  private final FileSync sync;
   private int usedBytes;
 
-  JournalReserve(Path path) {
+  JournalReserve(Path path, FileSync sync) {
+    this.sync = sync;
     this.path = path;
   }
 
@@ -88,11 +91,11 @@ final class JournalReserve {
     usedBytes = 0;
   }
 
-  private static void write(FileChannel file, ByteBuffer bytes, long at) throws IOException {
+  private void write(FileChannel file, ByteBuffer bytes, long at) throws IOException {
     while (bytes.hasRemaining()) {
       file.write(bytes, at + bytes.position());
     }
-    file.force(false);
+    sync.force(file, path, false);
   }
 
   private static int checksum(ByteBuffer piece, int start, int length) {

@@ -22,6 +22,7 @@ import tessera.api.Reply;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.GroupNode;
+import tessera.io.FileSync;
 import tessera.link.Links;
 import tessera.liveness.Liveness.Verdict;
 import tessera.node.Node;
@@ -143,14 +144,14 @@ public final class ReplicatedAuditLog implements AuditLog {
   }
 
   /** Opens the audit log in a node's data folder. It must be called on the protocol thread. */
-  public static AuditLog open(Node node, Path folder, Executor protocolThread) {
+  public static AuditLog open(Node node, Path folder, FileSync sync, Executor protocolThread) {
     GroupNode stack = node.stack();
     ServerId name = node.self().server();
     Executor fileThread =
         Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit", true));
     var store =
         new JournalStore(
-            new JournalFiles(folder, folder.resolve("audit.reserve")),
+            new JournalFiles(folder, folder.resolve("audit.reserve"), sync),
             fileThread,
             protocolThread,
             stack.clock());

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.ServerId;
+import tessera.io.FileSync;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
 
@@ -35,6 +36,7 @@ public final class DataFolder implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lock;
+  private final FileSync sync;
 
   private record Owner(String name, String salt, String fingerprint) {
     static Owner of(ServerId name, String salt, Secret secret) {
@@ -50,7 +52,8 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private DataFolder(Path path, FileChannel lock) {
+  private DataFolder(Path path, FileChannel lock, FileSync sync) {
+    this.sync = sync;
     this.path = path;
     this.lock = lock;
   }
@@ -59,6 +62,11 @@ public final class DataFolder implements AutoCloseable {
    * Locks the folder, creating it if necessary. The lock ends with the process, however that ends.
    */
   public static DataFolder lock(Path path) {
+    return lock(path, new FileSync(FileChannel::force, LOG::error));
+  }
+
+  /** Works like {@link #lock(Path)}, for a server, which must stop if a sync fails. */
+  public static DataFolder lock(Path path, FileSync sync) {
     try {
       Files.createDirectories(path);
       FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
@@ -67,7 +75,7 @@ public final class DataFolder implements AutoCloseable {
         throw new StartupException(
             "the data folder " + path + " is in use by another process; stop it, or use another");
       }
-      return new DataFolder(path, lock);
+      return new DataFolder(path, lock, sync);
     } catch (IOException e) {
       throw unusable(path, e);
     }
@@ -140,10 +148,13 @@ public final class DataFolder implements AutoCloseable {
 
   private void write(Path file, Owner owner) throws IOException {
     Path draft = path.resolve("owner.new");
-    Files.writeString(draft, owner.line(), ISO_8859_1, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    try (FileChannel out = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      Channels.newOutputStream(out).write(owner.line().getBytes(ISO_8859_1));
+      sync.force(out, draft, true);
+    }
     Files.move(draft, file, ATOMIC_MOVE);
     try (FileChannel entries = FileChannel.open(path, READ)) {
-      entries.force(true);
+      sync.force(entries, path, true);
     }
   }
 

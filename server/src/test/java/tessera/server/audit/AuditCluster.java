@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,9 +13,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.directory.ServerEntry;
+import tessera.io.FileSync;
 import tessera.link.TestNetwork;
 import tessera.link.TestServer;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,14 +42,29 @@ final class AuditCluster {
 
     final List<Answer> answers = new ArrayList<>();
 
+    /** What the server was told to stop for. */
+    final List<String> stops = new ArrayList<>();
+
+    /** The next sync fails with this message. */
+    @Nullable String syncError;
+
     private Server(String name, Path folder) {
       this.process = network.start(name);
       this.folder = folder;
       Executor later = task -> process.clock.timer(task).setAfter(MILLISECONDS.toNanos(1));
-      var store =
-          new JournalStore(new JournalFiles(folder, reserve()), later, later, process.clock);
+      var files = new JournalFiles(folder, reserve(), new FileSync(this::force, stops::add));
+      var store = new JournalStore(files, later, later, process.clock);
       var fleet = new JournalReplicator.Fleet(() -> placementFor(name), server -> false);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
+    }
+
+    private void force(FileChannel file, boolean withMetadata) throws IOException {
+      String error = syncError;
+      syncError = null;
+      if (error != null) {
+        throw new IOException(error);
+      }
+      file.force(withMetadata);
     }
 
     /** It is outside the folder, so that deleting the folder has the effect of a full disk. */

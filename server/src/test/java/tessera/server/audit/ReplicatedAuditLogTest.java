@@ -246,6 +246,34 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
+  void aFailedSyncOfAJournalOrOfTheReserveStopsTheServer() throws IOException {
+    Files.delete(b.folder);
+    a.syncError = "Input/output error";
+    b.syncError = "Input/output error";
+
+    a.delete("north", DONE);
+    b.delete("south", DONE);
+    network.runMillis(1_100);
+
+    assertThat(a.stops).singleElement().asString().contains(".audit", "Input/output error");
+    assertThat(b.stops).singleElement().asString().contains(".reserve", "Input/output error");
+    assertThat(c.stops).isEmpty();
+  }
+
+  @Test
+  void aFullDiskStopsNoServerEvenIfOnlyTheSyncReportsIt() throws IOException {
+    a.syncError = "No space left on device";
+    b.failDisk();
+
+    a.delete("north", DONE);
+    network.runMillis(2_100);
+
+    assertThat(a.started).containsExactly("north");
+    assertThat(cluster.holdersOf("north")).contains("a");
+    assertThat(cluster.servers.values()).allMatch(server -> server.stops.isEmpty());
+  }
+
+  @Test
   void noActionStartsIfNoDiskTakesItsEntry() throws IOException {
     for (Server server : cluster.servers.values()) {
       server.failDisk();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.base.ServerId;
+import tessera.io.FileSync;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
 import tessera.server.auth.Tokens;
@@ -52,6 +54,20 @@ final class SecretRotationFaultsTest {
       written.join();
       assertThatCode(() -> folder.claim(S1, Secrets.of(NEW))).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void aFailedSyncOfTheOwnerFileStopsTheServer(@TempDir Path dir) {
+    var stops = new ArrayList<String>();
+    FileSync.Call failing =
+        (file, withMetadata) -> {
+          throw new IOException("Input/output error");
+        };
+    try (var folder = DataFolder.lock(dir, new FileSync(failing, stops::add))) {
+      assertThatCode(() -> folder.assign(S1, NEW)).hasMessageContaining("Input/output error");
+    }
+
+    assertThat(stops).singleElement().asString().contains("owner");
   }
 
   @Test
