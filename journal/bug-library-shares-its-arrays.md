@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An application unmasked each message in place. Other members were delivered, and logged, messages that nobody had sent. Another returned its own array as its snapshot, and its checkpoints were torn. All three members were `DIVERGED` for good (P130). Boards were not affected.
+An application unmasked each message in place. Other members were delivered, and logged, messages that nobody had sent. Another returned its own array as its snapshot, and its checkpoints were torn. All three members were `DIVERGED` for good (P130). The built-in apps were not affected, but [users' apps were](bug-app-shares-its-arrays.md).
 
 Found by a tester of the core, with three processes that used the public API.
 

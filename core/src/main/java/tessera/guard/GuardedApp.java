@@ -17,7 +17,7 @@ public final class GuardedApp implements App {
   private final String name;
 
   public GuardedApp(App app, String version) {
-    this.app = app;
+    this.app = new CopyingApp(app);
     this.name = app.name() + VERSION_MARK + version;
   }
 
