@@ -40,6 +40,27 @@ async function undoAfter<State, Op>(
   return undo.state.status;
 }
 
+/** Returns how the undo ends after several edits of a colleague, all of which are seen in time. */
+async function undoAfterAll<State, Op>(
+  model: Model<State, Op>,
+  init: unknown,
+  mine: Op[],
+  theirs: Op[][],
+) {
+  const { world, client, board } = await opened(model, init);
+  const edit = board.edit(...mine);
+  await world.run(100);
+  const omar = await world.connect("omar");
+  for (const ops of theirs) {
+    const omars = omar.edit({ board: "north", ops });
+    await world.run(200);
+    expect(omars.state.status).toBe("confirmed");
+  }
+  const undo = client.undo(edit);
+  await world.run(100);
+  return undo.state.status;
+}
+
 const add = (path: string, value: Json): PatchOp => ({ op: "add", path, value });
 const remove = (path: string): PatchOp => ({ op: "remove", path });
 const move = (from: string, path: string): PatchOp => ({ op: "move", from, path });
@@ -63,6 +84,22 @@ describe("in a JSON document", () => {
   ])("%j is rejected after %j and a colleague's %j, seen or not", async (init, mine, theirs) => {
     expect(await undoAfter(json, init, mine, theirs)).toBe("rejected");
     expect(await undoAfter(json, init, mine, theirs, false)).toBe("rejected");
+  });
+
+  const card = { task: "lash" };
+  const [members, lists] = [
+    { todo: { k7: card }, done: {} },
+    { todo: ["first", card], done: [] },
+  ];
+
+  test.each<[string, Json, string, PatchOp, PatchOp]>([
+    ["rejected", members, "/todo/k7", add("/todo/k7", card), move("/todo/k7", "/done/k7")],
+    ["rejected", lists, "/todo/1", add("/todo/-", card), move("/todo/1", "/done/0")],
+    ["rejected", lists, "/todo/1", add("/todo/1", card), add("/todo/1/by", "Omar")],
+    ["confirmed", members, "/todo/k7", add("/todo/k8", card), move("/todo/k8", "/done/k8")],
+    ["confirmed", lists, "/todo/1", add("/todo/1", "other"), move("/todo/1", "/done/0")],
+  ])("it is %s in %j after the removal of %s, %j and %j", async (end, init, path, back, on) => {
+    expect(await undoAfterAll(json, init, [remove(path)], [[back], [on]])).toBe(end);
   });
 
   test("it is accepted after a colleague's change to another member", async () => {
@@ -120,6 +157,24 @@ describe("in a berth plan", () => {
     ["confirmed", drag, [{ op: "amend", id: "c1", set: { note: "Omar's" } }]],
   ])("it is %s after %j and a colleague's %j", async (end, mine, theirs) => {
     expect(await undoAfter(berthPlan, plan, mine, theirs)).toBe(end);
+  });
+
+  const relist = (...lists: string[][]) =>
+    lists
+      .slice(1)
+      .map((berths, i) => reequip({ berths: lists[i] ?? [], cranes: [] }, { berths, cranes: [] }));
+
+  test.each<[string, PlanOp[], PlanOp[][]]>([
+    ["rejected", [cancel], relist(quay.berths, ["B1", "B9", "B3"], ["B1", "B9", "B2"])],
+    ["rejected", [drag], relist(quay.berths, ["B1", "B3"], ["B1", "B3", "B2"])],
+    [
+      "rejected",
+      [cancel, ...relist(quay.berths, ["B1", "B3"]).flat()],
+      relist(["B1", "B3"], ["B1", "B2"]),
+    ],
+    ["confirmed", [cancel], relist(quay.berths, ["B9", "B2", "B3"], ["B1", "B2", "B9"])],
+  ])("it is %s after %j and a renumbering in the saves %j", async (end, mine, theirs) => {
+    expect(await undoAfterAll(berthPlan, plan, mine, theirs)).toBe(end);
   });
 
   test("it is rejected while an own edit that rebooks the id is still pending", async () => {

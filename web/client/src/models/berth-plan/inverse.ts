@@ -22,15 +22,26 @@ interface Change<T> {
   readonly after: T;
 }
 
-/** An id that is cancelled or booked may stand for another call, and a reused name has passed to other equipment. */
+/** An id that is cancelled or booked may stand for another call, and a reused or new name for other equipment. */
 export function replacedBy(ops: readonly PlanOp[]): string[] {
   const { berths, cranes } = reusedBy(ops);
   return [
     ...ops.flatMap((op) => (op.op === "cancel" ? `call ${op.id}` : [])),
     ...ops.flatMap((op) => (op.op === "book" ? `call ${op.call.id}` : [])),
-    ...berths.map((name) => `berth ${name}`),
-    ...cranes.map((name) => `crane ${name}`),
+    ...[...berths, ...newNames(ops, "Berths")].map((name) => `berth ${name}`),
+    ...[...cranes, ...newNames(ops, "Cranes")].map((name) => `crane ${name}`),
   ];
+}
+
+/** A name that an edit removes and then adds has only changed its place in the list. */
+function newNames(ops: readonly PlanOp[], list: "Berths" | "Cranes"): string[] {
+  const removed = new Set<string>();
+  return ops.flatMap((op) => {
+    if (op.op !== "equip") return [];
+    const added = op[`add${list}`]?.filter((name) => !removed.has(name)) ?? [];
+    for (const name of op[`remove${list}`] ?? []) removed.add(name);
+    return added;
+  });
 }
 
 /**

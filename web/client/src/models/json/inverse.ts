@@ -14,11 +14,22 @@ import { Tree } from "./tree.ts";
 /** A request nests at most 64 deep, and its envelope takes some of that. */
 const MAX_GUARD_DEPTH = 56;
 
-/** Whatever was at one of these paths has been overwritten, removed or moved. */
+/**
+ * Whatever was at one of these paths has been overwritten, removed or moved. An array's element has
+ * no identity but its value, so the arrival of one is recorded too.
+ */
 export function replacedBy(ops: readonly PatchOp[]): string[] {
-  return ops.flatMap((op) =>
-    op.op === "test" ? [] : op.op === "move" ? [op.from, op.path] : op.path,
-  );
+  return ops.flatMap((op) => {
+    if (op.op === "test") return [];
+    if (op.op === "move") return [op.from, op.path];
+    const array = /^(.*)\/(\d+|-)$/s.exec(op.path)?.[1];
+    const isArrival = array !== undefined && (op.op === "add" || op.op === "replace");
+    return isArrival ? [op.path, arrivalOf(op.value, array)] : op.path;
+  });
+}
+
+function arrivalOf(element: Json, array: string): string {
+  return `${hashOfValue(element)} in ${array}`;
 }
 
 /**
@@ -94,11 +105,15 @@ function groundsFor(
     if (isArray(was) && isArray(is)) {
       const [former, present, index] = [was, is, Number(name)];
       if (isAdded && isBack(step.value, former, present)) return undefined;
+      if (isAdded && isReplaced(arrivalOf(step.value, upTo(depth)))) return undefined;
       const anchors = isAdded ? [index - 1, index] : [index];
       const isAnchored = anchors.some((each) => isInPlace(each, former, present));
       return isAnchored || (isAdded && index === 0) ? outermost(depth) : undefined;
     }
-    if (isAdded) return childOf(is, name) === undefined ? outermost(depth) : undefined;
+    if (isAdded) {
+      const hasComeBack = childOf(is, name) !== undefined || isReplaced(step.path);
+      return hasComeBack ? undefined : outermost(depth);
+    }
     [was, is] = [childOf(was, name), childOf(is, name)];
   }
   if (isReplaced(step.path)) return undefined;
