@@ -28,6 +28,7 @@ for (const [device, viewport, colorScheme] of [
       await page.getByRole("button", { name }).click();
       await expectAccessible(page, name);
       await page.keyboard.press("Escape");
+      await expect(page.locator("dialog")).toHaveCount(0);
     }
     await page.getByRole("application").press("ArrowRight");
     await expect(admin.form).toBeVisible();

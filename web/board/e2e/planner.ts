@@ -124,7 +124,7 @@ export const test = base.extend<{ open: Open }>({
       context.on("request", (request) => check(request.url()));
       const page = await context.newPage();
       page.on("websocket", (socket) => check(socket.url()));
-      page.on("pageerror", (error) => offences.push(`threw ${error.stack}`));
+      page.on("pageerror", (error) => offences.push(`threw ${error.stack || error}`));
       page.on(
         "console",
         (line) => /Content.Security.Policy/i.test(line.text()) && offences.push(line.text()),
@@ -140,7 +140,11 @@ export const test = base.extend<{ open: Open }>({
       return planner;
     });
 
-    for (const context of contexts) await context.close();
+    for (const context of contexts) {
+      // A route that is renewing a token just now would fail the test when its context closes.
+      await context.unrouteAll({ behavior: "ignoreErrors" });
+      await context.close();
+    }
     expect(offences).toEqual([]);
   },
 });

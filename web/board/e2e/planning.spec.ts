@@ -64,18 +64,24 @@ test("a rejected ship slides back, and the page points at what it hit", async ({
   const ada = await open("ada", [board]);
   const before = await ada.hull("Aurora");
 
-  const slid = ada.ship("Aurora").evaluate(async (ship) => {
-    while (ship.getAnimations({ subtree: true }).length === 0)
-      await new Promise(requestAnimationFrame);
+  // A busy browser may draw no frame while the ship slides, so its animations are recorded.
+  const slides = await ada.ship("Aurora").evaluateHandle((ship) => {
+    const finished: Animation[] = [];
+    const { animate } = Element.prototype;
+    Element.prototype.animate = function (...args) {
+      const animation = animate.apply(this, args);
+      animation.onfinish = () => ship.contains(this) && finished.push(animation);
+      return animation;
+    };
+    return finished;
   });
 
   await ada.carry(before.middle, (await ada.hull("Petrel")).middle);
   await ada.drop();
 
-  await slid;
-
   await expect(ada.alert).toContainText("Berth B2 is takenPetrel has it");
   await expect(ada.ship("Petrel")).toHaveClass(/\bhit\b/);
+  await expect.poll(() => slides.evaluate(({ length }) => length)).toBeGreaterThan(0);
   await expect.poll(() => ada.hull("Aurora")).toEqual(before);
   await ada.expectCaughtUp(board, 1);
 });
@@ -188,6 +194,22 @@ test("everything can be done by keyboard", async ({ open }) => {
   expect((await read(board)).state.calls).toEqual({});
 });
 
+test("Escape ends a dialog at once, so that it cannot take the focus back later", async ({
+  open,
+}) => {
+  const { page } = await open("ada", [await createQuay("escape")]);
+  // The browser sends this event with its next frame, which may be after the planner's next key.
+  await page.evaluate(() => addEventListener("close", (event) => event.stopPropagation(), true));
+  const opener = page.getByRole("button", { name: "Shortcuts" });
+  await opener.click();
+  await expect(page.getByRole("dialog")).toBeVisible();
+
+  await page.keyboard.press("Escape");
+
+  await expect(page.locator("dialog")).toHaveCount(0);
+  await expect(opener).toBeFocused();
+});
+
 test("undo takes back one's own edits, and never a colleague's", async ({ open }) => {
   const board = await createQuay("undo");
   const ada = await open("ada", [board]);
@@ -284,8 +306,10 @@ test("a board is found among 20,000 by typing", async ({ open }) => {
   await expect(ada.page.getByText("20,000 of 20,000 boards")).toBeVisible();
   await ada.page.keyboard.type("137 term 42\n");
 
+  // The former board has ships such as "Hanse Aurora", so it must have gone first.
+  await expect(ada.pane()).toHaveAccessibleName("Port 137 Terminal 42");
   await expect(ada.ship("Aurora")).toBeVisible();
-  expect(ada.page.url()).toMatch(new RegExp(`/#board=${board}$`));
+  await expect(ada.page).toHaveURL(new RegExp(`/#board=${board}$`));
 });
 
 test("the page may not reach beyond its cluster even if it tries", async ({ browser }) => {

@@ -22,6 +22,7 @@ const AUDIENCE = "urn:tessera";
 /** Starts the provider. It signs users in once `admit` has told it the page's origin. */
 export async function startProvider() {
   const server = createServer().listen(0, "127.0.0.1");
+  server.keepAliveTimeout = 0; // Or it might close an idle connection just as a test reuses it.
   await once(server, "listening");
   // The page is on 127.0.0.1, so this is another site, as a real provider is.
   const issuer = `http://localhost:${(server.address() as AddressInfo).port}`;

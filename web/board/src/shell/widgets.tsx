@@ -37,6 +37,8 @@ export function Dialog(props: { label: string; onClose(): void; children: ReactN
     <dialog
       ref={ref}
       aria-label={props.label}
+      // Escape causes `cancel` at once, and `close` only with the next frame.
+      onCancel={props.onClose}
       onClose={props.onClose}
       onPointerDown={(event) => event.target === ref.current && props.onClose()}
     >
