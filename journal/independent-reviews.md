@@ -222,9 +222,10 @@ Each was judged by someone who had not written the change, by reading unless the
 | `FailingSeedsTest`, removed in `683efc1b` | Both of its seeds pass, and the scenarios in its place assert the outcome directly. |
 | `TiedBoardsTest` and `PartitionTest` (`f3de83f6`) | The old setups were wrong, and the assertions are unchanged. |
 | `IdleSurvivors` (`85c19f65`) | **It was weaker,** since half of its runs no longer demand the working side's edits. `SwarmTest` now runs twice as many of them. |
-| `TiedBoardsTest` (`df3736d6`) | **It is weaker.** It accepts the loss of the working side's edit if the hold was released first, so a seed may not reach the case in its name. It still demands a whole move. |
+| `TiedBoardsTest` (`df3736d6`) | **It is weaker.** It accepts the loss of the working side's edit if the hold was released first, so a seed may not reach the case in its name. It still demands a whole move. The sides now meet at three moments, and at one of them the hold and the edit must be kept. |
 | `ReplacedServerTest`, `GroupMessageTest` and `skip-recheck.patch` (`5c3b70d8`) | As strict, except that the scenarios of the remaining waits moved from a board to the directory. |
 | An outside checker's rule for a failed disk | The old rule was wrong: it demanded a stop although the server had nothing to write. The new one counts from the first failed write or sync, and is as strict. |
 | `LogModelTest` (`1c459e4c`) | The old model was wrong. The new one allows one more case, for a ledger whose copy met damage, and is otherwise stricter. |
 | `BalancingTest` (`bb5d03da`) and `ContestTest` (`0a6178dc`) | Both are as strict, and the second still fails without its fix. The reader did not see the old ones fail on seeds 0 to 9. They had failed on seeds 114 and 127, and on about 3% of seeds. |
-| `HttpApiTest.largeAnswersThatNobodyReadsCostBoundedMemory` | The old test was wrong: on a starved core the server rightly closed the first idlers before the last had asked, and refused none. A first replacement (`5c580fa2`) failed in the same way under more load. The test now has its old limits again, and answers all requests in one turn, as the reader proposed. |
+| `HttpApiTest.largeAnswersThatNobodyReadsCostBoundedMemory` | The old test was wrong: on a starved core the server rightly closed the first idlers before the last had asked, and refused none. A first replacement (`5c580fa2`) failed in the same way under more load. The test now has its old limits again, and answers all requests in one turn, as the reader proposed. It passes even if answers that wait in a socket are not charged. `GatewayMemoryTest.httpAnswersThatNobodyReadsStayChargedSoThatLaterOnesAreRefused` now fails then. |
+| `accessibility.spec.ts` and `axe.ts` (`b7eca1bb`) | Stricter. A placeholder that was held at 0.1, 0.299, 0.301 and 1 s of its animation had enough contrast each time. |

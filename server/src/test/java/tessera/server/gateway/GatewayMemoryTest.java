@@ -55,6 +55,32 @@ final class GatewayMemoryTest {
   }
 
   @Test
+  void httpAnswersThatNobodyReadsStayChargedSoThatLaterOnesAreRefused() {
+    var found = new Answer.Found(FakeServer.snapshot("0".repeat(1 << 20)));
+    gateway.service.behaviour = (request, reply) -> reply.accept(new Reply(found, null));
+    ConnectionMemoryBudget.Account others = resources.unsent.newAccount();
+    while (resources.overloads.sum() == 0) {
+      others.charge(16 << 20);
+      gateway.connect().request("GET /v1/boards/north?timeoutMs=300000", ines, "");
+      gateway.turn();
+    }
+    others.release(16 << 20);
+    long before = resources.unsent.usedBytes();
+
+    List<Client> idlers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      idlers.add(gateway.connect().stopReading());
+      idlers.get(i).request("GET /v1/boards/north?timeoutMs=300000", ines, "");
+      gateway.turn();
+    }
+
+    assertThat(resources.overloads.sum()).isGreaterThan(1);
+    assertThat(resources.unsent.usedBytes()).isBetween(before + (1 << 20), before + (18 << 20));
+    idlers.forEach(Client::hangUp);
+    assertThat(resources.unsent.usedBytes()).isEqualTo(before);
+  }
+
+  @Test
   void withoutATokenASocketMayLeaveLittleUnread() {
     Client reader = gateway.connect().upgrade().text(times(1_000, LONG_PING));
     assertThat(reader.heard.length()).isGreaterThan(1_000 * 1_000);

@@ -10,6 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.gateway.EmbeddedGateway.Client;
+import tessera.server.testing.Await;
 
 /** Tests an edit that lies in its socket while the gateway's thread waits for the processor. */
 final class StarvedGatewayTest {
@@ -34,6 +35,25 @@ final class StarvedGatewayTest {
       withExceptions = AssertionError.class)
   void anEditWithAVeryShortTimeoutIsNotRefused() {
     assertThat(answerToAnEditWithin(106)).isNotEmpty().doesNotContain("refused");
+  }
+
+  @Test
+  void theGatewaysOwnDeadlineCountsTheWait() throws Exception {
+    Client client = gateway.connect().greet(gateway.tokenOf("ines"));
+    gateway.loop.advanceTimeBy(299_600, MILLISECONDS);
+
+    client.text(
+        "{'type':'edit','ref':1,'client':'c','n':1,'boards':{'north':[]},'timeoutMs':300000}");
+
+    // The service never has a turn. Five more minutes would outlast the test's patience.
+    Await.until(
+        "the edit is refused",
+        () -> {
+          gateway.loop.advanceTimeBy(25, MILLISECONDS);
+          gateway.loop.runPendingTasks();
+          client.runPendingTasks();
+          return client.heard.toString().contains("too far behind");
+        });
   }
 
   private String answerToAnEditWithin(long timeoutMillis) {

@@ -3,7 +3,6 @@ package tessera.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.server.gateway.FakeServer.DAY_MILLIS;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,23 +86,23 @@ final class StuckServiceTest {
   void theTimeThatARequestWaitsForTheGatewaysThreadCountsTowardsItsTimeout() throws Exception {
     var starved = new CompletableFuture<Void>();
     var resumed = new CompletableFuture<Void>();
-    server.behaviour = (request, reply) -> answerAndStick(reply);
+    String edit = EDIT.replace("1000", "300000");
     try (var socket = Socket.to(server.planner(DAY_MILLIS))) {
       server.onGatewayThread =
           () -> {
             starved.complete(null);
             resumed.join();
           };
-      socket.send("{'type':'edit','ref':1," + EDIT);
+      socket.send("{'type':'edit','ref':1," + edit);
       starved.join();
-      long sentNanos = System.nanoTime();
-      socket.send("{'type':'edit','ref':2," + EDIT);
+      socket.send("{'type':'edit','ref':2," + edit);
       Thread.sleep(900);
       resumed.complete(null);
 
       assertThat(List.of(socket.next(), socket.next())).hasSize(2);
-      assertThat(Duration.ofNanos(System.nanoTime() - sentNanos))
-          .isLessThan(Duration.ofMillis(1_500));
+      // The way back gets 250 ms, and 50 ms of a wait are not counted.
+      assertThat(server.requests).hasSize(2);
+      assertThat(server.lastTimeoutMillis).isLessThanOrEqualTo(300_000 - 250 - (900 - 50));
     }
   }
 

@@ -181,17 +181,26 @@ class TiedBoardsTest extends TwoSidesScenario {
     assertThat(boardsWith("first")).containsExactly(north, east);
   }
 
+  /**
+   * A reminder may reach east's survivor before the sides have met, as in the next test. That
+   * depends on the moment of the meeting, so there are three, of which one must keep the hold.
+   */
   @Test
   void aWorkingSideGoesOnIfItCanStillFinishAMoveThatItsSurvivorHasFinished() {
-    partWithNorthInDoubt();
+    boolean wasHeld = false;
+    for (int millis : List.of(0, 370, 740)) {
+      partWithNorthInDoubt();
+      fleet.runFor(Duration.ofMillis(millis));
 
-    meet();
+      meet();
 
-    // A reminder may reach east's survivor before the sides have met, as in the next test.
-    boolean isReleased =
-        Stream.of(D, E).anyMatch(id -> fleet.server(id).metric("holds_dropped_total") > 0);
-    assertThat(boardsWith("plain")).isEqualTo(isReleased ? List.of(east) : List.of(north, east));
-    assertThat(boardsWith("early")).containsExactly(north, east);
+      boolean isReleased =
+          Stream.of(D, E).anyMatch(id -> fleet.server(id).metric("holds_dropped_total") > 0);
+      assertThat(boardsWith("plain")).isEqualTo(isReleased ? List.of(east) : List.of(north, east));
+      assertThat(boardsWith("early")).containsExactly(north, east);
+      wasHeld |= !isReleased;
+    }
+    assertThat(wasHeld).as("the working side has kept its hold at some meeting").isTrue();
   }
 
   /** East's survivor has closed its record, and takes the working side's hold for a duplicate. */
