@@ -32,7 +32,7 @@ if someone's `-Xmx` is below it. So a collection started when 40% of the heap wa
 2,185 MiB resident for 357 live. A server whose live data neared 40% of the heap would have collected all the time,
 and needed a larger `-Xmx`.
 
-Huge pages and compact headers are on where they exist. We did not measure them apart.
+Huge pages and compact headers are on where they exist. We did not measure them apart. Huge pages were later [turned off for servers that share their cores](bug-late-answers-in-a-surge.md).
 
 **The compiler.** On one core, at 190 edits/s, it took 40% of a server's CPU from the 25th second to the
 45th. Microseconds per edit, from the 10th second on:

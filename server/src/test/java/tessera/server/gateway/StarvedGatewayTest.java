@@ -56,6 +56,19 @@ final class StarvedGatewayTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "only the gateway's thread can answer, and it has no processor",
+      withExceptions = AssertionError.class)
+  void anEditWithAVeryShortTimeoutIsAnsweredInTime() {
+    long sentNanos = gateway.loop.eventLoop().ticker().nanoTime();
+
+    answerToAnEditWithin(106);
+
+    assertThat(gateway.loop.eventLoop().ticker().nanoTime() - sentNanos)
+        .isLessThan(MILLISECONDS.toNanos(106));
+  }
+
   private String answerToAnEditWithin(long timeoutMillis) {
     Client client = gateway.connect();
     gateway.loop.advanceTimeBy(STARVED_MILLIS, MILLISECONDS);

@@ -1,0 +1,60 @@
+package tessera.server.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the launcher as that of a release on 32 cores, with a Java that prints its arguments. */
+final class LauncherOptionsTest {
+  private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
+  private static final String FEW_COMPILERS = "-XX:CICompilerCount=3";
+
+  private final Path home;
+
+  LauncherOptionsTest(@TempDir Path home) throws IOException {
+    this.home = home;
+    Files.copy(LaunchedProcess.LAUNCHER, home.resolve("tessera"));
+    Files.createFile(home.resolve("VERSION"));
+    Files.createFile(Files.createDirectory(home.resolve("lib")).resolve("in-use"));
+    Files.writeString(home.resolve("release"), "JAVA_VERSION=\"17\"\n");
+    Files.createDirectory(home.resolve("bin"));
+    Files.createSymbolicLink(home.resolve("bin/java"), Path.of("/bin/echo"));
+  }
+
+  /** JUnit would warn of a link that leads out of its folder. */
+  @AfterEach
+  void removeLink() throws IOException {
+    Files.delete(home.resolve("bin/java"));
+  }
+
+  @Test
+  void aServerThatSharesItsCoresHasNoHugePagesAndFewCompilerThreads() throws IOException {
+    assertThat(javaArgumentsFor("server")).contains(FEW_COMPILERS).doesNotContain(HUGE_PAGES);
+  }
+
+  @Test
+  void oneWithCoresOfItsOwnKeepsItsCompilerThreads() throws IOException {
+    assertThat(javaArgumentsFor("server", "--cpus", "0-7"))
+        .contains("tessera.server.Main")
+        .doesNotContain(FEW_COMPILERS);
+  }
+
+  private List<String> javaArgumentsFor(String... arguments) throws IOException {
+    var command = new ArrayList<>(List.of("bash", home.resolve("tessera").toString()));
+    command.addAll(List.of(arguments));
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("TESSERA_"));
+    builder.environment().put("TESSERA_JAVA_HOME", home.toString());
+    // This is how Bash exports a function.
+    builder.environment().put("BASH_FUNC_nproc%%", "() { echo 32; }");
+    return List.of(new String(builder.start().getInputStream().readAllBytes(), UTF_8).split("\\s"));
+  }
+}
