@@ -27,5 +27,5 @@ None for a checkpoint that matches. One of a disk format before 9 has another ki
 ## The attempt to break it
 
 The first version doubted every checkpoint from before disk format 9. If such a board then had no majority for 30 s, its replica was rebuilt from that same checkpoint, which erased its history. A tester showed that on real servers, before a `vouch` and before an `accept-loss`.
-Such a checkpoint is no longer doubted, which `OldDiskFormatTest` checks, and a doubt about a checkpoint causes no rebuild from the log.
+Such a checkpoint is no longer doubted, which `OldDiskFormatTest` checks, and a doubt about a checkpoint causes no rebuild from the log (`CorruptReplicaReadTest.aDoubtAboutACheckpointCausesNoReplayWhileNoMajorityCanVote`).
 A second version computed the former hash. That built a second state, and may be why servers with a very large board of a user's app ran out of memory at their start.

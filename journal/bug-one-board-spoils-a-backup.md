@@ -18,7 +18,7 @@ at a state that cannot be one, and then rejected an edit that the board had conf
 
 - The server restores the JSON as a test before it answers a backup. If that fails, it tests the replay log and sends that. If both fail, so does the backup, and the old file stays. `salvage --out` does the same.
 - Rolling forward never rejects an edit for want of a new base. It keeps the longer log, as the servers do for a held part.
-- `restore --without BOARD` restores the other boards of a file that already has such a board. It is never done unasked, since it drops one side of that board's moves.
+- `restore --without BOARD` restores the other boards of a file that already has such a board. It is never done unasked, since it drops one side of that board's moves. The restore's id includes a checksum of the names, so that a restore of other boards does not continue it (`RestoreCommandTest`).
 
 For a deterministic app, the copy therefore restores because it has been restored once, and each later edit applies because it has been applied to the same state.
 

@@ -36,11 +36,11 @@ No third server grants anything, so a claim that has failed blocks nobody. Grant
 Ties between copies go by name, so two commands normally force the same replica, which takes only the first order. If two survivors are forced all the same, the earlier adopts the later roster (`Roster.repeats`).
 That is safe because a forced roster needs a report from each of its servers, and neither of the two has reported under the other's. So neither roster has had a view.
 
-A server drops a founding that its mirror no longer lists (`BoardBootstrap`). That has no test of its own. It does not found a group whose replica has other servers (`ReplicaManager.found`).
+A server drops a founding that its mirror no longer lists (`BoardBootstrap`). It does not found a group whose replica has other servers (`ReplicaManager.found`).
 
 ## Test
 
-`OverlappingLossesTest` and `OverlappingRebuildsTest`.
+`OverlappingLossesTest`, `OverlappingRebuildsTest` and `AbandonedFoundingTest`.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 package tessera.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -9,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.zip.CRC32C;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,18 +75,20 @@ final class RestoreCommand implements Callable<Integer> {
       int lineage = ClusterIds.lineageOf(archive.manifest().cluster());
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
-      // A restore of other boards is another restore, and must not continue this one.
-      report(
-          restore(
-              rehearsal,
-              backup.id() + 2L * String.join(",", new TreeSet<>(leftOut)).hashCode(),
-              admin));
+      report(restore(rehearsal, idOf(backup.id(), leftOut), admin));
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());
     } catch (IOException e) {
       throw new StartupException("cannot read " + file + ": " + e);
     }
+  }
+
+  /** A restore of other boards is another restore, and must not continue this one. */
+  static long idOf(long backupId, Set<String> leftOut) {
+    var names = new CRC32C();
+    names.update(String.join(",", new TreeSet<>(leftOut)).getBytes(UTF_8));
+    return backupId + 2 * names.getValue();
   }
 
   private Restore.Summary restore(Restore.Rehearsal rehearsal, long id, AdminClient admin)

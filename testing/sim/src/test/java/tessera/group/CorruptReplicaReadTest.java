@@ -68,15 +68,7 @@ class CorruptReplicaReadTest extends GroupScenario {
   @ParameterizedTest
   @ValueSource(longs = {6, 8})
   void aCheckpointThatDoesNotMatchItsHashIsNotShownAfterARestart(long seed) {
-    fleet = SimulatedFleet.unchecked(seed, THREE); // The checkers forbid such a checkpoint.
-    fleet.foundCluster();
-    board = fleet.createBoard("north-quay", D, E, F);
-    bookAndIdle(80);
-    board.on(F).replica().tamperBehindTheHash();
-    for (int i = 0; i < 800; i++) {
-      confirmVia(D, Ops.annotate("c0", 4_000));
-    }
-    fleet.runFor(AGES);
+    beginWithACorruptCheckpointOnF(seed);
 
     fleet.crash(F);
     confirmManyVia(D, 5);
@@ -97,6 +89,38 @@ class CorruptReplicaReadTest extends GroupScenario {
     }
     fleet.runFor(AGES);
     assertThat(board.on(F).replica().isTampered()).isFalse();
+  }
+
+  /** A replay would begin at the same checkpoint, and would cost the replica its history. */
+  @ParameterizedTest
+  @ValueSource(longs = {6, 8})
+  void aDoubtAboutACheckpointCausesNoReplayWhileNoMajorityCanVote(long seed) {
+    beginWithACorruptCheckpointOnF(seed);
+    fleet.crash(D, E, F);
+    fleet.restart(F);
+    fleet.runUntil(() -> board.isOn(F));
+    assertThat(board.on(F).replica().isTampered()).isTrue();
+    fleet.runFor(Duration.ofSeconds(5));
+    long applied = fleet.server(F).metric("edits_applied_total");
+
+    fleet.runFor(Duration.ofMinutes(2));
+
+    assertThat(fleet.server(F).metric("edits_applied_total")).isEqualTo(applied);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+    assertThat(board.on(F).replica().isTampered()).isFalse();
+  }
+
+  private void beginWithACorruptCheckpointOnF(long seed) {
+    fleet = SimulatedFleet.unchecked(seed, THREE); // The checkers forbid such a checkpoint.
+    fleet.foundCluster();
+    board = fleet.createBoard("north-quay", D, E, F);
+    bookAndIdle(80);
+    board.on(F).replica().tamperBehindTheHash();
+    for (int i = 0; i < 800; i++) {
+      confirmVia(D, Ops.annotate("c0", 4_000));
+    }
+    fleet.runFor(AGES);
   }
 
   private void beginIdle(int calls) {
