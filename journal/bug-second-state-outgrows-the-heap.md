@@ -25,15 +25,17 @@ None of this changes what a log replays to.
 
 ## Cost
 
-Availability: one board of a user's app can take a fifth of the heap, where it could take over a third. One that is larger after an upgrade can shrink, but needs a larger heap to grow or to take part in multi-board edits. The backup of a board that is large for its heap can be up to five times as long as its JSON, and is refused if that is over 48 MiB.
+Availability: one board of a user's app can take a fifth of the heap, where it could take over a third. One that is larger after an upgrade can shrink, but needs a larger heap to grow or to take part in multi-board edits. The backup of a board that is large for its heap can be up to five times as long as its JSON. If that is over 48 MiB, the backup stalls one server while it restores the JSON and then replays the log.
 
 ## The attempt to break it
 
-The tester's client was run again, up to the new limit of 12.7 MiB, and a backup was taken. No server ended. A board of 21.5 MiB was also made with larger heaps, and its servers were restarted with 256 MiB, as after an upgrade. It was backed up in 3 s while the other board confirmed every edit, and it could be shrunk.
+The tester's client was run again, up to the new limit of 12.7 MiB, and a backup was taken. No server ended. A board of 21.5 MiB was also made with larger heaps, and its servers were restarted with 256 MiB, as after an upgrade. It was backed up in 3 s while the other board confirmed every edit, and it could be shrunk. A board of about that size or more [now needs a larger heap for that](bug-large-app-board-after-an-upgrade.md#cost).
 
 Without room for the test, a state whose replay log was over 48 MiB was at first saved untested. Another tester showed on real servers that such a backup succeeded, and did not restore.
-The backup now fails in that case, says that the heap is too small, and leaves the former file (`UsersAppMemoryTest.aBackupFailsIfItCanNeitherTestTheStateNorSaveTheLog`).
+The state is now tested in place: it is discarded, the JSON is restored and discarded, and the state is rebuilt from its unchanged replay log, as at a restart (`GuardedState.toBackupInPlace`, `UsersAppMemoryTest.aStateWithALongLogOnANearlyFullHeapIsTestedInPlace`). The tester's backup now succeeds, and is restored on the same heaps.
+Only for a board that is [too large even for that](bug-large-app-board-after-an-upgrade.md) does the backup fail, say that the heap is too small, and leave the former file (`aBackupFailsIfItCanNeitherTestTheStateNorSaveTheLog`).
 
 ## What is left
 
 Each new edit at the limit still occupies the board's servers for as long as saving and restoring the state takes. For that board of 21.5 MiB, on a busy machine, this was seconds, in which edits of the other board failed and had to be sent again.
+`UsersAppMemoryTest.aSmallEditAtTheLimitDoesNotCostAsMuchAsTheWholeState` shows it, and is expected to fail. An app tells its size only through `toJson`, and can undo an edit only through `restore`, so the only cheaper rule is to refuse the edits that would shrink the board too.

@@ -88,10 +88,11 @@ final class BackupReader {
 
   /**
    * The test builds a second state. Without room for that, the replay log is sent, which needs no
-   * test. So it is if the JSON would count for more than a restore has room for.
+   * test. So it is if the JSON would count for more than a restore has room for. If the log is too
+   * long, the test is made in place, which takes longer.
    *
    * @param json the state's JSON, or null if the app cannot write it
-   * @return null if there is no room for the test, and the log is too long
+   * @return null if there is no room for either test, and the log is too long
    */
   private static byte @Nullable [] copyOf(
       GuardedState state, byte @Nullable [] json, BoardMemory memory) {
@@ -104,7 +105,10 @@ final class BackupReader {
     if (log.isPresent()) {
       return log.get();
     }
-    return mayTest ? state.toBackup(written) : null;
+    if (mayTest) {
+      return state.toBackup(written);
+    }
+    return state.rebaseBytes() <= memory.freeHeapBytes() ? state.toBackupInPlace(written) : null;
   }
 
   private static Answer mark(Board board) {

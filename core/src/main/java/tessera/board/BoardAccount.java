@@ -76,11 +76,17 @@ final class BoardAccount {
   /** How many of those edits may {@linkplain #multiplies multiply} the state. */
   private int multiplyingEdits;
 
-  /** Whether an edit that {@linkplain BoardMessage.Edit#mayNotGrow may not grow} is in flight. */
+  /**
+   * Whether an edit that {@linkplain BoardMessage.Edit#mayNotGrow may not grow}, or a rebase, is in
+   * flight.
+   */
   private boolean isTrying;
 
   /** The last such edit that was refused. While the state is the same, it is not tried again. */
   private @Nullable Trial refusedTrial;
+
+  /** The {@code seq} at the last {@link BoardMessage.Rebase} from here. */
+  private long rebasedSeq = -1;
 
   /** What is reserved on each server to which the board is moving. */
   private final Map<ServerId, Long> arrivals = new HashMap<>(0);
@@ -226,9 +232,7 @@ final class BoardAccount {
       return;
     }
     var trial = new Trial(edit.id(), Arrays.hashCode(edit.opsJson()), current.content().seq());
-    if (isTrying
-        || trial.equals(refusedTrial)
-        || !(current.content().state() instanceof GuardedState)) {
+    if (!mayTry(current) || trial.equals(refusedTrial)) {
       answer.accept(refuseGrowth());
       return;
     }
@@ -245,15 +249,37 @@ final class BoardAccount {
         });
   }
 
-  /** Works like {@link #withRoomFor}, for a part of a multi-board edit. */
+  /** A trial that ran the servers out of memory would be in their logs, and do so at each start. */
+  private boolean mayTry(BoardStateMachine current) {
+    return !isTrying
+        && current.content().state() instanceof GuardedState guarded
+        && guarded.rebaseBytes() <= memory.freeHeapBytes();
+  }
+
+  /**
+   * Works like {@link #withRoomFor}, for a part of a multi-board edit. That cannot be tried, so a
+   * user's app is asked to drop the edits that it keeps, which may make room for a resend.
+   */
   void withRoomToHold(
       BoardStateMachine current,
       byte[] opsJson,
       Consumer<Answer> answer,
-      Consumer<Consumer<Answer>> action) {
-    if (!runIfRoomFor(current, opsJson, true, answer, action)) {
-      answer.accept(refuseGrowth());
+      Consumer<Consumer<Answer>> action,
+      BiConsumer<BoardMessage, Consumer<Answer>> multicast) {
+    if (runIfRoomFor(current, opsJson, true, answer, action)) {
+      return;
     }
+    long seq = current.content().seq();
+    if (mayTry(current) && seq != rebasedSeq) {
+      isTrying = true;
+      multicast.accept(
+          new BoardMessage.Rebase(),
+          given -> {
+            isTrying = false;
+            rebasedSeq = given instanceof Answer.Reached reached ? reached.seq() : rebasedSeq;
+          });
+    }
+    answer.accept(refuseGrowth());
   }
 
   private boolean runIfRoomFor(

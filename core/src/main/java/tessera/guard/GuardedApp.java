@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
+import tessera.base.Decoder;
 
 /**
  * Wraps one version of a user's app. The version is part of the app's name, and a board records
@@ -45,6 +46,11 @@ public final class GuardedApp implements App {
   /** Restores a state from a {@link GuardedState#snapshot}. It never fails. */
   @Override
   public State restore(byte[] snapshot) {
+    return GuardedState.restore(app, ReplayLog.read(snapshot));
+  }
+
+  /** Works like {@link #restore(byte[])}, for a snapshot that is too large to be copied first. */
+  public State restore(Decoder snapshot) {
     return GuardedState.restore(app, ReplayLog.read(snapshot));
   }
 

@@ -3,7 +3,6 @@ package tessera.guard;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
@@ -66,7 +65,7 @@ final class ReplayLog {
   /** Reads the output of {@link GuardedState#toBackup}. It throws whatever the app throws. */
   static ReplayLog fromBackup(byte[] saved, App app) {
     return saved.length > 0 && saved[0] == NOT_JSON
-        ? read(Arrays.copyOfRange(saved, 1, saved.length))
+        ? read(new Decoder(saved, 1, saved.length - 1))
         : new ReplayLog(saved, requireNonNull(app.restore(saved).hash()));
   }
 
@@ -75,7 +74,10 @@ final class ReplayLog {
   }
 
   static ReplayLog read(byte[] bytes) {
-    var in = new Decoder(bytes);
+    return read(new Decoder(bytes));
+  }
+
+  static ReplayLog read(Decoder in) {
     var replayLog = new ReplayLog(in.bytes(), new StateHash(in.fixed64(), in.fixed64()));
     for (Step step : in.list(from -> new Step(from.bytes(), from.number(), from.flag()))) {
       replayLog.add(step, replayLog.hash);
@@ -141,7 +143,7 @@ final class ReplayLog {
     return Math.max(memoryBytes(), HEAP_PER_JSON_BYTE * likelyJsonBytes());
   }
 
-  private long likelyJsonBytes() {
+  long likelyJsonBytes() {
     return measuredBytes + (long) (growthPerStepByte * (stepBytes - measuredAtStepBytes));
   }
 

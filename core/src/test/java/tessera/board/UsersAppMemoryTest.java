@@ -4,15 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.app.App;
+import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
@@ -142,22 +149,103 @@ class UsersAppMemoryTest {
 
   @Test
   void aBackupFailsIfItCanNeitherTestTheStateNorSaveTheLog() {
+    ScriptedReplica large = withALongLogOnAHeapOf(200 << 20);
+
+    assertThat(copyOf(large).getClass()).isEqualTo(Answer.Invalid.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStateWithALongLogOnANearlyFullHeapIsTestedInPlace(boolean restores) {
+    ScriptedReplica large = withALongLogOnAHeapOf(512 << 20);
+    StateHash hash = large.board.hash();
+    app.unreadableLength = restores ? -1 : large.tally();
+
+    Answer copy = copyOf(large);
+
+    assertThat(copy.getClass()).isEqualTo(Answer.Found.class);
+    byte[] saved = ((Answer.Found) copy).snapshot().stateJson();
+    assertThat(saved.length == large.tally() + 1).as("is JSON").isEqualTo(restores);
+    assertThat(restore(saved).hash()).isEqualTo(hash);
+    assertThat(large.board.hash()).isEqualTo(hash);
+    assertThat(large.board.state().toJson().length).isEqualTo(large.tally() + 1);
+  }
+
+  @Test
+  void noEditIsTriedOnABoardThatIsTooLargeToBeRestoredInTheFreeHeap() {
+    fill();
+    replica.heapBytes = HEAP / 5 * 2;
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    assertThat(replica.submit(edit(-1))).containsExactly(BoardRefusals.noRoomToGrow());
+    assertThat(replica.submit(partThatAddsNothing())).containsExactly(BoardRefusals.noRoomToGrow());
+    assertThat(replica.undelivered).isEmpty();
+  }
+
+  @Test
+  void aRestartCopiesTheReplayLogOutOfTheCheckpointOnlyOnce() {
     var large = ScriptedReplica.ofUsersApp(app, 4L << 30);
-    large.ask(large.edit("ines", 1, 0, String.valueOf(13 << 20)));
-    for (int n = 2; n < 200; n++) {
-      assertThat(large.ask(large.edit("ines", n, 0, "0" + " ".repeat(200_000))))
-          .isInstanceOf(Answer.Confirmed.class);
-    }
-    large.heapBytes = 512 << 20;
+    large.ask(large.edit("ines", 1, 0, (16 << 20) + " ".repeat(STEP)));
+    large.ask(large.edit("ines", 2, 0, "0"));
+    byte[] checkpoint = large.board.snapshot();
     large.restart();
-    large.redeliverAfter(0);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
 
-    var answers = new ArrayList<Answer>();
-    large.board.archive(new BackupRequest.Copy("north"), answers::add);
-    large.pass(ofSeconds(10));
-    large.settle();
+    large.board.restore(checkpoint);
 
-    assertThat(answers.get(0).getClass()).isEqualTo(Answer.Invalid.class);
+    long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+    assertThat(allocated).isBetween(16L << 20, 24L << 20);
+    assertThat(large.tally()).isEqualTo(16 << 20);
+  }
+
+  @Test
+  void aBoardThatGetsOnlyMultiBoardEditsIsNotRefusedForGoodForTheEditsThatItKeeps() {
+    replica.ask(edit(80_000));
+
+    for (int i = 0; i < 100; i++) {
+      MultiBoardStep.Ask part = partThatAddsNothing();
+      Answer vote = replica.ask(part);
+      if (vote instanceof Answer.Refused) {
+        replica.pass(ofSeconds(7));
+        vote = replica.ask(part);
+      }
+      assertThat(vote).isInstanceOf(Answer.Voted.class);
+      commit(part, (Answer.Voted) vote);
+    }
+
+    assertThat(replica.board.seq()).isEqualTo(101);
+    byte[] saved = ((GuardedState) replica.board.state()).snapshot();
+    replica.restart();
+    replica.redeliverAfter(0);
+    assertThat(((GuardedState) replica.board.state()).snapshot()).isEqualTo(saved);
+  }
+
+  @Test
+  void refusedPartsCauseOneRebaseForEachState() {
+    fill();
+    long position = replica.position();
+
+    for (int i = 0; i < 5; i++) {
+      replica.submit(partThatAddsNothing());
+      assertThat(replica.ask(partThatAddsNothing())).isEqualTo(BoardRefusals.noRoomToGrow());
+    }
+
+    assertThat(replica.position()).isEqualTo(position + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an edit at the limit is tried by saving and restoring the whole state",
+      withExceptions = AssertionError.class)
+  void aSmallEditAtTheLimitDoesNotCostAsMuchAsTheWholeState() {
+    long length = fill();
+    app.savedAndRestoredBytes = 0;
+
+    replica.ask(edit(STEP));
+
+    assertThat(app.savedAndRestoredBytes).isLessThan(length);
   }
 
   @Test
@@ -201,12 +289,44 @@ class UsersAppMemoryTest {
     assertThat(restore(backUp()).memoryBytes()).isLessThanOrEqualTo(counted * 5 / 4);
   }
 
-  private byte[] backUp() {
+  /** The base has 13 MiB, and the log about 50. */
+  private ScriptedReplica withALongLogOnAHeapOf(long heapBytes) {
+    var large = ScriptedReplica.ofUsersApp(app, 4L << 30);
+    large.ask(large.edit("ines", 1, 0, String.valueOf(13 << 20)));
+    for (int n = 2; n < 200; n++) {
+      assertThat(large.ask(large.edit("ines", n, 0, "0" + " ".repeat(200_000))))
+          .isInstanceOf(Answer.Confirmed.class);
+    }
+    large.ask(large.edit("ines", 200, 0, "-1"));
+    large.heapBytes = heapBytes;
+    large.restart();
+    large.redeliverAfter(0);
+    return large;
+  }
+
+  private static Answer copyOf(ScriptedReplica source) {
     var answers = new ArrayList<Answer>();
-    replica.board.archive(new BackupRequest.Copy("north"), answers::add);
-    replica.pass(ofSeconds(1));
-    replica.settle();
-    return ((Answer.Found) answers.get(0)).snapshot().stateJson();
+    source.board.archive(new BackupRequest.Copy("north"), answers::add);
+    source.pass(ofSeconds(10));
+    source.settle();
+    return answers.get(0);
+  }
+
+  private byte[] backUp() {
+    return ((Answer.Found) copyOf(replica)).snapshot().stateJson();
+  }
+
+  private MultiBoardStep.Ask partThatAddsNothing() {
+    var id = new EditId("planners", "ines", ++lastN);
+    byte[] ops = ("0" + " ".repeat(STEP)).getBytes(UTF_8);
+    return new MultiBoardStep.Ask(
+        "north", id, replica.clock.wallMillis(), List.of("a", "north"), lastN, ops);
+  }
+
+  private void commit(MultiBoardStep.Ask part, Answer.Voted voted) {
+    long vote = voted.timestamp();
+    replica.ask(new MultiBoardStep.Commit("north", part.id(), vote, vote));
+    replica.ask(new MultiBoardStep.Release("north", part.id(), vote, 0));
   }
 
   private GuardedState restore(byte[] saved) {
@@ -234,6 +354,8 @@ class UsersAppMemoryTest {
   /** Its state is a zero that is followed by blanks. An edit says how many to add. */
   private static final class LengthApp implements App {
     int restores;
+    long savedAndRestoredBytes;
+    long unreadableLength = -1;
 
     @Override
     public String name() {
@@ -248,6 +370,10 @@ class UsersAppMemoryTest {
     @Override
     public State restore(byte[] stateJson) {
       restores++;
+      savedAndRestoredBytes += stateJson.length;
+      if (stateJson.length - 1 == unreadableLength) {
+        throw new IllegalStateException("cannot read that");
+      }
       return new State() {
         private int length = stateJson.length - 1;
 
@@ -259,7 +385,16 @@ class UsersAppMemoryTest {
 
         @Override
         public HoldAttempt hold(byte[] opsJson) {
-          throw new UnsupportedOperationException();
+          State state = this;
+          return new Hold() {
+            @Override
+            public void apply(long seq) {
+              state.apply(opsJson, seq);
+            }
+
+            @Override
+            public void release() {}
+          };
         }
 
         @Override
@@ -269,6 +404,7 @@ class UsersAppMemoryTest {
 
         @Override
         public byte[] toJson() {
+          savedAndRestoredBytes += length;
           return ("0" + " ".repeat(length)).getBytes(UTF_8);
         }
       };

@@ -21,7 +21,8 @@ public sealed interface BoardMessage {
     STEP,
     SEAL,
     IMPORT,
-    FORGET;
+    FORGET,
+    REBASE;
 
     private static final Kind[] ALL = values();
   }
@@ -46,6 +47,7 @@ public sealed interface BoardMessage {
       case CREATE -> new Create(in.string(), in.string(), in.bytes());
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
+      case REBASE -> new Rebase();
       case IMPORT -> Imported.read(in);
       case EDIT -> Edit.read(in).withLastFlag(in).withGrowthFlag(in);
       case DECIDE -> Decide.read(in);
@@ -83,6 +85,14 @@ public sealed interface BoardMessage {
       var out = new Encoder().choice(Kind.FORGET);
       timestamps.write(out);
       return out.toBytes();
+    }
+  }
+
+  /** Gives a user's app a new base without an edit, if that takes less memory. */
+  record Rebase() implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      return new Encoder().choice(Kind.REBASE).toBytes();
     }
   }
 

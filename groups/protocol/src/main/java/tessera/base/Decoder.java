@@ -71,6 +71,12 @@ public final class Decoder {
     return Arrays.copyOfRange(buffer, offset - length, offset);
   }
 
+  /** Returns a decoder of the field that {@link #bytes} would copy. */
+  public Decoder field() {
+    int length = skipBytes();
+    return new Decoder(buffer, offset - length, length);
+  }
+
   /**
    * Skips the field that {@link #bytes} would copy and returns its length. The field ends at {@link
    * #offset}.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 
@@ -160,6 +161,14 @@ public interface Ledger {
    * the disk.
    */
   void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records);
+
+  /**
+   * Replays likewise, but may let go of the checkpoint's bytes as soon as they have been decoded.
+   */
+  default <T> void replay(
+      Function<byte[], T> decode, Consumer<T> checkpoint, Consumer<byte[]> records) {
+    replay(bytes -> checkpoint.accept(decode.apply(bytes)), records);
+  }
 
   /** Drops everything, including the state. */
   void erase();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.log.LedgerOperation.Kind;
@@ -295,9 +296,15 @@ final class StoredLedger implements Ledger {
 
   @Override
   public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
+    replay(bytes -> bytes, checkpoint, records);
+  }
+
+  @Override
+  public <T> void replay(
+      Function<byte[], T> decode, Consumer<T> checkpoint, Consumer<byte[]> records) {
     long[] places = contents.checkpoint();
     if (places != null) {
-      reader.readNow(List.of(places)).forEach(checkpoint);
+      checkpoint.accept(decode.apply(reader.readNow(List.of(places)).get(0)));
     }
     long last = lastIndex();
     for (long index = isHistory() ? firstIndex() : contents.checkpointIndex() + 1;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.log.LogFixture.bytes;
 import static tessera.log.LogFixture.replay;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -133,6 +134,25 @@ final class LedgerTest {
     assertThat(replayed).hasSize(2);
     assertThat(Arrays.mismatch(replayed.get(0), checkpoint)).isNegative();
     assertThat(Arrays.mismatch(replayed.get(1), record)).isNegative();
+  }
+
+  @Test
+  void aReplayLetsGoOfTheBytesOfACheckpointOnceTheyAreDecoded() {
+    rig.group(1).replace(9, bytes("state"), List.of());
+    rig.sync();
+    rig.restart();
+    var isFreed = new ArrayList<Boolean>();
+
+    rig.group(1)
+        .replay(
+            bytes -> new WeakReference<>(bytes),
+            decoded -> {
+              System.gc();
+              isFreed.add(decoded.refersTo(null));
+            },
+            record -> {});
+
+    assertThat(isFreed).containsExactly(true);
   }
 
   @Test

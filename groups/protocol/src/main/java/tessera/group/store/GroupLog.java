@@ -341,8 +341,8 @@ public final class GroupLog extends RingBuffer<LogEntry> {
    */
   public void recover(Consumer<GroupSnapshot> restore, Runnable deliver) {
     ledger.replay(
-        checkpoint -> {
-          GroupSnapshot snapshot = GroupSnapshot.fromBytes(checkpoint);
+        GroupSnapshot::fromBytes,
+        snapshot -> {
           jumpTo(snapshot.prefix());
           restore.accept(snapshot);
         },
@@ -367,7 +367,8 @@ public final class GroupLog extends RingBuffer<LogEntry> {
    */
   public void replayDelivered(Consumer<GroupSnapshot> restore, Consumer<LogEntry> deliver) {
     ledger.replay(
-        checkpoint -> restore.accept(GroupSnapshot.fromBytes(checkpoint)),
+        GroupSnapshot::fromBytes,
+        restore,
         record -> {
           LogEntry entry = entryOf(record);
           if (entry.position() <= deliveredPosition) {
