@@ -27,7 +27,7 @@ In `SmallHeapTest`, `aBoardDoesNotOutgrowTheHeapOfAMemberThatIsDown` and the tes
 
 ## Cost
 
-The server that takes an edit parses it once more. One full member stops the growth of all its boards, and a drain waits while the new member is full. A server whose boards already take over two fifths of its heap refuses their growth after the upgrade. A `copy` needs room for twice its document.
+The server that takes an edit parses it once more. One full member stops the growth of all its boards, and a drain waits while the new member is full, [unless another has room](bug-full-heaps-are-chosen.md). A server whose boards already take over two fifths of its heap refuses their growth after the upgrade. A `copy` needs room for twice its document.
 
 A replica that waits gives its board no redundancy for new edits, and a restarted server is not ready while one does. It keeps the state that it has, so its server may be full, which stops the growth of the other boards there until the operator moves the board or raises the heap.
 If a majority waits, the board refuses edits until then. Followers no longer defer the edits of `json` boards. A member's status has one more flag on the wire.

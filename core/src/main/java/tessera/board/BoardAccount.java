@@ -181,6 +181,10 @@ final class BoardAccount {
         : null;
   }
 
+  long bytesToMove() {
+    return countedBytes + (machine == null ? 0 : machine.dedupTable().bytes());
+  }
+
   /** See {@link Board#reserveRoomOn}. */
   boolean reserveOn(List<ServerId> newcomers) {
     arrivals.forEach(
@@ -189,7 +193,7 @@ final class BoardAccount {
     if (machine == null ? uploadBytes == 0 : isDirectory(machine)) {
       return true;
     }
-    long bytes = countedBytes + (machine == null ? 0 : machine.dedupTable().bytes());
+    long bytes = bytesToMove();
     boolean isRepair =
         !newcomers.isEmpty() && (group.roster().size() < 3 || !group.waitingFor().isEmpty());
     for (ServerId server : newcomers) {

@@ -66,6 +66,11 @@ final class BoardInitializer {
     return !holder.isEmpty() || upload != null;
   }
 
+  /** Returns the memory that the board would take on another server, or 0 if that is not known. */
+  long neededBytes() {
+    return isBegun() ? account.bytesToMove() : Math.max(0, firstBytes);
+  }
+
   void create(BoardMessage.Create create, Group group) {
     if (isBegun() || isMessageUnderWay) {
       return;

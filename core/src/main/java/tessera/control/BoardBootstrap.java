@@ -72,10 +72,12 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
 
     long retryNanos = SWEEP_NANOS;
     long quietUntilNanos;
+    long nextRedirectNanos;
 
     Founding(GroupId group, long sinceNanos) {
       this.group = group;
       this.sinceNanos = sinceNanos;
+      this.nextRedirectNanos = sinceNanos + RoomFinder.INTERVAL_NANOS;
     }
   }
 
@@ -86,6 +88,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   private final BoardTable boards;
   private final MonitoredServers monitoredServers;
   private final DownReporter downReporter;
+  private final RoomFinder roomFinder;
   private final Clock clock;
   private final Counter givenUp;
   private final Clock.Timer sweeper;
@@ -117,6 +120,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     this.boards = boards;
     this.monitoredServers = monitoredServers;
     this.downReporter = downReporter;
+    this.roomFinder = new RoomFinder(self.server(), mirror, monitoredServers);
     this.clock = clock;
     this.givenUp =
         metrics.counter(
@@ -215,6 +219,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
           change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
         } else {
           replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));
+          redirectIfDue(board, replica, founding);
         }
       }
     } else if (((rank >= 0
@@ -225,6 +230,16 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
       change(
           founding,
           new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
+    }
+  }
+
+  private void redirectIfDue(BoardEntry board, Board replica, Founding founding) {
+    if (clock.nanos() >= founding.nextRedirectNanos) {
+      founding.nextRedirectNanos = clock.nanos() + RoomFinder.INTERVAL_NANOS;
+      DirectoryChange redirect = roomFinder.redirect(board, replica);
+      if (redirect != null) {
+        directory.submit(redirect, unused -> {});
+      }
     }
   }
 

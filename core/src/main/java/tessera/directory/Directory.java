@@ -325,6 +325,15 @@ public final class Directory implements State, StreamedState, EraAware {
     return boardRules().targetFor(board, scope) != null;
   }
 
+  /** Whether the board is being founded, or must move. A move that only spreads load can wait. */
+  public boolean mayRedirect(BoardEntry board) {
+    return planner.mayRedirect(board);
+  }
+
+  public boolean wouldAccept(DirectoryChange.Redirect redirect) {
+    return boardRules().serversFor(redirect) != null;
+  }
+
   /** The board's roster one step nearer to its target, or null if it is there. */
   public @Nullable Roster nextRoster(BoardEntry board) {
     return planner.nextRoster(board);

@@ -5,6 +5,7 @@ import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
 
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,31 @@ class MoveToSmallHeapTest extends FleetScenario {
     order(new Command.Drain(C), A);
 
     await(() -> board.roster().contains(D));
+  }
+
+  /** D is in A's zone, and is therefore the first choice. */
+  @Test
+  void aDrainGoesToAnotherServerThatHasTheMemory() {
+    begin(1, 5);
+    restartWithHeap(HEAP_BYTES / 2);
+    SimulatedBoard board = largeBoard(0);
+
+    order(new Command.Drain(A), B);
+
+    await(() -> !board.roster().contains(A));
+    assertThat(board.roster()).containsExactlyInAnyOrder(B, C, E);
+    confirm(board, E);
+  }
+
+  @Test
+  void newBoardsAreMadeOnTheServersThatHaveTheMemory() {
+    begin(1, 4);
+    restartWithHeap(32 << 10);
+
+    for (SimulatedBoard board : makeBoards(6)) {
+      assertThat(board.roster()).containsExactlyInAnyOrder(A, B, C);
+      confirm(board, A);
+    }
   }
 
   private void restartWithHeap(long bytes) {
