@@ -43,13 +43,14 @@ Several survivors that have restarted, and cannot reach each other, deliver noth
 
 A roster takes some 15 bytes more for each loss after the first, up to eight (disk format 10 and wire 7), and a stance carries two rosters. More meetings begin with a contest, during which the board refuses clients.
 
-A chain that was forced from a forced chain before disk format 10 has no descent. If it is still apart from its rival at the upgrade, it was meant not to give way, but [it can, even if it has an edit](bug-format-9-side-concedes-its-edits.md).
+A chain that was forced from a forced chain before disk format 10 has no descent. If it is still apart from its rival at the upgrade, it does not give way, although [at first it could](bug-format-9-side-concedes-its-edits.md).
 
 ## What is left
 
 The later choice still goes on in the cases that [the first entry](bug-lost-server-rolls-the-cluster-back.md#what-is-left) lists. Among the survivors that do not answer is one of several that has restarted, cannot rejoin the others, and has a message in its log that it cannot yet deliver.
+That message may be a confirmed edit or a rejected one, and only delivering it would tell, which takes a quorum. `RepeatedLossTest.survivorsThatHaveRestartedWithAnUndeliveredMessageGiveWay` shows it with a rejected edit, and is expected to fail.
 
-An edited side also loses to an unedited one if it [was forced on a restarted server](bug-side-forced-after-a-restart.md), or if the other [has first won against a third side](bug-winner-inherits-a-time-of-choice.md).
+An edited side also lost to an unedited one if it [was forced on a restarted server](bug-side-forced-after-a-restart.md), or if the other [had first won against a third side](bug-winner-inherits-a-time-of-choice.md). Those entries have the fixes.
 
 A share of a move that the survivors finished after their first loss counts as an edit once they have begun another era, since a board counts such shares only for its latest (`UnderWayAtTheCutTest.aSecondLossCostsNoEditThatTheFirstWouldHaveSpared`).
 

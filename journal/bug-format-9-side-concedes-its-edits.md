@@ -21,13 +21,15 @@ To judge by the code, the program did the same before the fix for several losses
 
 ## Fix
 
-No fix has been tried yet. The tester proposes not to trust `Parting.isDirect` if the board has more than one jump, as when `keptProgress` is at least 2^40 on a board that was not restored.
-Asking `hasChangedBetweenErasAfter` with the parting's progress would not help, since that progress lies after the edit. The check must use the asker's progress.
+A replica puts its question only once it has itself reached the `seq` at which the other side is said to have left its chain (`LocalEdits.hasReached`).
+The forced replica had delivered that much, so a member of the chain that it really left gets there too. If the mandate hides an earlier loss, that `seq` lies beyond a jump which the asker never made. It then asks nothing, and the later choice stands.
+
+The side that is asked could not apply such a check. A replica that merely lags behind its group would look the same to it.
 
 ## Test
 
-`OldMandateTest.anEditBetweenTwoLossesOfDiskFormat9IsDefended` is expected to fail. It asks `LocalEdits` directly, with a roster whose descent has been removed, and stages neither the upgrade nor the contest. The test beside it keeps the descent, and passes.
+`OldMandateTest.anEditBetweenTwoLossesIsDefended` stages the contest with a busy side in the simulator, with and without the descent. It replaces a test that asked `LocalEdits` of the survivor directly, where the check does not lie.
 
 ## Cost
 
-None, since nothing has changed. The bug needs two losses that were accepted before the upgrade, and sides that are still apart after it.
+In this case the side that gives way does so 10 s later, and refuses clients meanwhile. No format changes.

@@ -16,13 +16,19 @@ The mandate therefore says that the side left the common chain earlier than it d
 
 ## Fix
 
-No fix has been tried yet. The tester proposes that the asker's stance carry the `seq` at which it really jumped, which its `SeqJumps` has.
-Such a fix must allow for a logged tail that differs from what the other side applied at the same `seq`s.
+A stance now says where the asker has really left the common chain: the `seq` before its jump, and the number of the view before it (`Departure`). A board records that view with each jump, and remembers the view of its last edit.
+A replica concedes if its last edit lies neither after that `seq` nor in a later view.
+
+The `seq` alone would not do. The asker may have applied an edit that it alone had logged, at a `seq` that a later view gave to a confirmed edit. With the view, this is the comparison by which a view change chooses a log:
+within one view all logs are prefixes of one order, and a later view begins with all that an earlier one has confirmed.
+
+A side that was forced also contests if it has an edit after its own departure. It used to compare with the other side's alone, which lies higher if the common chain has overtaken a third side in between.
 
 ## Test
 
-`RepeatedLossTest.aWorkingSideThatWasForcedAfterARestartGoesOn` is expected to fail. The same story passes without the restart.
+`RepeatedLossTest.aWorkingSideThatWasForcedAfterARestartGoesOn`. `aSurvivorKeepsAnEditInWhosePlaceAnEarlierSideHasLoggedAnother` fails if the views are not compared.
 
 ## Cost
 
-None, since nothing has changed. The proposed fix would change the wire format.
+A board's snapshot has one more number, and one more for each jump (disk format 10). A stance has two more (wire 7).
+A jump or a last edit that is known only from a snapshot of an earlier format has no view, and is judged by the mandate as before.

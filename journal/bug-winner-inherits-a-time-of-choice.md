@@ -17,12 +17,27 @@ The fourth cannot contest it, because `Roster.partingFrom` gives no parting for 
 
 ## Fix
 
-No fix has been tried yet. The tester proposes to let a forced chain that has edits contest its own ancestor. The ancestor would concede if it has not changed since the split's `keptProgress`, at least if its time came from a contest and not from an operator.
+A mandate now tells a time that its chain has inherited from the time at which an operator last chose that chain itself (`Mandate.chosenMillis`). A forced side that was chosen after that contests its own ancestor, as it would any other later choice.
+The ancestor concedes if it has no edit beyond the point at which the asker left, and no share of a move to apply. It then loses nothing, since every edit that it has confirmed is on the asker's side too.
+
+The ancestor's roster may still list the asker's servers. All its other servers must concede, and they must be a majority of it, so one of them has each confirmed edit.
+A replica neither contests nor overrules a chain to which it has just conceded, or the two could overtake each other in turn. A jump of `seq` no longer counts as an edit of a group that has replaced its sole survivor.
+
+The winner could instead have kept its own time, with a list of the chains that it has beaten. But one forgotten copy of a chain that the loser had overruled would then outrank the winner, and could roll back all its later edits.
 
 ## Test
 
-`RepeatedLossTest.anEditedSideOutlastsAContestBetweenTwoUneditedOnes` is expected to fail. The same story passes if the server that is cut off first has missed no edit.
+`RepeatedLossTest.anEditedSideOutlastsAContestBetweenTwoUneditedOnes`, `anEditedSideOutlastsAWinnerThatHasReplacedIt` and `aMoveOfAnEditedSideOutlastsAContestBetweenTwoUneditedOnes`.
+`theWinnerOfAContestKeepsAnEditThatItHasConfirmedSince` and `theWinnerOfAContestGoesOnIfAnOperatorHasChosenItSince` show where the rule ends.
 
 ## Cost
 
-None, since nothing has changed. The proposed fix would change the protocol.
+Up to six more bytes in the roster of a chain that has won a contest (disk format 10 and wire 7). A time that was inherited under an earlier format counts as an operator's.
+
+## What is left
+
+The edited side must be at work when it meets the winner, and the winner's servers must answer within 10 s, as in [any contest](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
+A sole survivor that has restarted cannot overtake before an operator vouches for it, and is set aside at once. `RepeatedLossTest.anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes` shows that, and is expected to fail.
+To stop the winner until an operator acts would need a record of the concession that outlasts restarts, which was not built.
+
+If the winner has an edit that the third side lacks, both have edits, and the winner goes on.

@@ -34,6 +34,10 @@ final class SideComparison {
       return silent.isEmpty();
     }
 
+    boolean isContested() {
+      return sides.stream().anyMatch(Report.Side::isContesting);
+    }
+
     boolean hasConceded() {
       return !working().isEmpty();
     }
@@ -163,7 +167,7 @@ final class SideComparison {
     if (chosen.isEmpty()) {
       // The board was deleted, or the side that it may yield to does not answer.
       isInFlux |= !other.isComplete() || !other.sides().isEmpty();
-    } else if (chosen.get(0).lost().isEmpty()) {
+    } else if (chosen.get(0).lost().isEmpty() && !other.isContested()) {
       followUnforced(board, edit, chosen, other.isComplete());
     } else if (chosen.stream().anyMatch(side -> mayHave(side, board, edit))) {
       onKept(true);

@@ -41,6 +41,11 @@ public final class EditHistory {
   private long fullBatches;
   private long lastBatchChecksum;
 
+  /**
+   * The view of the last edit. A snapshot before disk format 10 leaves it at the highest number.
+   */
+  private long lastView;
+
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
@@ -55,6 +60,10 @@ public final class EditHistory {
 
   public SeqJumps jumps() {
     return jumps;
+  }
+
+  public long lastView() {
+    return lastView;
   }
 
   public CopiedHistory copied() {
@@ -76,6 +85,7 @@ public final class EditHistory {
 
   public void onApplied(long seq, HistoryRecord record) {
     record.write(openBatch);
+    lastView = record.view();
     long ordinal = jumps.ordinalOf(seq);
     if (ordinal % RECORDS_PER_BATCH == 0) {
       long index = ordinal / RECORDS_PER_BATCH;
@@ -119,6 +129,7 @@ public final class EditHistory {
   public void write(Encoder out) {
     out.number(fullBatches).number(lastBatchChecksum).bytes(openBatch.toBytes());
     jumps.write(out);
+    out.number(lastView);
   }
 
   public void restore(Decoder in, long format) {
@@ -127,6 +138,11 @@ public final class EditHistory {
     openBatch.clear();
     HistoryRecord.readAll(in.bytes()).forEach(record -> record.write(openBatch));
     jumps.restore(in, format);
+    lastView = readLastView(in, format);
+  }
+
+  private static long readLastView(Decoder in, long format) {
+    return format >= 10 ? in.number() : Long.MAX_VALUE;
   }
 
   /** Passes over what {@link #write} wrote. */
@@ -135,6 +151,7 @@ public final class EditHistory {
     in.number();
     in.bytes();
     new SeqJumps().restore(in, format);
+    readLastView(in, format);
   }
 
   /** Records, before a peer's snapshot is logged, that the edits in it are to be copied. */

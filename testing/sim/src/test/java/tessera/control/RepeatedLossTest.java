@@ -1,6 +1,7 @@
 package tessera.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -18,8 +19,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.group.api.GroupId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedDisk;
 
 /** Tests which side goes on if a board has had more than one accepted loss. */
@@ -176,9 +179,6 @@ class RepeatedLossTest extends TwoSidesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a forced chain records what was delivered, and not what it keeps",
-      withExceptions = AssertionError.class)
   void aWorkingSideThatWasForcedAfterARestartGoesOn() {
     beginWithNorthOn(6, D, E, F);
     confirm("logged", D);
@@ -197,9 +197,6 @@ class RepeatedLossTest extends TwoSidesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the winner of a contest inherits the loser's time of choice",
-      withExceptions = AssertionError.class)
   void anEditedSideOutlastsAContestBetweenTwoUneditedOnes() {
     beginWithNorthOn(8, D, E, F, G, H);
     cutOff(H);
@@ -217,6 +214,175 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertEveryServerShows("before", "missed", "chosen");
   }
 
+  /** E alone has logged an edit, and applies it at the {@code seq} that F's last edit has. */
+  @Test
+  void aSurvivorKeepsAnEditInWhosePlaceAnEarlierSideHasLoggedAnother() {
+    beginWithNorthOn(6, E, D, F);
+    fleet.network().partition(List.of(E));
+    assertThat(add("unconfirmed", E)).isInstanceOf(Answer.Unknown.class);
+    confirm("missed", F);
+    fleet.runFor(NOTICED);
+    goOnWith(E);
+    confirm("working", E);
+    assertThat(stateVia(E)).contains("unconfirmed");
+    cutOff(F);
+    goOnWith(F);
+
+    heal();
+
+    assertEveryServerShows("before", "missed");
+  }
+
+  /** The ranks decide whether the winner's era is above that of the edited side. */
+  @ParameterizedTest
+  @CsvSource({"0,4", "4,0", "1,0", "4,3"})
+  void anEditedSideOutlastsAWinnerThatHasReplacedIt(int rankOfG, int rankOfH) {
+    var roster = new ArrayList<>(List.of(D, E, F));
+    roster.add(Math.min(rankOfG, rankOfH), rankOfG < rankOfH ? G : H);
+    roster.add(Math.max(rankOfG, rankOfH), rankOfG < rankOfH ? H : G);
+    SimulatedBoard north = beginWithNorthOn(8, roster.toArray(ServerId[]::new));
+    letAnUneditedSideWinBesideG();
+    order(new Command.Drain(G), D);
+    await(() -> !north.on(D).replica().group().roster().contains(G));
+
+    heal();
+
+    assertEveryServerShows("missed", "chosen");
+  }
+
+  @Test
+  void aMoveOfAnEditedSideOutlastsAContestBetweenTwoUneditedOnes() {
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    SimulatedBoard east = fleet.createBoard("east", D, E, F, G, H);
+    fleet.runFor(NOTICED);
+    cutOff(H);
+    move("missed", D, north, east);
+    cutOff(G);
+    order(new Command.AcceptLoss(allBut(G), "north", true), G);
+    order(new Command.AcceptLoss(allBut(G), "east", true), G);
+    fleet.runFor(NOTICED);
+    move("chosen", G, north, east);
+    order(new Command.AcceptLoss(allBut(H), "north", true), H);
+    order(new Command.AcceptLoss(allBut(H), "east", true), H);
+    bringBackH();
+
+    fleet.network().heal();
+    fleet.runFor(NOTICED.multipliedBy(3));
+
+    assertEveryServerShows("missed", "chosen");
+    assertThat(stateOf("east", D)).contains("missed", "chosen");
+  }
+
+  @Test
+  void theWinnerOfAContestKeepsAnEditThatItHasConfirmedSince() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    letAnUneditedSideWinBesideG();
+    confirm("working", D);
+
+    heal();
+
+    assertEveryServerShows("before", "missed", "working");
+  }
+
+  @Test
+  void theWinnerOfAContestGoesOnIfAnOperatorHasChosenItSince() {
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    letAnUneditedSideWinBesideG();
+    order(new Command.Remove(G), D);
+    await(() -> !north.on(D).replica().group().roster().contains(G));
+
+    heal();
+
+    assertThat(stateVia(D)).contains("missed").doesNotContain("chosen");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a side that is at work can contest",
+      withExceptions = AssertionError.class)
+  void anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    letAnUneditedSideWinBesideG();
+    fleet.restart(G);
+
+    heal();
+    ask(new Command.Vouch(G, "north", true), G);
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "missed", "chosen");
+  }
+
+  /** The edit is rejected, since the berth exists. Nobody can tell that without delivering it. */
+  @Test
+  @ExpectedToFail(
+      value = "a survivor with a message that it cannot deliver does not answer",
+      withExceptions = AssertionError.class)
+  void survivorsThatHaveRestartedWithAnUndeliveredMessageGiveWay() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    cutOff(G, H);
+    goOnWith(G, H);
+    assertThat(add("before", G)).isInstanceOf(Answer.Rejected.class);
+    confirm("working", D);
+    fleet.network().cut(G, H);
+    fleet.restart(G, H);
+    fleet.runFor(NOTICED);
+
+    for (ServerId survivor : List.of(G, H)) {
+      List.of(D, E, F).forEach(server -> fleet.network().repair(server, survivor));
+    }
+    fleet.runFor(AGES);
+    heal();
+
+    assertEveryServerShows("before", "working");
+  }
+
+  /** C has the board's first view, and not its first message, so its {@code seq} never jumps. */
+  @Test
+  void aSurvivorThatWasCutOffWhileTheBoardWasMadeGivesWay() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.requestBoard("north", 3, List.of(D, E, C));
+    var group = new GroupId(1);
+    fleet.runUntil(
+        () ->
+            fleet
+                .server(C)
+                .replica(group)
+                .filter(it -> !it.deliveredViews().isEmpty())
+                .isPresent());
+    List.of(D, E).forEach(server -> fleet.network().cut(server, C));
+    fleet.runFor(NOTICED);
+    cutOff(C);
+    order(new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C);
+    fleet.runFor(NOTICED);
+    ObservedReplica survivor = fleet.server(C).replica(group).orElseThrow();
+    assertThat(survivor.group().roster().servers()).containsExactly(C);
+    assertThat(survivor.seq()).isZero();
+    confirm("working", D);
+
+    heal();
+
+    assertEveryServerShows("working");
+  }
+
+  /** G has every edit of D, E and F, and one more. They overtake H, which was chosen after G. */
+  private void letAnUneditedSideWinBesideG() {
+    cutOff(H);
+    confirm("missed", D);
+    fleet.runFor(NOTICED);
+    cutOff(G);
+    goOnWith(G);
+    confirm("chosen", G);
+    goOnWith(H);
+    bringBackH();
+  }
+
+  private void bringBackH() {
+    fleet.serverIds().stream()
+        .filter(server -> !server.equals(G))
+        .forEach(server -> fleet.network().repair(server, H));
+    fleet.runFor(AGES);
+  }
+
   private SimulatedBoard beginWithNorthOn(int servers, ServerId... roster) {
     beginUnchecked(FleetLayout.of(servers));
     SimulatedBoard north = fleet.createBoard("north", roster);
@@ -231,9 +397,11 @@ class RepeatedLossTest extends TwoSidesScenario {
   }
 
   private void goOnWith(ServerId... side) {
-    var rest = new ArrayList<>(fleet.serverIds());
-    rest.removeAll(List.of(side));
-    force(side[0], rest.toArray(ServerId[]::new));
+    force(side[0], allBut(side).toArray(ServerId[]::new));
+  }
+
+  private List<ServerId> allBut(ServerId... side) {
+    return fleet.serverIds().stream().filter(id -> !List.of(side).contains(id)).toList();
   }
 
   private void force(ServerId via, ServerId... lost) {
@@ -243,6 +411,12 @@ class RepeatedLossTest extends TwoSidesScenario {
 
   private void confirm(String berth, ServerId via) {
     assertThat(add(berth, via)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void move(String berth, ServerId via, SimulatedBoard from, SimulatedBoard to) {
+    String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
+    fleet.runUntil(fleet.planner("p").via(via).submit(from.part(op), to.part(op))::isConfirmed);
+    fleet.runFor(NOTICED);
   }
 
   private void heal() {

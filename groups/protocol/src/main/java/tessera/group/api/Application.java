@@ -132,6 +132,16 @@ public interface Application {
     return progress() > progress;
   }
 
+  /** Returns where the first era after that {@link #progress} began, if that is known. */
+  default Departure departureAfter(long progress) {
+    return Departure.UNKNOWN;
+  }
+
+  /** Returns the number of the view in which the last change was delivered, or a higher one. */
+  default long viewOfLastChange() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Whether anything may have been delivered between the first era that began after that {@link
    * #progress} and the latest. If not, a group that is {@linkplain #isUnchangedInEra unchanged}

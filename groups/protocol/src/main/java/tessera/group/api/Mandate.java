@@ -15,13 +15,16 @@ import tessera.base.ServerId;
  * @param era the era in which the chain began
  * @param forcedMillis when the forced reconfiguration that began the chain was ordered, or 0 if
  *     there was none or its time was not recorded
- * @param affirmedMillis when an operator last chose to go on with this chain
+ * @param affirmedMillis when an operator last chose to go on with this chain, or with a rival that
+ *     this chain has then overruled
  * @param lost the servers that the forced reconfiguration took off the roster, and those of the
  *     loss before if nothing was changed in between. A working rival is looked for among them.
  * @param keptProgress the {@link Application#progress} of the replica that was forced, or null if
  *     there was none, and before disk format 9
  * @param descent the latest forced reconfigurations that led to this chain, its own first. It is
  *     null if the only one left the group's first chain, and before disk format 10.
+ * @param chosenMillis when an operator last chose this chain itself, if that was before {@code
+ *     affirmedMillis}, and otherwise null
  */
 public record Mandate(
     int era,
@@ -29,7 +32,8 @@ public record Mandate(
     long affirmedMillis,
     List<ServerId> lost,
     @Nullable Long keptProgress,
-    @Nullable List<Split> descent) {
+    @Nullable List<Split> descent,
+    @Nullable Long chosenMillis) {
   /** Two chains whose common past lies further back count as unrelated. */
   private static final int MAX_DESCENT = 8;
 
@@ -49,14 +53,15 @@ public record Mandate(
     descent = descent == null ? null : List.copyOf(descent);
   }
 
-  static Mandate read(Decoder in, boolean hasProgress, boolean hasDescent) {
+  static Mandate read(Decoder in, boolean hasProgress, boolean hasDescent, boolean hasChoice) {
     return new Mandate(
         in.int31(),
         in.number(),
         in.number(),
         in.list(ServerId::read),
         hasProgress ? in.number() : null,
-        hasDescent ? in.list(from -> new Split(from.int31(), from.number(), from.number())) : null);
+        hasDescent ? in.list(from -> new Split(from.int31(), from.number(), from.number())) : null,
+        hasChoice ? in.number() : null);
   }
 
   void write(Encoder out) {
@@ -69,6 +74,9 @@ public record Mandate(
           descent,
           (split, to) ->
               to.number(split.era).number(split.forcedMillis).number(split.keptProgress));
+    }
+    if (chosenMillis != null) {
+      out.number(chosenMillis);
     }
   }
 
@@ -86,15 +94,35 @@ public record Mandate(
     splits.add(0, new Split(era, forcedMillis, progress));
     List<Split> latest = splits.subList(0, Math.min(splits.size(), MAX_DESCENT));
     boolean isFirst = era == 0 && forcedMillis == 0;
-    return new Mandate(newEra, millis, millis, newlyLost, progress, isFirst ? null : latest);
+    return new Mandate(newEra, millis, millis, newlyLost, progress, isFirst ? null : latest, null);
   }
 
   Mandate withLost(List<ServerId> servers) {
-    return new Mandate(era, forcedMillis, affirmedMillis, servers, keptProgress, descent);
+    return new Mandate(
+        era, forcedMillis, affirmedMillis, servers, keptProgress, descent, chosenMillis);
   }
 
   Mandate affirmedAt(long millis) {
+    return dated(Math.max(affirmedMillis, millis), Math.max(ownMillis(), millis));
+  }
+
+  Mandate inheriting(long millis) {
+    return dated(Math.max(affirmedMillis, millis), ownMillis());
+  }
+
+  /** Returns when an operator last chose this chain itself, or 0. */
+  long ownMillis() {
+    return chosenMillis != null ? chosenMillis : affirmedMillis;
+  }
+
+  private Mandate dated(long affirmed, long chosen) {
     return new Mandate(
-        era, forcedMillis, Math.max(affirmedMillis, millis), lost, keptProgress, descent);
+        era,
+        forcedMillis,
+        affirmed,
+        lost,
+        keptProgress,
+        descent,
+        chosen < affirmed ? chosen : null);
   }
 }

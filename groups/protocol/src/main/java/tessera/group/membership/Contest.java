@@ -23,6 +23,9 @@ import tessera.group.schedule.StepTrigger;
  * and concedes. If all do, no such edit was or will be confirmed there, and the working chain
  * overtakes theirs. They add no server meanwhile, since that one would not have conceded.
  *
+ * <p>The winner takes over the loser's time of choice, and so outranks other chains that were
+ * forced from its own. Those contest it in the same way.
+ *
  * <p>If one insists, or the time runs out, the operator's choice stands. Nothing here is logged, so
  * a restart has the same effect.
  *
@@ -56,7 +59,7 @@ final class Contest implements Rivalry {
   /** The latest roster of the chain that this replica contests, or has contested in vain. */
   private @Nullable Roster contested;
 
-  private long keptProgress;
+  private @Nullable Parting parting;
   private Stage stage = Stage.CLOSED;
   private boolean needsDecision;
   private long closingNanos;
@@ -67,8 +70,8 @@ final class Contest implements Rivalry {
 
   private long answerEndsNanos;
 
-  /** The chain to which this replica has last conceded, and until when that holds. */
-  private @Nullable Roster concededTo;
+  /** The challenge to which this replica has last conceded, and until when that holds. */
+  private @Nullable Stance concededTo;
 
   private long concessionEndsNanos;
 
@@ -92,7 +95,7 @@ final class Contest implements Rivalry {
       return false;
     }
     contested = told;
-    keptProgress = requireNonNull(told.partingFrom(own)).progress();
+    parting = told.partingFrom(own);
     ask(Stage.ASKING);
     return true;
   }
@@ -116,7 +119,7 @@ final class Contest implements Rivalry {
 
   @Override
   public long keptProgress() {
-    return keptProgress;
+    return requireNonNull(parting).keptProgress();
   }
 
   @Override
@@ -141,19 +144,33 @@ final class Contest implements Rivalry {
    * other groups.
    */
   private boolean isWorthContesting(Roster told) {
+    List<ServerId> opponents = opponentsIn(told);
     return !(told.isDecreed() && told.contains(peers.identity().server()))
+        && !hasConcededTo(told)
         && peers.self().memberStatus().voter().trust() == LogTrust.PROVEN
-        && peers.isMajority(peer -> peer.isAlive() && !told.contains(peer.server()))
+        && peers.isMajority(peer -> peer.isAlive() && !opponents.contains(peer.server()))
+        && opponents.size() >= told.majority()
         && edits.mayExceed(told);
+  }
+
+  /**
+   * Returns the servers that must concede. The chain from which this one was forced may still list
+   * this one's servers. The others have each of its confirmed edits if they are a majority.
+   */
+  private List<ServerId> opponentsIn(Roster rival) {
+    Roster own = peers.roster();
+    return own.descendsFrom(rival)
+        ? rival.servers().stream().filter(server -> !own.contains(server)).toList()
+        : rival.servers();
   }
 
   void onStance(ServerId sender, Stance stance) {
     if (stance.kind() == Stance.Kind.CONTESTS) {
-      if (stance.later().isOfSameChain(peers.roster()) && edits.areAllDelivered()) {
+      if (canAnswer(stance)) {
         challenger = stance.earlier();
         answerEndsNanos = trigger.nowNanos() + CONCESSION_NANOS;
-        if (edits.areAllKeptBy(challenger)) {
-          concededTo = challenger;
+        if (edits.areAllKeptBy(challenger, stance.departure())) {
+          concededTo = stance;
           concessionEndsNanos = answerEndsNanos;
         }
       }
@@ -171,12 +188,20 @@ final class Contest implements Rivalry {
     }
   }
 
+  /** A replica that has yet to hear how its chain came to outrank a descendant would insist. */
+  private boolean canAnswer(Stance challenge) {
+    Roster own = peers.roster();
+    return challenge.later().isOfSameChain(own)
+        && !(challenge.earlier().descendsFrom(own) && own.era() < challenge.later().era())
+        && edits.areAllDelivered();
+  }
+
   private Stance.Kind answerTo(Roster rival) {
-    Parting parting = peers.roster().partingFrom(rival);
-    if (parting == null || !hasConceded() || !rival.equals(concededTo)) {
+    Parting ours = peers.roster().partingFrom(rival);
+    if (ours == null || !hasConceded() || !rival.equals(requireNonNull(concededTo).earlier())) {
       return Stance.Kind.INSISTS;
     }
-    return edits.involveOthersAfter(parting.progress())
+    return edits.involveOthersAfter(ours.progress())
         ? Stance.Kind.CONCEDES_IF_DECIDED
         : Stance.Kind.CONCEDES;
   }
@@ -198,7 +223,10 @@ final class Contest implements Rivalry {
       contested = null;
       return null;
     }
-    boolean isWon = stage != Stage.LOST && conceders.containsAll(contested.servers());
+    boolean isWon =
+        stage != Stage.LOST
+            && conceders.containsAll(opponentsIn(contested))
+            && conceders.size() >= contested.majority();
     if (isWon
         && stage == Stage.ASKING
         && (needsDecision || edits.involveOthersAfter(keptProgress()))) {
@@ -229,8 +257,10 @@ final class Contest implements Rivalry {
 
   /** Returns what this replica has to say to the other chain now, if anything. */
   @Nullable Stance stance() {
-    if (isOpen() && contested != null) {
-      return new Stance(Stance.Kind.CONTESTS, contested, peers.roster());
+    if (isOpen() && contested != null && parting != null) {
+      return edits.hasReached(parting)
+          ? new Stance(Stance.Kind.CONTESTS, contested, peers.roster(), edits.departureAt(parting))
+          : null;
     } else if (challenger != null && trigger.isPast(answerEndsNanos)) {
       challenger = null;
     }
@@ -245,9 +275,14 @@ final class Contest implements Rivalry {
   boolean hasConceded() {
     // Another member may have taken an edit.
     if (concededTo != null
-        && (trigger.isPast(concessionEndsNanos) || !edits.areAllKeptBy(concededTo))) {
+        && (trigger.isPast(concessionEndsNanos)
+            || !edits.areAllKeptBy(concededTo.earlier(), concededTo.departure()))) {
       concededTo = null;
     }
     return concededTo != null;
+  }
+
+  boolean hasConcededTo(Roster rival) {
+    return concededTo != null && concededTo.earlier().isOfSameChain(rival) && hasConceded();
   }
 }

@@ -2,7 +2,9 @@ package tessera.group.membership;
 
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tessera.group.api.Application;
+import tessera.group.api.Departure;
 import tessera.group.api.Mandate;
 import tessera.group.api.Parting;
 import tessera.group.api.Roster;
@@ -27,10 +29,10 @@ public record LocalEdits(
   }
 
   /** A replica that may be behind its group cannot tell how far the group has come. */
-  long progressIfCurrent() {
-    return peers.self().memberStatus().activity().isSatisfied() && areAllDelivered()
-        ? progress()
-        : Long.MAX_VALUE;
+  private boolean mayHaveChangedAfter(long progress) {
+    return !peers.self().memberStatus().activity().isSatisfied()
+        || !areAllDelivered()
+        || application.get().hasChangedAfter(progress);
   }
 
   /**
@@ -73,19 +75,41 @@ public record LocalEdits(
   /** Whether this chain may have an edit that the forced one lacks, and may have all of its. */
   boolean mayExceed(Roster forced) {
     Parting parting = forced.partingFrom(peers.roster());
-    return parting != null
-        && !application.get().hasSkipped(parting.progress())
-        && (progressIfCurrent() == Long.MAX_VALUE
-            || hasShareToApply()
-            || application.get().hasChangedAfter(parting.progress()));
+    if (parting == null || application.get().hasSkipped(parting.progress())) {
+      return false;
+    }
+    long left = Math.max(parting.rivalProgress(), departureAt(parting).progress());
+    return hasShareToApply() || mayHaveChangedAfter(Math.min(parting.progress(), left));
+  }
+
+  /** Whether this chain may have an edit from after the forced one began. */
+  boolean mayHaveOutgrown(Roster forced) {
+    Long kept = keptProgressOf(forced);
+    return kept == null || mayHaveChangedAfter(kept);
+  }
+
+  /** Returns where this chain has left the past that it shares with the later choice. */
+  Departure departureAt(Parting parting) {
+    return parting.isFromRival()
+        ? Departure.UNKNOWN
+        : application.get().departureAfter(parting.rivalProgress());
   }
 
   /**
-   * Whether the rival has every confirmed edit that this replica of a forced chain has. That takes
+   * Whether this replica has come as far as the chain that is said to have been forced from its
+   * own. If it never does, that mandate is of disk format 9, and has had an earlier loss that it
+   * does not record. The edits since that loss would pass for ones that both chains have.
+   */
+  boolean hasReached(Parting parting) {
+    return !parting.isFromRival() || progress() >= parting.progress();
+  }
+
+  /**
+   * Whether the rival has every confirmed edit that this replica of a later choice has. That takes
    * two things: the rival has what this one took from their common chain, and no edit was made here
    * since. A learner that has only heard of the forced chain has none of its edits.
    */
-  boolean areAllKeptBy(Roster rival) {
+  boolean areAllKeptBy(Roster rival, Departure theirs) {
     Roster own = peers.roster();
     Parting parting = own.partingFrom(rival);
     Roster delivered = groupLog.deliveredView().roster();
@@ -95,14 +119,28 @@ public record LocalEdits(
       return true;
     }
     Application state = application.get();
-    if (!parting.isFromRival() && state.hasChangedAfter(parting.rivalProgress())) {
+    if (!parting.isFromRival()
+        && state.hasChangedAfter(parting.rivalProgress())
+        && !endsBefore(theirs)) {
       return false;
+    } else if (parting.isByRival()) {
+      return !hasShareToApply() && (delivered.era() < own.era() || state.isUnchangedInEra());
     }
     Parting reached = delivered.partingFrom(rival);
     return reached == null
+        || reached.isByRival()
         || (state.isUnchangedInEra()
             && ((reached.isDirect() && delivered.isInFirstEra())
                 || !state.hasChangedBetweenErasAfter(parting.progress())));
+  }
+
+  /**
+   * Whether the log with which a rival left has this replica's last edit. Its progress alone does
+   * not show that, since a later view may have given the same numbers to other edits.
+   */
+  private boolean endsBefore(Departure theirs) {
+    Application state = application.get();
+    return state.viewOfLastChange() <= theirs.view() && !state.hasChangedAfter(theirs.progress());
   }
 
   /**
@@ -110,8 +148,12 @@ public record LocalEdits(
    * It must then have begun at a point that this one has passed since its own beginning.
    */
   boolean isOriginOf(Roster forced) {
-    Mandate mandate = forced.mandate();
-    Long kept = mandate == null ? null : mandate.keptProgress();
+    Long kept = keptProgressOf(forced);
     return kept == null || (!peers.roster().hasKept(kept) && !application.get().hasSkipped(kept));
+  }
+
+  private static @Nullable Long keptProgressOf(Roster forced) {
+    Mandate mandate = forced.mandate();
+    return mandate == null ? null : mandate.keptProgress();
   }
 }

@@ -144,7 +144,7 @@ final class RivalChains {
         && peers.isMajority(
             peer -> peer.isAlive() && peer.memberStatus().voter().trust() == LogTrust.PROVEN)
         && edits.isOriginOf(theirs)
-        && !theirs.hasKept(edits.progressIfCurrent())) {
+        && edits.mayHaveOutgrown(theirs)) {
       boolean isInDoubt = claim == null || isClaimInDoubt;
       prevailOver(theirs);
       isClaimInDoubt = isInDoubt;
@@ -208,11 +208,13 @@ final class RivalChains {
     if (installed.isDecreed() || isClaimInDoubt) {
       return null;
     } else if (rival != null && rival.era() >= installed.era()) {
-      return installed.overtaking(rival).affirmedAt(wantedMillis());
+      return dated(installed.overtaking(rival));
     }
-    return wantedMillis() > installed.affirmedMillis()
-        ? installed.ratified().affirmedAt(wantedMillis())
-        : null;
+    return wantedMillis() > installed.affirmedMillis() ? dated(installed.ratified()) : null;
+  }
+
+  private Roster dated(Roster renewal) {
+    return renewal.affirmedAt(affirmedMillis).inheriting(wantedMillis());
   }
 
   /**

@@ -2,6 +2,7 @@ package tessera.group.message;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.group.api.Departure;
 import tessera.group.api.Roster;
 
 /**
@@ -11,8 +12,10 @@ import tessera.group.api.Roster;
  *
  * @param later the roster of the chain that an operator chose last
  * @param earlier the roster of the chain that contests it, or is outranked by it
+ * @param departure where a contesting chain that was forced has left the past that the two share
  */
-public record Stance(Kind kind, Roster later, Roster earlier) implements GroupMessage {
+public record Stance(Kind kind, Roster later, Roster earlier, Departure departure)
+    implements GroupMessage {
   static final int TAG = 24;
 
   /** The first comes from the earlier chain. A concession or {@code INSISTS} answers it. */
@@ -29,13 +32,22 @@ public record Stance(Kind kind, Roster later, Roster earlier) implements GroupMe
     CONCEDES_IF_DECIDED
   }
 
+  public Stance(Kind kind, Roster later, Roster earlier) {
+    this(kind, later, earlier, Departure.UNKNOWN);
+  }
+
   static Stance read(Decoder in) {
-    return new Stance(in.choice(Kind.values()), Roster.read(in), Roster.read(in));
+    return new Stance(
+        in.choice(Kind.values()),
+        Roster.read(in),
+        Roster.read(in),
+        new Departure(in.number(), in.number()));
   }
 
   @Override
   public void write(Encoder out) {
     later.write(out.number(TAG).choice(kind));
     earlier.write(out);
+    out.number(departure.progress()).number(departure.view());
   }
 }
