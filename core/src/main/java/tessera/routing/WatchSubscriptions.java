@@ -256,10 +256,11 @@ final class WatchSubscriptions {
       // The new feed reports long-lived holds, but not the end of those that the previous feed
       // reported, so clear them.
       onEvent(new Event.Pending(route.board(), List.of()));
-      if (stalled) {
-        // A stalled replica reports the stall itself, after sending the history that it has.
+      // A stalled replica reports the stall itself, after its snapshot. A search before that would
+      // drop the snapshot, and do so every time if it takes longer than the pause to arrive.
+      if (stalled && cursor.isStalled()) {
         searchAfter(SEARCH_PAUSE_NANOS);
-      } else if (!awaitsApp) {
+      } else if (!stalled && !awaitsApp) {
         onEvent(new Event.Live(route.board()));
       }
     }

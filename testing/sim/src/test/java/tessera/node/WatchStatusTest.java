@@ -1,6 +1,8 @@
 package tessera.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -14,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
@@ -80,6 +83,51 @@ class WatchStatusTest {
       assertThat(watch.events()).first().isInstanceOf(Event.Snapshot.class);
       assertThat(statusesOf(watch)).containsExactly("Stalled");
     }
+  }
+
+  /** The snapshot takes about two seconds, which is longer than the pause between searches. */
+  @Test
+  void itAlsoGetsThemBehindANarrowLink() {
+    for (int i = 0; i < 60; i++) {
+      String call = "c" + i;
+      confirm(book(call, "B1", 10L * i, 10L * i + 5), annotate(call, 3_500));
+    }
+    fleet.isolate(A, B, F);
+    fleet.network().narrow(F, 100_000);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    SimulatedWatch watch = fleet.planner("omar").via(F).watch(board);
+    fleet.runFor(Duration.ofSeconds(20));
+
+    assertThat(watch.events()).first().isInstanceOf(Event.Snapshot.class);
+    assertThat(statusesOf(watch)).containsExactly("Stalled");
+  }
+
+  /** About 2 MB of events are queued for F, whose link carries 100 kB a second. */
+  @Test
+  @ExpectedToFail(
+      value = "the end of a feed waits behind the events that are queued for the watcher's server",
+      withExceptions = AssertionError.class)
+  void aStallIsReportedInTimeBehindABacklogOfEvents() {
+    confirm(book("aurora", "B1", 0, 10));
+    SimulatedWatch watch = watchVia(F);
+    fleet.network().narrow(F, 100_000);
+    for (int i = 0; i < 600; i++) {
+      confirm(annotate("aurora", 3_500));
+    }
+
+    for (ServerId member : board.roster()) {
+      board.roster().stream()
+          .filter(other -> !other.equals(member))
+          .forEach(other -> fleet.network().cut(member, other));
+    }
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(statusesOf(watch)).containsExactly("Stalled");
+  }
+
+  private void confirm(String... ops) {
+    fleet.runUntil(fleet.planner("ines").via(A).submit(board, ops)::isConfirmed);
   }
 
   private SimulatedWatch watchVia(ServerId server) {
