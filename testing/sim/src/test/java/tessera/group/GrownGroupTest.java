@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,6 +181,59 @@ final class GrownGroupTest {
     assertThat(founder.text).doesNotContain("stray");
   }
 
+  @Test
+  void aMemberThatSendsAgainWhatWasGivenUpIsNotToldSoInEveryTurn() {
+    founders = ALL;
+    ALL.forEach(server -> start(server.name()));
+    runSeconds(5);
+    Program sender = requireNonNull(running.get("a"));
+    sender.group().multicast("first".getBytes(UTF_8));
+    runSeconds(1);
+
+    cutOff = "a";
+    sender.whenGivenUp = () -> fillMemory(sender);
+    fillMemory(sender);
+    runSeconds(5);
+
+    assertThat(sender.givenUp).isBetween(1, 4);
+  }
+
+  @Test
+  void untilItDeliversAgainSuchAMemberHasRoomForLittle() {
+    founders = ALL;
+    ALL.forEach(server -> start(server.name()));
+    runSeconds(5);
+    Program sender = requireNonNull(running.get("a"));
+    sender.group().multicast("first".getBytes(UTF_8));
+    runSeconds(1);
+    cutOff = "b";
+    Program stuck = requireNonNull(running.get("b"));
+    var hadRoom = new ArrayList<Boolean>();
+    stuck.whenGivenUp =
+        () -> {
+          stuck.group().multicast(new byte[32 << 10]);
+          hadRoom.add(stuck.group().hasRoom());
+        };
+    fillMemory(stuck);
+    runSeconds(5);
+    assertThat(hadRoom).containsExactly(false);
+
+    cutOff = "";
+    runSeconds(10);
+
+    stuck.group().multicast(new byte[32 << 10]);
+    assertThat(stuck.group().hasRoom()).isTrue();
+  }
+
+  /** Multicasts enough to make memory tight, as many groups together would. */
+  private static void fillMemory(Program program) {
+    var message = new byte[256 << 10];
+    long tightBytes = GroupSettings.DEFAULT.unstableBytes() / 4;
+    for (long sent = 0; sent <= tightBytes && program.givenUp < 10; sent += message.length) {
+      program.group().multicast(message);
+    }
+  }
+
   /** Grows the group to three, and returns a copy of the founder's disk from before that. */
   private SimulatedDisk.Image foundAndGrow() {
     var founder = start("a");
@@ -247,6 +301,8 @@ final class GrownGroupTest {
     private @Nullable Group group;
     private String text = "";
     private int views;
+    private int givenUp;
+    private Runnable whenGivenUp = () -> {};
 
     Program(String name, SimulatedDisk disk) {
       var id = new ServerId(name);
@@ -272,6 +328,12 @@ final class GrownGroupTest {
         world.after(0, () -> opened.multicast(greeting.getBytes(UTF_8)));
       }
       return this;
+    }
+
+    @Override
+    public void onGivenUp() {
+      givenUp++;
+      whenGivenUp.run();
     }
 
     private static void fail(String why) {

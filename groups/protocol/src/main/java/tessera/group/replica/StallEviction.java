@@ -30,6 +30,8 @@ final class StallEviction {
    */
   private static final long NO_PROGRESS_NANOS = MILLISECONDS.toNanos(1500);
 
+  private static final long MAX_PAUSE_NANOS = 16 * NO_PROGRESS_NANOS;
+
   private final GroupLog groupLog;
   private final PendingMulticasts pendingMulticasts;
   private final DivergenceDetector divergenceDetector;
@@ -39,6 +41,15 @@ final class StallEviction {
   private final StepTrigger trigger;
   private long position;
   private long sinceNanos = Clock.NEVER;
+
+  /**
+   * An application may send again at once what was abandoned. Those messages get this long, and
+   * twice as long each time that nothing has been delivered, or they would never be sent.
+   */
+  private long pauseNanos;
+
+  private long abandonedNanos;
+  private long abandonedAtPosition = -1;
 
   StallEviction(
       ReplicaComponents components,
@@ -69,10 +80,26 @@ final class StallEviction {
       groupLog.reload(resources.settings().batchBytes(), trigger);
     }
     if (isStuck && pendingMulticasts.hasAnyFor(Multicast.Audience.APPLICATION)) {
-      pendingMulticasts.abandonAndAnnounce();
-      application.onGivenUp();
+      abandonUnlessPausing();
     }
     return isStuck;
+  }
+
+  /** Whether messages have been abandoned since the last delivery. */
+  boolean hasAbandoned() {
+    return abandonedAtPosition == groupLog.deliveredPosition();
+  }
+
+  private void abandonUnlessPausing() {
+    boolean isRepeated = hasAbandoned();
+    if (isRepeated && !trigger.isPast(abandonedNanos + pauseNanos)) {
+      return;
+    }
+    pauseNanos = isRepeated ? Math.min(2 * pauseNanos, MAX_PAUSE_NANOS) : NO_PROGRESS_NANOS;
+    abandonedNanos = trigger.nowNanos();
+    abandonedAtPosition = groupLog.deliveredPosition();
+    pendingMulticasts.abandonAndAnnounce();
+    application.onGivenUp();
   }
 
   private boolean isStuck(boolean isStalled) {

@@ -43,9 +43,12 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
     return message.seq();
   }
 
-  public boolean hasRoom() {
+  /**
+   * @param isStuck whether the group has delivered nothing since messages were last abandoned
+   */
+  public boolean hasRoom(boolean isStuck) {
     return size() < MAX_MESSAGES
-        && bytes < (memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
+        && bytes < (isStuck || memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
         && !memory.isOverdrawn();
   }
 
