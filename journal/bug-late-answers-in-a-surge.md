@@ -11,7 +11,7 @@ Found by the timed torture.
 The deadlines start in time, but the gateway's thread did not run to act on them. We logged each gap between its ticks, with the kernel's `schedstat`. In gaps of 0.4 to 1.6 s it ran for at most 54 ms, and otherwise waited for the processor or for the collector. Two of the launcher's choices made those waits long.
 
 - **Huge pages.** On that virtual machine the first touch of a huge page took up to 34 ms, and that of a small one at most 0.7 ms. A heap that grows from 128 MiB touches many, most of all in a surge.
-  A thread cannot be preempted meanwhile, and the scheduler then lets every other runnable thread catch up, so one touch cost 300 ms or more. The collector's pauses touch new pages too: the longest took 468 ms with huge pages, and 177 ms without.
+  A thread cannot be preempted meanwhile, and the scheduler then lets every other runnable thread catch up, so one touch cost 300 ms or more. The collector's pauses touch new pages too: the longest took 468 ms in a run with huge pages, and 177 and 260 ms in two without.
 - **Compiler threads.** The JVM may run 15 of them on 32 cores, and a surge gives them all work. Three servers' gateways then shared their processor with up to 45 of them.
 
 ## Fix
@@ -38,6 +38,8 @@ Such a server may miss the TLB more often, and on a large machine it may take lo
 `TESSERA_JAVA_OPTS` overrides both options. Servers with one core or with `--cpus` are unchanged.
 
 ## What is left
+
+The timed torture has yet to be repeated on a quiet machine. In three surges on a busy one, no gap of a gateway exceeded 150 ms, where seven had in two surges before the fix.
 
 A thread that gets no processor until after a timeout still answers late, and so does one that the collector stops for that long. No deadline can help that, and P50 assumes that the server runs.
 `StarvedGatewayTest.anEditWithAVeryShortTimeoutIsAnsweredInTime` is expected to fail. A kernel whose huge pages are set to `always` uses them unasked.
