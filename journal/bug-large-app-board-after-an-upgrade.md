@@ -14,7 +14,7 @@ A start also needed more heap than a running server. It held the checkpoint thre
 
 ## Fix
 
-- An edit is tried only if seven times the state's JSON is free (`GuardedState.rebaseBytes`). Otherwise it is refused before the multicast. A board within the present limit has that room, unless remembered outcomes take it for some minutes, or its server is near the ceiling.
+- An edit is tried only if eight times the state's JSON is free (`GuardedState.rebaseBytes`). Otherwise it is refused before the multicast. A board within the present limit has that room, unless remembered outcomes take it for some minutes, or its server is near the ceiling.
 - A start holds one copy of the checkpoint beside the replay log, as taking that checkpoint did. The log lets go of what it has read once that is decoded (`Ledger.replay`), and the replay log is read in place (`Decoder.field`).
 
 ## Test
@@ -24,7 +24,7 @@ A real server with a checkpoint of 26 MiB ran out of memory at its start with 19
 
 ## Cost
 
-Availability: a board whose JSON takes more than about an eleventh of the heap refuses all edits until its servers have larger heaps. Only an upgrade, a smaller heap, or growth that was not counted makes such a board. No format changes.
+Availability: a board whose JSON takes more than about a twelfth of the heap refuses all edits until its servers have larger heaps. Only an upgrade, a smaller heap, or growth that was not counted makes such a board. No format changes.
 
 ## What is left
 

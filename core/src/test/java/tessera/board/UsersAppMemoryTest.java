@@ -196,7 +196,8 @@ class UsersAppMemoryTest {
     large.board.restore(checkpoint);
 
     long allocated = threads.getCurrentThreadAllocatedBytes() - before;
-    assertThat(allocated).isBetween(16L << 20, 24L << 20);
+    // The replay log has one copy of the base, and the app is given another, as at any new base.
+    assertThat(allocated).isLessThan(40L << 20);
     assertThat(large.tally()).isEqualTo(16 << 20);
   }
 
