@@ -24,7 +24,7 @@ A real server with a checkpoint of 26 MiB ran out of memory at its start with 19
 
 ## Cost
 
-Availability: a board whose JSON takes more than about a twelfth of the heap refuses all edits until its servers have larger heaps. Only an upgrade, a smaller heap, or growth that was not counted makes such a board. No format changes.
+Availability: a board whose JSON takes more than about a twelfth of the heap refuses all edits until its servers have larger heaps. Only an upgrade, a smaller heap, or growth that was not counted makes such a board. If it alone fills the states' share of the heap, as in the tester's case, the other boards cannot grow meanwhile either. No format changes.
 
 ## What is left
 
