@@ -36,7 +36,7 @@ Survivors confirm edits while they are cut off, and until one of their hellos re
 Neither side can do better. A survivor sees the same silence if the seeds are merely down, and P108 then demands that its boards work, so it cannot hold a lease. The new seeds see the same silence if the survivors are destroyed, and P116 then demands the restore.
 
 A trial restore under the same secret, names and addresses sends the same requests as a real one. After a real one, survivors that went on would confirm edits that are lost, so they stop in both cases.
-That costs no data: they start again once the trial's servers are stopped.
+That costs no data: they can be started again once the trial's servers are stopped.
 
 ## The attempt to break it
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +60,6 @@ public final class ClusterCheck {
   private final DirectoryClient directory;
   private final DirectoryForwarder forwarder;
   private final Clock clock;
-  private final Consumer<String> fatal;
   private final Clock.Timer timer;
 
   /** The present doubt, for as long as most seeds are foreign. */
@@ -76,8 +74,7 @@ public final class ClusterCheck {
       DirectoryMirror mirror,
       DirectoryClient directory,
       DirectoryForwarder forwarder,
-      Clock clock,
-      Consumer<String> fatal) {
+      Clock clock) {
     this.identity = identity;
     this.registration = registration;
     this.reclamation = reclamation;
@@ -87,7 +84,6 @@ public final class ClusterCheck {
     this.directory = directory;
     this.forwarder = forwarder;
     this.clock = clock;
-    this.fatal = fatal;
     this.timer = clock.timer(this::poll);
   }
 
@@ -142,7 +138,7 @@ public final class ClusterCheck {
     }
     if (seeds.areMost(foreign.stream().filter(inquiry::disprovesOwnCluster).toList())) {
       timer.cancel();
-      fatal.accept(
+      reclamation.endForGood(
           "the data folder belongs to another cluster than the seeds at " + foreign + " do");
     } else {
       inquiry.ask();

@@ -60,11 +60,15 @@ public final class SeedReclamation {
   }
 
   /**
-   * Sets how this server ends once it is reclaimed. A supervisor should not start it again, because
-   * it would serve the mistaken cluster until it was found once more.
+   * Sets how this server ends once it is found to be in the wrong cluster. A supervisor should not
+   * start it again, because it would serve that cluster until it was found once more.
    */
   public void endWith(Consumer<String> fatal) {
     this.fatal = fatal;
+  }
+
+  void endForGood(String why) {
+    fatal.accept(why);
   }
 
   /**

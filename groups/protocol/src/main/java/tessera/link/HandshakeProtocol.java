@@ -400,8 +400,9 @@ final class HandshakeProtocol {
     return hello.echo().incarnation() == alias.incarnation();
   }
 
+  /** A seed without a cluster may yet found another, and its session would not say so. */
   private boolean isMet(Occupant occupant) {
-    return !endpoint.isForeign(occupant.cluster())
+    return (endpoint.cluster() == 0 || occupant.cluster() == endpoint.cluster())
         && (occupant.server().equals(endpoint.self.server())
             || linkTable.incarnationOf(occupant.server()) != null);
   }

@@ -163,6 +163,10 @@ final class SeedProber {
       pauseNanos = Math.max(FIRST_PAUSE_NANOS, pauseNanos / 2);
       review();
     }
+    Occupant displaced = occupants.get(hello.advertised());
+    if (displaced != null && !displaced.server().equals(occupant.server())) {
+      onDisplaced(displaced.server());
+    }
     if (occupants.size() < LinkTable.MAX_PEERS || occupants.containsKey(hello.advertised())) {
       occupants.put(hello.advertised(), occupant);
       clusters.put(occupant.server(), occupant.cluster());
@@ -180,9 +184,23 @@ final class SeedProber {
       }
     }
     if (isForSeed) {
-      occupants.put(seeds.get(greeting - 1).address(), occupant);
+      Occupant former = occupants.put(seeds.get(greeting - 1).address(), occupant);
+      if (former != null && !former.server().equals(occupant.server())) {
+        review();
+      }
     }
     onClaim(hello);
+  }
+
+  /** Another server has this one's address now, though the session with it may never end. */
+  private void onDisplaced(ServerId server) {
+    for (int i = 0; i < seeds.size(); i++) {
+      Occupant former = occupants.get(seeds.get(i).address());
+      if (former != null && former.server().equals(server) && !server.equals(self)) {
+        sayHello.accept(seeds.get(i).address(), i + 1);
+        review();
+      }
+    }
   }
 
   /**

@@ -187,6 +187,30 @@ final class WhichClusterTest {
     assertStopped(4, 5, 6);
   }
 
+  /** They have sessions with the empty seeds, which merely fall silent at the founding. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorsThatMetTheNewSeedsBeforeTheRestoreStopForGood(boolean listsHostNames) {
+    machines.startEmpty(SEEDS, 1, 2, 3, 7, 8, 9);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.awaitReady(1, 2, 3, 7, 8, 9);
+    moveDirectoryOffSeeds(false, 7);
+    int offset = listsHostNames ? Machines.ALIAS : 0;
+    machines.startEmpty(SEEDS.stream().map(seed -> offset + seed).toList(), 5);
+    machines.awaitReady(5);
+    machines.runSeconds(20);
+    var finalWords = new ArrayList<String>();
+    machines.get(5).node.reclamation().endWith(finalWords::add);
+    IntStream.of(7, 8, 9).forEach(number -> machines.get(number).kill());
+    SEEDS.forEach(number -> machines.startNamesake(SEEDS, number, 20 + number));
+    machines.runSeconds(20);
+
+    assertThat(beginRestore()).isEqualTo(FOUNDED);
+    machines.runSeconds(50);
+
+    assertThat(finalWords).singleElement().asString().contains("another cluster");
+  }
+
   /** A backup of an earlier format does not say which cluster it is from. */
   @Test
   void survivorsStopIfAnyOtherClusterHasTakenThePlaceOfTheirDirectory() {
