@@ -66,7 +66,8 @@ class FlippedBitTest {
     var replica = ScriptedReplica.ofUsersApp(new PaddedTallyApp(paddingBytes), 4L << 30);
     assertThat(brief(replica.ask(replica.edit(1, "5")))).isEqualTo("confirmed 1");
 
-    State own = (State) field(replica.board.state(), "state").get();
+    Object copying = field(replica.board.state(), "state").get();
+    State own = (State) field(copying, "state").get();
     ((PaddedTallyApp.Tally) own).total ^= 2;
 
     byte[] json = ((Answer.Found) replica.board.show()).snapshot().stateJson();
