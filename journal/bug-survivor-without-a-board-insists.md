@@ -22,3 +22,9 @@ A board whose `seq` is 0 has no edit, and counts as unedited too (`Board.isUncha
 ## Cost
 
 None.
+
+## What is left
+
+If the other servers are really lost, such a survivor goes on without a board, and refuses every request for it. The command should write the board off, as it does one of which no replica is left.
+It cannot tell this replica from one that has restarted and has yet to deliver its first message, and to write that one off would lose its edits.
+`RepeatedLossTest.aBoardThatNoSurvivorHasReceivedDoesNotRefuseForGood` shows that, and is expected to fail. No fix has been tried.

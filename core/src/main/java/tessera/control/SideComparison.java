@@ -100,7 +100,7 @@ final class SideComparison {
       side.shared().stream()
           .filter(edit -> isAfterParting(edit, side))
           .filter(edit -> !surelyHave(forced, edit.board(), edit.timestamp()))
-          .forEach(edit -> follow(board, edit));
+          .forEach(edit -> follow(board, edit, side));
     }
     List<Report.Side> working = findings.working();
     forced.stream()
@@ -153,7 +153,7 @@ final class SideComparison {
         .anyMatch(edit -> edit.seq() > 0 && edit.covers(other, timestamp));
   }
 
-  private void follow(String board, SharedEdit edit) {
+  private void follow(String board, SharedEdit edit, Report.Side working) {
     if (edit.board().equals(SharedEdit.ANY_BOARD)) {
       onKept(true);
       return;
@@ -169,7 +169,7 @@ final class SideComparison {
       isInFlux |= !other.isComplete() || !other.sides().isEmpty();
     } else if (chosen.get(0).lost().isEmpty() && !other.isContested()) {
       followUnforced(board, edit, chosen, other.isComplete());
-    } else if (chosen.stream().anyMatch(side -> mayHave(side, board, edit))) {
+    } else if (chosen.stream().anyMatch(side -> mayKeep(side, board, edit, working))) {
       onKept(true);
     } else if (other.hasConceded()) {
       tie(edit.board());
@@ -195,6 +195,18 @@ final class SideComparison {
     } else {
       isInFlux = true;
     }
+  }
+
+  /**
+   * A hold that was asked for since the loss is another edit's, unless the working side has decided
+   * on the forced side's vote. It then still offers that decision.
+   */
+  private static boolean mayKeep(
+      Report.Side forced, String board, SharedEdit edit, Report.Side working) {
+    boolean isOffered = working.awaited().contains(edit.board());
+    return forced.shared().stream()
+        .filter(theirs -> isOffered || theirs.seq() != SharedEdit.ASKED_SINCE_JUMP)
+        .anyMatch(theirs -> theirs.covers(board, edit.timestamp()));
   }
 
   private static boolean mayHave(Report.Side side, String other, SharedEdit edit) {

@@ -86,13 +86,17 @@ public final class PreparedEdit {
     return timestamp;
   }
 
-  List<SharedEdit> asPendingShare() {
+  List<SharedEdit> asPendingShare(boolean isFromBeforeJump) {
+    String asker = isFromBeforeJump || decider == null ? null : decider.board();
     return part.with().stream()
         .map(
             other ->
                 isCommitted()
                     ? new SharedEdit(other, timestamp, Long.MAX_VALUE)
-                    : new SharedEdit(other, Long.MAX_VALUE, 0))
+                    : new SharedEdit(
+                        other,
+                        Long.MAX_VALUE,
+                        other.equals(asker) ? SharedEdit.ASKED_SINCE_JUMP : 0))
         .toList();
   }
 

@@ -131,7 +131,8 @@ public final class TimestampQueue {
    */
   public List<SharedEdit> sharedEdits() {
     var shared = new ArrayList<>(applied.all());
-    pending().forEach(prepared -> shared.addAll(prepared.asPendingShare()));
+    pending()
+        .forEach(prepared -> shared.addAll(prepared.asPendingShare(isFromBeforeJump(prepared))));
     return shared.stream().distinct().toList();
   }
 

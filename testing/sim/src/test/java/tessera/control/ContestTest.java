@@ -109,6 +109,22 @@ class ContestTest extends TwoSidesScenario {
     assertThat(groupOn(E).status()).isEqualTo(Group.Status.MEMBER);
   }
 
+  @Test
+  void aMemberThatHearsTheSurvivorJustBeforeItsPeerDoesNotYield() {
+    beginWithNorthOn(6, D, E, F);
+    goOnWithout(List.of(D, E), List.of(D, E));
+    fleet.network().cut(D, E);
+    fleet.runFor(NOTICED);
+
+    fleet.network().repair(D, F);
+    fleet.runUntil(
+        () -> !north.isOn(D) || groupOn(D).rivalry() != null || groupOn(D).roster().era() > 0);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertEveryServerShows("before", "working");
+  }
+
   /** D and E are half of the roster, so they could never overtake. */
   @Test
   void aSideWithoutAMajorityOfItsOwnDoesNotStopTheSurvivors() {

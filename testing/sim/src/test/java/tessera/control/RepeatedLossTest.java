@@ -336,9 +336,30 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertEveryServerShows("before", "working");
   }
 
-  /** C has the board's first view, and not its first message, so its {@code seq} never jumps. */
   @Test
   void aSurvivorThatWasCutOffWhileTheBoardWasMadeGivesWay() {
+    goOnWithCBeforeItHasTheBoard();
+    confirm("working", D);
+
+    heal();
+
+    assertEveryServerShows("working");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica without the board's first message is taken for a copy",
+      withExceptions = AssertionError.class)
+  void aBoardThatNoSurvivorHasReceivedDoesNotRefuseForGood() {
+    goOnWithCBeforeItHasTheBoard();
+
+    fleet.runFor(AGES);
+
+    assertThat(add("later", C)).isNotInstanceOf(Answer.Refused.class);
+  }
+
+  /** C has the board's first view, and not its first message, so its {@code seq} never jumps. */
+  private void goOnWithCBeforeItHasTheBoard() {
     beginUnchecked(FleetLayout.of(6));
     fleet.requestBoard("north", 3, List.of(D, E, C));
     var group = new GroupId(1);
@@ -357,11 +378,6 @@ class RepeatedLossTest extends TwoSidesScenario {
     ObservedReplica survivor = fleet.server(C).replica(group).orElseThrow();
     assertThat(survivor.group().roster().servers()).containsExactly(C);
     assertThat(survivor.seq()).isZero();
-    confirm("working", D);
-
-    heal();
-
-    assertEveryServerShows("working");
   }
 
   /** G has every edit of D, E and F, and one more. They overtake H, which was chosen after G. */

@@ -58,6 +58,26 @@ class TiedBoardsTest extends TwoSidesScenario {
     assertThat(boardsWith("second")).isEmpty();
   }
 
+  /** North's survivor has voted for another move, of which it hears nothing more. */
+  @Test
+  void aLaterHoldOfAnEditedSurvivorDoesNotPassForAShare() {
+    beginWith(64);
+    part();
+    edit("chosen", F, north);
+    edit("first", D, east, north);
+    fleet.runFor(NOTICED);
+    submit("undecided", I, east, north);
+    fleet.runUntil(() -> !north.on(F).replica().holds().isEmpty());
+    fleet.network().cut(F, I);
+
+    LOST.forEach(server -> reconnect(server, A, B, C, F, I));
+    fleet.runFor(AGES);
+    meet();
+
+    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("first")).isEmpty();
+  }
+
   @Test
   void allKeepTheirWorkingSideIfNoneWasEditedOnTheOther() {
     beginWith(64);

@@ -36,6 +36,7 @@ import tessera.group.schedule.StepTrigger;
 final class Contest implements Rivalry {
   private enum Stage {
     CLOSED,
+    GATHERING,
     ASKING,
     CONCEDED,
     ASKING_AGAIN,
@@ -44,6 +45,9 @@ final class Contest implements Rivalry {
 
   private static final long ASKING_NANOS = SECONDS.toNanos(1);
   private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
+
+  /** When a partition heals, a replica may hear the other chain just before its own peers. */
+  private static final long GATHERING_NANOS = SECONDS.toNanos(1);
 
   /** This outlasts the contests of the other groups, on which the decision may depend. */
   private static final long DECISION_NANOS = SECONDS.toNanos(20);
@@ -96,8 +100,22 @@ final class Contest implements Rivalry {
     }
     contested = told;
     parting = told.partingFrom(own);
-    ask(Stage.ASKING);
+    stage = Stage.GATHERING;
+    conceders.clear();
+    closingNanos = trigger.nowNanos() + GATHERING_NANOS;
+    askOnceGathered();
     return true;
+  }
+
+  /**
+   * A chain that has no majority without those servers could never overtake, and would mislead
+   * other groups.
+   */
+  private void askOnceGathered() {
+    List<ServerId> opponents = opponentsIn(forced());
+    if (peers.isMajority(peer -> peer.isAlive() && !opponents.contains(peer.server()))) {
+      ask(Stage.ASKING);
+    }
   }
 
   private void ask(Stage asking) {
@@ -139,16 +157,12 @@ final class Contest implements Rivalry {
     }
   }
 
-  /**
-   * A chain that has no majority without those servers could never overtake, and would mislead
-   * other groups.
-   */
   private boolean isWorthContesting(Roster told) {
     List<ServerId> opponents = opponentsIn(told);
     return !(told.isDecreed() && told.contains(peers.identity().server()))
         && !hasConcededTo(told)
         && peers.self().memberStatus().voter().trust() == LogTrust.PROVEN
-        && peers.isMajority(peer -> peer.isAlive() && !opponents.contains(peer.server()))
+        && peers.isMajority(peer -> !opponents.contains(peer.server()))
         && opponents.size() >= told.majority()
         && edits.mayExceed(told);
   }
@@ -175,6 +189,7 @@ final class Contest implements Rivalry {
         }
       }
     } else if (isOpen()
+        && stage != Stage.GATHERING
         && contested != null
         && stance.later().isOfSameChain(contested)
         && stance.earlier().isOfSameChain(peers.roster())) {
@@ -222,6 +237,8 @@ final class Contest implements Rivalry {
       stage = Stage.CLOSED;
       contested = null;
       return null;
+    } else if (stage == Stage.GATHERING) {
+      askOnceGathered();
     }
     boolean isWon =
         stage != Stage.LOST
@@ -258,7 +275,7 @@ final class Contest implements Rivalry {
   /** Returns what this replica has to say to the other chain now, if anything. */
   @Nullable Stance stance() {
     if (isOpen() && contested != null && parting != null) {
-      return edits.hasReached(parting)
+      return stage != Stage.GATHERING && edits.hasReached(parting)
           ? new Stance(Stance.Kind.CONTESTS, contested, peers.roster(), edits.departureAt(parting))
           : null;
     } else if (challenger != null && trigger.isPast(answerEndsNanos)) {
