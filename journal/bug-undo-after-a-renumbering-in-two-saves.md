@@ -12,7 +12,7 @@ Found by a tester of the clients, in the page and on real servers, with no fault
 
 ## Fix
 
-It also remembers every name that an edit adds to the quay, unless that edit only moves it within its list. An undo that would give a call such a name is rejected.
+It also remembers every name that an edit adds to the quay, unless that edit only moves it within its list. An undo that would give a call such a name, or would take it off the quay, is rejected.
 
 ## Test
 
@@ -21,3 +21,7 @@ It also remembers every name that an edit adds to the quay, unless that edit onl
 ## Cost
 
 An undo is also rejected if a colleague has removed the call's berth or crane and has put it back.
+
+## The attempt to break it
+
+A tester found that the undo of a change to the quay itself still removed or renamed the name's new bearer. That is closed, and has a test.

@@ -22,3 +22,7 @@ For an object's member it also asks whether [an edit has replaced that path](bug
 ## Cost
 
 An undo is also rejected if a colleague has put the same thing back and removed it again. An edit that writes an array's element takes two of the client's 20,000 keys, and not one.
+
+## The attempt to break it
+
+A tester found that the first version missed whatever lay below an array's element, as the cards of a list of columns do, and an element that came back by `copy` or `move`. Both are closed, and have tests.

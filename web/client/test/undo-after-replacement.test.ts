@@ -96,6 +96,10 @@ describe("in a JSON document", () => {
     ["rejected", members, "/todo/k7", add("/todo/k7", card), move("/todo/k7", "/done/k7")],
     ["rejected", lists, "/todo/1", add("/todo/-", card), move("/todo/1", "/done/0")],
     ["rejected", lists, "/todo/1", add("/todo/1", card), add("/todo/1/by", "Omar")],
+    ["rejected", [members], "/0/todo/k7", add("/0/todo/k7", card), move("/0/todo/k7", "/1")],
+    ["rejected", [lists], "/0/todo/1", add("/0/todo/-", card), move("/0/todo/1", "/1")],
+    ["rejected", { ...lists, card }, "/todo/1", move("/card", "/todo/-"), remove("/todo/1")],
+    ["confirmed", { ...lists, other: {} }, "/todo/1", move("/other", "/todo/-"), remove("/todo/1")],
     ["confirmed", members, "/todo/k7", add("/todo/k8", card), move("/todo/k8", "/done/k8")],
     ["confirmed", lists, "/todo/1", add("/todo/1", "other"), move("/todo/1", "/done/0")],
   ])("it is %s in %j after the removal of %s, %j and %j", async (end, init, path, back, on) => {
@@ -171,6 +175,16 @@ describe("in a berth plan", () => {
       "rejected",
       [cancel, ...relist(quay.berths, ["B1", "B3"]).flat()],
       relist(["B1", "B3"], ["B1", "B2"]),
+    ],
+    [
+      "rejected",
+      relist(quay.berths, ["B1", "B2", "B3", "B4"]).flat(),
+      relist(["B1", "B2", "B3", "B4"], ["B1", "B2", "B3", "B5"], ["B1", "B2", "B4", "B5"]),
+    ],
+    [
+      "confirmed",
+      relist(quay.berths, ["B1", "B2", "B3", "B4"]).flat(),
+      relist(["B1", "B2", "B3", "B4"], ["B0", "B2", "B3", "B4"]),
     ],
     ["confirmed", [cancel], relist(quay.berths, ["B9", "B2", "B3"], ["B1", "B2", "B9"])],
   ])("it is %s after %j and a renumbering in the saves %j", async (end, mine, theirs) => {

@@ -19,8 +19,12 @@ export interface Model<State, Op> {
    */
   isGuarded?(ops: readonly Op[]): boolean;
 
-  /** The keys of the things that these operations replace, after which an undo may ask. */
-  replacedBy?(ops: readonly Op[]): string[];
+  /**
+   * The keys of the things that these operations replace, after which an undo may ask.
+   *
+   * @param before gives the state to which they apply, if that is known
+   */
+  replacedBy?(ops: readonly Op[], before?: () => State): string[];
 
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;

@@ -60,7 +60,9 @@ export class Replica<State, Op> {
     try {
       // An undo only puts back what its edit had replaced.
       if (mine?.isPending()) mine.standing.hasFailed = false;
-      const keys = mine?.undone ? undefined : this.#model.replacedBy?.(event.ops);
+      const keys = mine?.undone
+        ? undefined
+        : this.#model.replacedBy?.(event.ops, () => this.#agreed.state());
       this.replacements.onEdit(event.seq, keys ?? [], mine?.standing);
       mine?.inverses.set(this.#board, { inverse: this.#agreed.inverse(event.ops) });
       this.#agreed.apply(event.ops, event.seq);

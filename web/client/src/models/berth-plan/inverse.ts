@@ -92,7 +92,7 @@ function undoing(
     }
     const equips =
       misplaced(ops, reused, quay.after, now) ??
-      renumbered(ops, isReplaced, quay.after, now) ??
+      renumbered(ops, isReplaced, quay, reused, now) ??
       restoring(quay, now, reused);
     return Array.isArray(equips) ? [...ops, ...equips] : equips;
   };
@@ -128,11 +128,12 @@ function misplaced(
   return undefined;
 }
 
-/** The undo must not give a call a name that has since passed to another berth or crane. */
+/** The undo must not use a name that has since passed to another berth or crane, nor take it away. */
 function renumbered(
   undo: readonly PlanOp[],
   isReplaced: IsReplaced,
-  left: Names,
+  { before, after: left }: Change<Names>,
+  reused: Names,
   now: Plan,
 ): Conflict | undefined {
   const hasPassed = (kind: conflicts.Kind, name: string) =>
@@ -141,6 +142,13 @@ function renumbered(
     const { berth, cranes } = op.op === "book" ? op.call : op.op === "amend" ? op.set : {};
     if (berth !== undefined && hasPassed("berth", berth)) return conflicts.quayChanged("berth");
     if (cranes?.some((crane) => hasPassed("crane", crane))) return conflicts.quayChanged("crane");
+  }
+  for (const kind of ["berth", "crane"] as const) {
+    const list = `${kind}s` as const;
+    const given = left[list].filter((name) => !before[list].includes(name));
+    if ([...given, ...reused[list]].some((name) => hasPassed(kind, name))) {
+      return conflicts.quayChanged(kind);
+    }
   }
   return undefined;
 }

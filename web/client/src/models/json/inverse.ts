@@ -18,14 +18,35 @@ const MAX_GUARD_DEPTH = 56;
  * Whatever was at one of these paths has been overwritten, removed or moved. An array's element has
  * no identity but its value, so the arrival of one is recorded too.
  */
-export function replacedBy(ops: readonly PatchOp[]): string[] {
+export function replacedBy(ops: readonly PatchOp[], before?: () => Json): string[] {
+  const isCarried = ops.some(
+    (op) => "from" in op && arrayAround(op.path) !== undefined && !isReordering(op),
+  );
+  const tree = before && isCarried ? new Tree(before()) : undefined;
   return ops.flatMap((op) => {
     if (op.op === "test") return [];
-    if (op.op === "move") return [op.from, op.path];
-    const array = /^(.*)\/(\d+|-)$/s.exec(op.path)?.[1];
-    const isArrival = array !== undefined && (op.op === "add" || op.op === "replace");
-    return isArrival ? [op.path, arrivalOf(op.value, array)] : op.path;
+    const keys = op.op === "move" ? [op.from, op.path] : [op.path];
+    const array = arrayAround(op.path);
+    if (array !== undefined && op.op !== "remove" && !isReordering(op)) {
+      const element = "from" in op ? valueAt(tree?.share(), stepsOf(op.from)) : op.value;
+      if (element !== undefined) keys.push(arrivalOf(element, array));
+    }
+    tree?.patch([op]);
+    return keys;
   });
+}
+
+function isReordering(op: PatchOp): boolean {
+  return op.op === "move" && arrayAround(op.from) === arrayAround(op.path);
+}
+
+/** Returns the path of the container, if the last step may be an array's. */
+function arrayAround(path: string): string | undefined {
+  return /^(.*)\/(\d+|-)$/s.exec(path)?.[1];
+}
+
+function valueAt(root: Json | undefined, steps: readonly string[]): Json | undefined {
+  return steps.reduce(childOf, root);
 }
 
 function arrivalOf(element: Json, array: string): string {
@@ -64,7 +85,7 @@ export function inverseOf(
         return { reason: "changed", message, hit: [{ kind: "path", id: step.path }] };
       }
       for (const path of grounds.filter((it) => !tested.has(it))) {
-        const value = stepsOf(path).reduce<Json | undefined>(childOf, root) ?? null;
+        const value = valueAt(root, stepsOf(path)) ?? null;
         if (isDeeperThan(MAX_GUARD_DEPTH, value)) {
           const message = `"${path}" is nested too deeply for an undo to test it`;
           return { reason: "too_large", message, hit: [{ kind: "path", id: path }] };
@@ -95,6 +116,12 @@ function groundsFor(
   const upTo = (depth: number) => pointer(...steps.slice(0, depth));
   // Any container around the step's own could be swapped for one that holds an equal value.
   const outermost = (depth: number) => [upTo(Math.min(depth, 1))];
+  if (step.op === "add" && steps.length > 0) {
+    // It may have come back, and have moved on since.
+    const isElement = isArray(valueAt(left, steps.slice(0, -1)));
+    const key = isElement ? arrivalOf(step.value, upTo(steps.length - 1)) : step.path;
+    if (isReplaced(key)) return undefined;
+  }
   let [was, is]: (Json | undefined)[] = [left, now];
   for (const [depth, name] of steps.entries()) {
     if (typeof is !== "object" || is === null || isArray(is) !== isArray(was)) return undefined;
@@ -105,15 +132,11 @@ function groundsFor(
     if (isArray(was) && isArray(is)) {
       const [former, present, index] = [was, is, Number(name)];
       if (isAdded && isBack(step.value, former, present)) return undefined;
-      if (isAdded && isReplaced(arrivalOf(step.value, upTo(depth)))) return undefined;
       const anchors = isAdded ? [index - 1, index] : [index];
       const isAnchored = anchors.some((each) => isInPlace(each, former, present));
       return isAnchored || (isAdded && index === 0) ? outermost(depth) : undefined;
     }
-    if (isAdded) {
-      const hasComeBack = childOf(is, name) !== undefined || isReplaced(step.path);
-      return hasComeBack ? undefined : outermost(depth);
-    }
+    if (isAdded) return childOf(is, name) === undefined ? outermost(depth) : undefined;
     [was, is] = [childOf(was, name), childOf(is, name)];
   }
   if (isReplaced(step.path)) return undefined;
