@@ -14,12 +14,16 @@ A replica that delivers nothing while memory is tight abandons its own messages.
 ## Fix
 
 Until its next delivery, such a replica waits 1.5 s before it abandons messages again, and then twice as long each time, up to 24 s.
-So that it does not take the others' memory meanwhile, its `hasRoom()` allows only 16 KiB, as when the server's budget is spent.
+So that it does not take the others' memory meanwhile, its `hasRoom()` is false until that delivery.
 
 ## Test
 
-`GrownGroupTest.aMemberThatSendsAgainWhatWasGivenUpIsNotToldSoInEveryTurn` and `untilItDeliversAgainSuchAMemberHasRoomForLittle`.
+`GrownGroupTest.aMemberThatSendsAgainWhatWasGivenUpIsNotToldSoInEveryTurn` and `untilItDeliversAgainSuchAMemberHasNoRoom`.
 
 ## Cost
 
-A stuck replica keeps what it was sent during the pause: 16 KiB and one message, unless the program ignores `hasRoom()`.
+A stuck replica keeps what a program that ignores `hasRoom()` sends during the pause. One that heeds it can send again only once the group has delivered something.
+
+## The attempt to break it
+
+In the first version a stuck replica had room for one message. A tester showed that a hundred stuck groups then held enough memory to stop a healthy one, for 19 s on end. They now have room for none.

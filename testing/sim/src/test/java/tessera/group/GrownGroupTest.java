@@ -199,7 +199,7 @@ final class GrownGroupTest {
   }
 
   @Test
-  void untilItDeliversAgainSuchAMemberHasRoomForLittle() {
+  void untilItDeliversAgainSuchAMemberHasNoRoom() {
     founders = ALL;
     ALL.forEach(server -> start(server.name()));
     runSeconds(5);
@@ -209,11 +209,7 @@ final class GrownGroupTest {
     cutOff = "b";
     Program stuck = requireNonNull(running.get("b"));
     var hadRoom = new ArrayList<Boolean>();
-    stuck.whenGivenUp =
-        () -> {
-          stuck.group().multicast(new byte[32 << 10]);
-          hadRoom.add(stuck.group().hasRoom());
-        };
+    stuck.whenGivenUp = () -> hadRoom.add(stuck.group().hasRoom());
     fillMemory(stuck);
     runSeconds(5);
     assertThat(hadRoom).containsExactly(false);
@@ -221,7 +217,6 @@ final class GrownGroupTest {
     cutOff = "";
     runSeconds(10);
 
-    stuck.group().multicast(new byte[32 << 10]);
     assertThat(stuck.group().hasRoom()).isTrue();
   }
 

@@ -85,7 +85,10 @@ final class StallEviction {
     return isStuck;
   }
 
-  /** Whether messages have been abandoned since the last delivery. */
+  /**
+   * Whether messages have been abandoned since the last delivery. That ends without a further
+   * multicast, because the announcement of it is delivered as soon as the group works.
+   */
   boolean hasAbandoned() {
     return abandonedAtPosition == groupLog.deliveredPosition();
   }

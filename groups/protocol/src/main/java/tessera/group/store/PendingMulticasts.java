@@ -43,12 +43,9 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
     return message.seq();
   }
 
-  /**
-   * @param isStuck whether the group has delivered nothing since messages were last abandoned
-   */
-  public boolean hasRoom(boolean isStuck) {
+  public boolean hasRoom() {
     return size() < MAX_MESSAGES
-        && bytes < (isStuck || memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
+        && bytes < (memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
         && !memory.isOverdrawn();
   }
 
