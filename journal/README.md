@@ -268,11 +268,8 @@ which test shows it, and what the fix cost.
 
 ### Open
 
-- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
-- [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
-- [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 
 ### Fixed, except for a case that the README lists as a known issue
@@ -286,6 +283,7 @@ which test shows it, and what the fix cost.
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
+- [Requests were answered up to half a second late during a surge](bug-late-answers-in-a-surge.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
 - [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
 - [After a restore, a name that the backup lacked could mean a second board](bug-names-that-a-backup-lacks.md)
@@ -296,11 +294,13 @@ which test shows it, and what the fix cost.
 - [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
 - [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
-- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
+- [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
+- [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
+- [A survivor that had never received its board did not give way](bug-survivor-without-a-board-insists.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
 
@@ -310,6 +310,7 @@ which test shows it, and what the fix cost.
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
+- [A user's app that kept the array it was given lost its board](bug-app-shares-its-arrays.md)
 - [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
@@ -338,6 +339,7 @@ which test shows it, and what the fix cost.
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
+- [A closed dialog took the focus back, and browser tests failed by chance](bug-dialog-takes-the-focus-back.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
@@ -349,19 +351,25 @@ which test shows it, and what the fix cost.
 - [The TypeScript client's promises hung once a fixed token had expired](bug-expired-fixed-token.md)
 - [A server that heard no other clock still called a new edit `expired`](bug-expired-without-other-clocks.md)
 - [The watcher of a failed application was told `live`](bug-failed-app-told-live.md)
+- [A server went on after a failed sync of its audit log](bug-failed-audit-sync-is-ignored.md)
 - [A server stopped for a namesake that did not exist](bug-false-namesake-on-another-side.md)
 - [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
 - [A flipped bit in the cached JSON of a board was shown for as long as the board was idle](bug-flipped-bit-in-cached-json.md)
+- [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A board waited for ever for a flush that did not fit a member's disk](bug-flush-that-does-not-fit-the-disk.md)
 - [The check of the data folder could stop a healthy server](bug-folder-check-stops-a-healthy-server.md)
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
 - [Foreign pages got past the origin check](bug-foreign-pages.md)
 - [Forgetting many clients froze every replica](bug-forgetting-many-clients.md)
+- [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [Founders that listed each other in different orders took half a minute to begin](bug-founders-in-another-order.md)
 - [A board with one full disk stalled although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
+- [Drains and new boards waited for ever on a server with a full heap](bug-full-heaps-are-chosen.md)
 - [The gateway's other buffers](bug-gateway-buffers.md)
+- [A library member that sent again what was given up stayed stuck long after a cut](bug-given-up-for-ever.md)
 - [The side that was chosen last lost its edits to an old status](bug-grown-survivor-overruled.md)
+- [The guide's upgrade did not work between builds with different formats](bug-guide-promises-a-rolling-upgrade.md)
 - [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
@@ -377,6 +385,7 @@ which test shows it, and what the fix cost.
 - [One reader of history stopped other subjects' edits at its server](bug-history-readers-crowd-out-edits.md)
 - [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
 - [The Java client gave an edit up although the history was kept](bug-history-search-times-out.md)
+- [A survivor's hold for another move was taken for its share of a confirmed one](bug-hold-passes-for-a-share.md)
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
 - [A new server that listed its seeds by host names could not join](bug-host-names-keep-a-server-out.md)
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
@@ -393,9 +402,12 @@ which test shows it, and what the fix cost.
 - [The oracle of a JSON Patch test threw on a lawful move](bug-json-patch-oracle.md)
 - [A large `json` undo was sent without its guards](bug-json-undo-drops-its-guards.md)
 - [A `json` undo erased a colleague's edit](bug-json-undo-hits-another-element.md)
+- [A board of a user's app that got only multi-board edits could stay refused](bug-kept-edits-refuse-moves-for-good.md)
 - [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
+- [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
 - [A path that dropped only large datagrams hung a healthy member's edits](bug-large-datagrams-are-dropped.md)
 - [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
+- [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
 - [The library accepted a roster that it could not count](bug-library-accepts-a-huge-roster.md)
 - [A wiped member of a library's group believed the roster that `createGroup` named](bug-library-believes-a-wrong-roster.md)
@@ -411,6 +423,7 @@ which test shows it, and what the fix cost.
 - [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
+- [A member of a working side gave way because it heard the survivor before its own peers](bug-member-yields-before-it-hears-its-peers.md)
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [A batch of membership messages could be too large for a link](bug-membership-batch-outgrows-a-link.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
@@ -449,6 +462,7 @@ which test shows it, and what the fix cost.
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
+- [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
@@ -468,11 +482,11 @@ which test shows it, and what the fix cost.
 - [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
 - [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
 - [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
-- [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
 - [An empty seed followed a wrong seed into the cluster that was being founded there](bug-seed-follows-a-wrong-founding.md)
 - [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
+- [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
 - [Two sides of a board did not meet while both of their directories were down](bug-sides-without-a-directory-never-meet.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
@@ -489,11 +503,13 @@ which test shows it, and what the fix cost.
 - [A newcomer's stalled disk stopped a board that had one member down](bug-stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
 - [`status` did not report the lost copies of a removed server](bug-status-omits-removed-servers.md)
+- [The systemd unit restarted survivors that had stopped for a restore](bug-stopped-survivors-are-restarted.md)
 - [A client behind a load balancer stayed with a server that was cut off](bug-stuck-behind-a-load-balancer.md)
 - [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
 - [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
 - [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
 - [A survivor applied its share of a move that the lost servers had aborted](bug-survivor-applies-an-aborted-move.md)
+- [Survivors missed a restore although the network was whole](bug-survivors-miss-a-restore.md)
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
 - [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)
 - [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
@@ -504,7 +520,9 @@ which test shows it, and what the fix cost.
 - [Two members that differed stopped their board while the third was down](bug-two-members-that-differ.md)
 - [The TypeScript copy and the server named different cranes](bug-two-removed-cranes.md)
 - [Watches of large boards froze a server](bug-unbounded-work-for-watchers.md)
+- [An undo put a ship on another berth after a renumbering in two saves](bug-undo-after-a-renumbering-in-two-saves.md)
 - [An undo changed another ship, or another object, that had taken the same place](bug-undo-changes-a-successor.md)
+- [The undo of a removal doubled an object that had come back and moved on](bug-undo-doubles-what-has-come-back.md)
 - [An undo erased a colleague's edit that the watch had not yet brought](bug-undo-erases-a-colleagues-edit.md)
 - [Undoing a pending edit put one ship on two boards](bug-undo-of-a-rejected-edit.md)
 - [Unfinished TLS handshakes killed a server, without a token](bug-unfinished-tls-handshakes.md)
