@@ -3,6 +3,7 @@ package tessera.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.group.api.ShutdownImpact;
@@ -22,13 +23,22 @@ public final class GracefulShutdown {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** The default timeout of an edit. Waiting for longer would help no client that uses it. */
+  private static final long EDIT_PATIENCE_NANOS = SECONDS.toNanos(5);
+
   private final FailureDetector liveness;
   private final ReplicaManager groups;
+  private final BooleanSupplier hasMultiBoardEdits;
   private final Clock clock;
 
-  GracefulShutdown(FailureDetector liveness, ReplicaManager groups, Clock clock) {
+  GracefulShutdown(
+      FailureDetector liveness,
+      ReplicaManager groups,
+      BooleanSupplier hasMultiBoardEdits,
+      Clock clock) {
     this.liveness = liveness;
     this.groups = groups;
+    this.hasMultiBoardEdits = hasMultiBoardEdits;
     this.clock = clock;
   }
 
@@ -38,16 +48,19 @@ public final class GracefulShutdown {
   }
 
   /**
-   * Runs {@code stop} as soon as further waiting would help no group, or when the timeout expires.
+   * Runs {@code stop} as soon as further waiting would help no group and no multi-board edit, or
+   * when the timeout expires.
    */
   public void finish(Runnable stop) {
-    poll(clock.nanos() + PATIENCE_NANOS, stop);
+    poll(clock.nanos(), stop);
   }
 
-  private void poll(long deadlineNanos, Runnable stop) {
+  private void poll(long beganNanos, Runnable stop) {
     long passing = groups.count(ShutdownImpact.PASSING);
-    if (passing > 0 && clock.nanos() < deadlineNanos) {
-      clock.timer(() -> poll(deadlineNanos, stop)).setAfter(POLL_NANOS);
+    long waitedNanos = clock.nanos() - beganNanos;
+    if ((passing > 0 && waitedNanos < PATIENCE_NANOS)
+        || (hasMultiBoardEdits.getAsBoolean() && waitedNanos < EDIT_PATIENCE_NANOS)) {
+      clock.timer(() -> poll(beganNanos, stop)).setAfter(POLL_NANOS);
       return;
     }
     long dependent = passing + groups.count(ShutdownImpact.LASTING);

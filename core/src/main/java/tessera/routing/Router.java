@@ -154,6 +154,11 @@ public final class Router {
     return route.roster().server(forwarder.likelySequencerRank(route));
   }
 
+  /** Returns whether this server is coordinating, or voting on, a multi-board edit for a peer. */
+  public boolean hasMultiBoardEditsUnderWay() {
+    return rpcServer.hasMultiBoardEditsUnderWay();
+  }
+
   private void onVerdict(ServerId peer) {
     if (monitoredServers.isDown(peer)) {
       boolean gone = liveness.verdict(peer) == Verdict.GONE;

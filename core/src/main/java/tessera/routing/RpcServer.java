@@ -60,6 +60,7 @@ final class RpcServer {
   private final Counter feedsOpen;
   private final Counter feedsOverflowed;
   private final Map<ServerId, Map<Long, Relay>> relays = new HashMap<>();
+  private int editsUnderWay;
 
   RpcServer(
       Links links,
@@ -98,7 +99,24 @@ final class RpcServer {
       return;
     }
     boolean isStep = message.request() instanceof MultiBoardStep;
-    replicas.serve(message.group(), message.request(), reply -> respond(from, call, isStep, reply));
+    int edits = mayBeAborted(message.request()) ? 1 : 0;
+    editsUnderWay += edits;
+    replicas.serve(
+        message.group(),
+        message.request(),
+        reply -> {
+          editsUnderWay -= edits;
+          respond(from, call, isStep, reply);
+        });
+  }
+
+  boolean hasMultiBoardEditsUnderWay() {
+    return editsUnderWay > 0;
+  }
+
+  private static boolean mayBeAborted(Request request) {
+    return request instanceof MultiBoardStep.Ask
+        || (request instanceof Request.Edit edit && edit.parts().size() > 1);
   }
 
   private boolean isStale(RpcMessage.Call ask) {

@@ -1,0 +1,57 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedClient;
+import tessera.sim.fleet.Submission;
+
+/** Tests SIGTERM on a server that works on other servers' moves, when disks are slow. */
+final class ShutdownAmidMovesTest extends FleetScenario {
+  @Test
+  void noMoveFailsWhenItsCoordinatorStops() {
+    assertThatMovesOutlast(D, SECONDS.toNanos(1));
+  }
+
+  @Test
+  void noMoveFailsWhenTheServerThatVotesOnItStops() {
+    assertThatMovesOutlast(G, 0);
+  }
+
+  private void assertThatMovesOutlast(ServerId leaver, long noticeNanos) {
+    begin(1, 9);
+    SimulatedBoard east = fleet.createBoard("east", D, E, F);
+    SimulatedBoard north = fleet.createBoard("north", G, H, B);
+    fleet.runFor(CALM);
+    fleet.servers().forEach(server -> server.disk().slowDown(MILLISECONDS.toNanos(320)));
+
+    keepMoving(east, north, 40);
+    fleet.server(leaver).terminate(noticeNanos, () -> {});
+    keepMoving(east, north, 80);
+    fleet.runUntil(() -> !fleet.server(leaver).isUp());
+    fleet.runUntil(() -> edits.stream().allMatch(Submission::isAnswered));
+
+    assertThat(edits).allMatch(Submission::isConfirmed);
+  }
+
+  private void keepMoving(SimulatedBoard from, SimulatedBoard to, int moves) {
+    for (int left = moves; left > 0; left--) {
+      SimulatedClient planner =
+          fleet.planner("ines").via(A).withTimeout(Duration.ofSeconds(5)).withAttempts(1);
+      edits.add(planner.submit(from.part(), to.part()));
+      fleet.runFor(Duration.ofMillis(50));
+    }
+  }
+}
