@@ -27,6 +27,14 @@ The random simulator no longer restarts its watchers after a loss, and checks th
 
 A field in views and in a board's snapshot. Clients must keep `seq` in 64 bits.
 
+## What is left
+
+The jump breaks P32, which says that `seq` grows by one with each edit. The [new versions](bug-version-means-two-things.md) that come with it break P23, which says that a call's version is the `seq` of the edit that last wrote it.
+`AcceptedLossTest.seqGrowsByOneAcrossALoss` and `SurvivorsTailTest.aCallThatOnlyTheSurvivorHadWrittenKeepsTheSeqOfThatEditAsItsVersion` show that, and are expected to fail.
+
+No fix is possible that does not bring this bug back. A survivor sees the same whether or not the lost servers confirmed further edits, so the next number may be one that a client already knows as another edit's.
+That client's `ifVersion`, `after` or `atLeast` is then, byte for byte, that of a client that means the new edit. The jump gives no wrong answer, and using the number again does.
+
 ## The attempt to break it
 
 On real servers, a board lost two of its three disks twice in a row. Its history was read in small pages across the jumps, on every replica, and again after a restart of all of them. Watchers resumed before, inside and after the first gap.

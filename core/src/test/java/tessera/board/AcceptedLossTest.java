@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.DedupWatermarks;
@@ -62,6 +63,18 @@ final class AcceptedLossTest {
 
     assertThat(sawLostEdits).containsExactly("snapshot " + ERA, "edit " + (ERA + 1));
     assertThat(resumed).containsExactly("snapshot " + (ERA + 1));
+  }
+
+  /** P32 as it is written. */
+  @Test
+  @ExpectedToFail(
+      value = "the next number may be that of a lost edit",
+      withExceptions = AssertionError.class)
+  void seqGrowsByOneAcrossALoss() {
+    north.applyEdits(2, "1");
+    acceptLoss();
+
+    assertThat(brief(north.ask(north.edit(1, "1")))).isEqualTo("confirmed 3");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -44,6 +45,21 @@ class WatchTest {
     replica.settle();
 
     assertThat(seen).containsExactly("snapshot 2", "edit 3");
+  }
+
+  /** P70 as it is written. The test above demands the opposite for the same request. */
+  @Test
+  @ExpectedToFail(
+      value = "a watcher that is ahead of its board looks like one from before a restore",
+      withExceptions = AssertionError.class)
+  void aWatchThatIsAheadOfTheBoardStartsWithTheEditAfterItsSeq() {
+    var seen = replica.watch(OptionalLong.of(2));
+    replica.settle();
+
+    replica.applyEdits(3, "1");
+    replica.settle();
+
+    assertThat(seen).containsExactly("edit 3");
   }
 
   @Test

@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
@@ -50,6 +51,19 @@ class SurvivorsTailTest extends FleetScenario {
 
     assertThat(finish(D, ifVersion(lostVersion, annotate("aurora", 3))).isRejectedAs("changed"))
         .isTrue();
+  }
+
+  /** P23 as it is written. The test above demands the opposite for the same request. */
+  @Test
+  @ExpectedToFail(
+      value = "a lost edit may have had the same seq",
+      withExceptions = AssertionError.class)
+  void aCallThatOnlyTheSurvivorHadWrittenKeepsTheSeqOfThatEditAsItsVersion() {
+    cutOffTheSequencer();
+    fleet.planner("omar").via(D).withAttempts(1).submit(board, annotate("aurora", 1));
+    long seq = loseAnEdit();
+
+    assertThat(finish(D, ifVersion(seq, annotate("aurora", 3))).isConfirmed()).isTrue();
   }
 
   /** The survivor wakes with the edit in its socket, before it notices that it is cut off. */
