@@ -1,11 +1,13 @@
 package tessera.server.backup;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   private final String token;
   private final Duration patience;
   private final ExecutorService callers;
+  private final UploadWindow window = new UploadWindow(READ_MILLIS);
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, List<ServerId>> rosters = new HashMap<>();
 
@@ -142,7 +145,21 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       if (isAvoided(url) && !choices.stream().allMatch(this::isAvoided)) {
         continue;
       }
-      Answer answer = attempt(url, body.toBytes());
+      byte[] bytes = body.toBytes();
+      long queuedNanos = System.nanoTime();
+      int readMillis;
+      try {
+        readMillis = window.acquire(bytes.length);
+      } catch (InterruptedException closed) {
+        return new Answer.Unknown("the command has ended");
+      }
+      deadlineNanos += System.nanoTime() - queuedNanos;
+      Answer answer;
+      try {
+        answer = attempt(url, bytes, readMillis);
+      } finally {
+        window.release(bytes.length);
+      }
       boolean mayPass = answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
       if (!mayPass || (hasTriedEntrance && System.nanoTime() - deadlineNanos > 0)) {
         return answer;
@@ -161,15 +178,18 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     return failedNanos != null && System.nanoTime() - failedNanos < AVOID_NANOS;
   }
 
-  private Answer attempt(URI url, byte[] body) {
+  private Answer attempt(URI url, byte[] body, int readMillis) {
+    long startNanos = System.nanoTime();
+    boolean isConnected = false;
     try {
       var http = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
       http.setRequestProperty("Authorization", "Bearer " + token);
       http.setRequestProperty("Content-Type", "application/octet-stream");
       http.setConnectTimeout(CONNECT_MILLIS);
-      http.setReadTimeout(READ_MILLIS);
+      http.setReadTimeout(readMillis);
       http.setDoOutput(true);
       http.getOutputStream().write(body);
+      isConnected = true;
       int status = http.getResponseCode();
       if (status != HttpURLConnection.HTTP_OK) {
         http.disconnect();
@@ -184,10 +204,14 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
                 why + ": a backup takes a token made with --backup, and a restore an admin's")
             : new Answer.Unknown(why);
       }
+      window.onAnswered(body.length, NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       try (InputStream in = http.getInputStream()) {
         return AnswerCodec.read(new Decoder(in.readAllBytes()));
       }
     } catch (IOException | MalformedException e) {
+      if (isConnected && e instanceof SocketTimeoutException) {
+        window.onTimeout(body.length);
+      }
       failedAtNanos.put(url, System.nanoTime());
       return new Answer.Unknown("no answer from " + url + " (" + e.getMessage() + ")");
     }
