@@ -74,7 +74,8 @@ final class AuditCommand implements Callable<Integer> {
   private boolean tryToCollect(String server, URI url, String token, String route)
       throws InterruptedException {
     try {
-      collect(new AdminClient(url, token, Duration.ZERO, obstacle -> {}), route);
+      collect(
+          new AdminClient(url, token, Duration.ZERO, obstacle -> {}), route + "&server=" + server);
       return true;
     } catch (StartupException e) {
       silent.add(server);

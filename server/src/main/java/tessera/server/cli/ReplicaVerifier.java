@@ -102,7 +102,8 @@ final class ReplicaVerifier {
   }
 
   private JsonNode replicasOn(ServerId server) {
-    return get(server.name(), "/v1/replicas?cluster=" + clusterId).path("replicas");
+    String path = "/v1/replicas?cluster=" + clusterId + "&server=" + server.name();
+    return get(server.name(), path).path("replicas");
   }
 
   private Optional<String> hashAt(String server, String board, long seq) {

@@ -44,6 +44,14 @@ final class BackupRoutingTest {
   }
 
   @Test
+  void aServerDoesNotAnswerForAnotherWhoseAddressItHasTaken() throws Exception {
+    for (String route : List.of("/v1/replicas", "/v1/audit")) {
+      assertThat(server.admin().get(route + "?cluster=c1&server=s2").code()).isEqualTo(503);
+      assertThat(server.admin().get(route + "?cluster=c1&server=s1").code()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void theEntranceIsAskedHoweverManyServersAreOutOfReach() throws Exception {
     var dead = new TreeMap<ServerId, URI>();
     for (int i = 0; i < 20; i++) {

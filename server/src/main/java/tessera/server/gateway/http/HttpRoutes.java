@@ -322,8 +322,9 @@ public final class HttpRoutes {
     }
 
     /**
-     * Refuses a request whose {@code cluster} parameter names another cluster. A listed address may
-     * by now be a stranger's, whose answers would pass for those of the listed server.
+     * Refuses a request whose {@code cluster} parameter names another cluster, or whose {@code
+     * server} parameter then names another server. A listed address may by now be another's, whose
+     * answers would pass for those of the listed server.
      */
     private void inNamedCluster(Function<Reply, FullHttpResponse> show, Runnable serve) {
       List<String> wanted = query.get("cluster");
@@ -331,16 +332,18 @@ public final class HttpRoutes {
         serve.run();
         return;
       }
-      var refusal =
-          new Answer.Refused(
-              Answer.Refused.Reason.CATCHING_UP, "this server is not of that cluster", 100);
+      List<String> named = query.get("server");
+      String why = named == null ? "this server is not of that cluster" : "this is another server";
+      var refusal = new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, why, 100);
       charged(
           charge ->
               bridge.ask(
-                  Service::cluster,
+                  service ->
+                      wanted.equals(List.of(Long.toHexString(service.cluster())))
+                          && (named == null || named.equals(List.of(service.name().name()))),
                   charge,
-                  own -> {
-                    if (wanted.equals(List.of(Long.toHexString(own)))) {
+                  isMeant -> {
+                    if (isMeant) {
                       serve.run();
                     } else {
                       respond(show.apply(new Reply(refusal, null)));
