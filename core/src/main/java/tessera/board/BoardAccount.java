@@ -19,7 +19,9 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.group.api.EraAware;
 import tessera.group.api.Group;
+import tessera.group.api.Roster;
 import tessera.guard.GuardedState;
+import tessera.runtime.Clock;
 
 /** One replica's part of the {@link BoardMemory}. It decides whether an edit has room. */
 final class BoardAccount {
@@ -88,10 +90,10 @@ final class BoardAccount {
   /** The {@code seq} at the last {@link BoardMessage.Rebase} from here. */
   private long rebasedSeq = -1;
 
-  /** What is reserved on each server to which the board is moving. */
-  private final Map<ServerId, Long> arrivals = new HashMap<>(0);
+  private final Arrivals arrivals;
 
-  BoardAccount(Group group, BoardMemory memory, BoardCounters counters) {
+  BoardAccount(Group group, BoardMemory memory, BoardCounters counters, Clock clock) {
+    this.arrivals = new Arrivals(group, memory, clock);
     this.group = group;
     this.memory = memory;
     this.counters = counters;
@@ -187,21 +189,23 @@ final class BoardAccount {
 
   /** See {@link Board#reserveRoomOn}. */
   boolean reserveOn(List<ServerId> newcomers) {
-    arrivals.forEach(
-        (server, bytes) -> memory.releaseOn(server, newcomers.contains(server) ? 0 : bytes));
-    arrivals.keySet().retainAll(newcomers);
-    if (machine == null ? uploadBytes == 0 : isDirectory(machine)) {
-      return true;
-    }
-    long bytes = bytesToMove();
-    boolean isRepair =
-        !newcomers.isEmpty() && (group.roster().size() < 3 || !group.waitingFor().isEmpty());
-    for (ServerId server : newcomers) {
-      if (!arrivals.containsKey(server) && memory.reserveOn(server, bytes, isRepair)) {
-        arrivals.put(server, bytes);
-      }
-    }
-    return arrivals.size() == newcomers.size();
+    arrivals.releaseAllBut(newcomers);
+    return newcomers.isEmpty()
+        || (machine == null ? uploadBytes == 0 : isDirectory(machine))
+        || arrivals.reserveOn(newcomers, bytesToMove(), lacksRedundancy());
+  }
+
+  /** Whether this server is not on the roster, and the board has its redundancy without it. */
+  boolean isArrivingWithoutNeed(ServerId self) {
+    // A learner has not heard from every member, so it cannot go by whom it is waiting for.
+    Roster roster = group.roster();
+    return !roster.contains(self) && roster.size() >= 3 && !memory.isAnyGone(roster);
+  }
+
+  /** The group also waits for a learner that it has yet to hear from, which is no loss. */
+  private boolean lacksRedundancy() {
+    Roster roster = group.roster();
+    return roster.size() < 3 || group.waitingFor().stream().anyMatch(roster::contains);
   }
 
   /** Returns a refusal if there is no room for the outcome of this edit, which settles so much. */

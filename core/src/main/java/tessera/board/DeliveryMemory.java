@@ -9,16 +9,22 @@ import tessera.app.BadInputException;
 import tessera.app.SizedState;
 import tessera.base.Decoder;
 import tessera.base.MalformedException;
+import tessera.base.ServerId;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.group.api.EraAware;
+import tessera.runtime.Clock;
 
 /**
  * Tells a replica how much room below its server's ceiling it needs for the next message, or for a
  * peer's snapshot. A board must leave room in proportion to its size, as when an edit is admitted,
  * so the large ones stop first. The directory never waits, nor does an edit that cannot grow its
  * board, while its outcome has room.
+ *
+ * <p>A board that is arriving without need pauses at the server's limit already. The members of
+ * many boards may have spent the same report of room, and the pause lets them call off the move
+ * ({@link Arrivals}). They know the board's true size, so it goes on if they do not.
  */
 final class DeliveryMemory {
   /** With this much room, a message is not examined. */
@@ -34,7 +40,11 @@ final class DeliveryMemory {
   private final BoardInitializer initializer;
   private final BoardMemory memory;
   private final AppRegistry apps;
+  private final ServerId self;
+  private final Clock clock;
   private long reserveBytes;
+  private long pausedSinceNanos = Clock.NEVER;
+  private boolean hasPaused;
 
   DeliveryMemory(
       StateMachineHolder holder,
@@ -46,6 +56,8 @@ final class DeliveryMemory {
     this.initializer = initializer;
     this.memory = resources.memory();
     this.apps = resources.apps();
+    this.self = resources.self();
+    this.clock = resources.clock();
   }
 
   /** Deferred messages are not examined, so they must add little, to a heap with room to spare. */
@@ -55,7 +67,24 @@ final class DeliveryMemory {
   }
 
   boolean hasRoomFor(long bytes) {
-    return bytes <= memory.roomBelowCeiling() + reserveBytes;
+    if (bytes > memory.roomBelowCeiling() + reserveBytes) {
+      return false;
+    } else if (bytes <= memory.roomBelowLimit() || !pausesAtLimit()) {
+      pausedSinceNanos = Clock.NEVER;
+      return true;
+    }
+    pausedSinceNanos = Math.min(pausedSinceNanos, clock.nanos());
+    hasPaused = memory.takeTurnBeyondLimit(pausedSinceNanos);
+    return hasPaused;
+  }
+
+  private boolean pausesAtLimit() {
+    return !hasPaused && account.isArrivingWithoutNeed(self);
+  }
+
+  private long room() {
+    long room = memory.roomBelowCeiling();
+    return pausesAtLimit() ? Math.min(room, memory.roomBelowLimit()) : room;
   }
 
   /** A deletion makes room, but must first get past the messages that lie before it. */
@@ -73,14 +102,11 @@ final class DeliveryMemory {
       long least = imported.request() instanceof BackupRequest.Open ? 1 : 0;
       return Math.max(least, withMargin(initializer.growthBy(imported.request())));
     }
-    return memory.roomBelowCeiling() > AMPLE_BYTES
-        ? 0
-        : withMargin(growthBy(BoardMessage.read(bytes)));
+    return room() > AMPLE_BYTES ? 0 : withMargin(growthBy(BoardMessage.read(bytes)));
   }
 
   long forSnapshot(Decoder snapshot) {
-    boolean isAmple =
-        memory.roomBelowCeiling() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining();
+    boolean isAmple = room() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining();
     BoardContent content;
     try {
       long format = Board.readFormat(snapshot);

@@ -6,11 +6,14 @@ import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -33,6 +36,42 @@ class MoveToSmallHeapTest extends FleetScenario {
     boards.forEach(board -> confirm(board, A));
     restartWithHeap(100 * HEAP_BYTES);
     boards.forEach(board -> awaitRoster(board, 4));
+  }
+
+  /** Each old server finds room for some of its own boards in the same report of the new one. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void spreadingLeavesASmallNewServerWithinItsLimitAndRepairsGoOn(long seed) {
+    begin(seed, 7, G);
+    List<SimulatedBoard> boards = makeBoards(36);
+    boards.forEach(this::fill);
+
+    fleet.server(G).setHeap(2 * HEAP_BYTES);
+    fleet.restart(G);
+    fleet.runFor(Duration.ofSeconds(60));
+
+    assertThat(boards).anyMatch(board -> board.roster().contains(G));
+    assertThat(status(A).troubles()).isEmpty();
+    assertThat(fleet.server(G).metric("board_state_bytes"))
+        .isLessThan(fleet.server(G).metric("board_state_limit_bytes"));
+    fleet.crash(E);
+    await(() -> boards.stream().noneMatch(board -> board.roster().contains(E)));
+  }
+
+  /** The new server replays so slowly that it has fetched all boards before it has rebuilt one. */
+  @Test
+  void aNewcomerReplacesNoMemberBeforeItKnowsThatTheBoardFits() {
+    begin(1, 7, G);
+    List<SimulatedBoard> boards = makeBoards(36);
+    boards.forEach(this::fill);
+
+    fleet.server(G).setHeap(2 * HEAP_BYTES);
+    fleet.server(G).setReplayNanos(Duration.ofMillis(20).toNanos());
+    fleet.restart(G);
+    fleet.runFor(Duration.ofSeconds(120));
+
+    assertThat(boards).anyMatch(board -> board.roster().contains(G));
+    assertThat(status(A).troubles()).isEmpty();
   }
 
   @Test
@@ -81,7 +120,10 @@ class MoveToSmallHeapTest extends FleetScenario {
 
   /** Makes a board of about 300 KB. */
   private SimulatedBoard largeBoard(int number) {
-    SimulatedBoard board = fleet.createBoard("b" + number, A, B, C);
+    return fill(fleet.createBoard("b" + number, A, B, C));
+  }
+
+  private SimulatedBoard fill(SimulatedBoard board) {
     for (int i = 0; i < 55; i++) {
       String[] ops = {Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000)};
       fleet.runUntil(fleet.planner("filler").via(A).submit(board, ops)::isConfirmed);

@@ -42,7 +42,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     this.rosterProposal = new RosterProposal(components.groupLog());
     this.election =
         new ElectionPolicy(peers, reconfiguration, components.trigger(), resources.random());
-    this.phase = new SeekingPhase(peers, hardState, components.transferReceiver(), election);
+    this.phase = new SeekingPhase(components, election);
   }
 
   /** Returns the current phase if this replica is working in a view, and otherwise null. */
@@ -129,7 +129,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
 
   @Override
   public MembershipPhase seek() {
-    return new SeekingPhase(peers, hardState, components.transferReceiver(), election);
+    return new SeekingPhase(components, election);
   }
 
   @Override

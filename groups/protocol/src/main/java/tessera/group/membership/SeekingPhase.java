@@ -1,5 +1,7 @@
 package tessera.group.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,19 +18,19 @@ import tessera.group.store.HardState;
  * candidate to coordinate the next view change.
  */
 final class SeekingPhase implements MembershipPhase {
+  private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final ReplicaComponents components;
   private final GroupPeers peers;
   private final HardState hardState;
   private final StateTransferReceiver transferReceiver;
   private final ElectionPolicy election;
 
-  SeekingPhase(
-      GroupPeers peers,
-      HardState hardState,
-      StateTransferReceiver transferReceiver,
-      ElectionPolicy election) {
-    this.peers = peers;
-    this.hardState = hardState;
-    this.transferReceiver = transferReceiver;
+  SeekingPhase(ReplicaComponents components, ElectionPolicy election) {
+    this.components = components;
+    this.peers = components.peers();
+    this.hardState = components.hardState();
+    this.transferReceiver = components.transferReceiver();
     this.election = election;
   }
 
@@ -41,12 +43,29 @@ final class SeekingPhase implements MembershipPhase {
     if (!isCaughtUp() && peers.self().hasRoom() && transferReceiver.isIdle()) {
       transferReceiver.catchUp(donors());
     }
+    if (isCaughtUp() && isReplayingAsLearner() && !peers.self().memberStatus().lacksMemory()) {
+      // This schedules the next look, because deliveries come after this step.
+      components.trigger().isPast(components.trigger().nowNanos() + REPLAY_POLL_NANOS);
+    }
     return election.due().map(next::coordinate).orElse(this);
   }
 
   @Override
   public MemberStatus.Activity activity() {
-    return isCaughtUp() ? MemberStatus.Activity.READY_TO_JOIN : MemberStatus.Activity.SEEKING;
+    return isCaughtUp() && !isReplayingAsLearner()
+        ? MemberStatus.Activity.READY_TO_JOIN
+        : MemberStatus.Activity.SEEKING;
+  }
+
+  /**
+   * A learner does not know whether it has the memory for the state until it has delivered what it
+   * fetched. If it joined before, it might replace a working member, and then be unable to work.
+   */
+  private boolean isReplayingAsLearner() {
+    return !peers.self().isOnRoster()
+        && components.groupLog().hasSafeEntry()
+        && !components.divergenceDetector().hasDiverged()
+        && !components.groupLog().logged().view().configuration().includes(peers.self().server());
   }
 
   /**
