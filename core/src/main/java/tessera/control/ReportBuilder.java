@@ -2,6 +2,7 @@ package tessera.control;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.api.Report;
@@ -37,20 +38,34 @@ final class ReportBuilder {
         .toList();
   }
 
+  static List<ServerId> withUncountedReplicas(Report.Findings findings, Directory directory) {
+    return findings.replicas().stream()
+        .filter(replica -> SurveyAnalysis.isUncounted(replica, directory))
+        .map(Report.Replica::server)
+        .toList();
+  }
+
   /**
    * Of the removed servers that have answered, it lists those with copies that were declared lost.
    */
   static Report.Fleet fleet(
       ServerId self, Directory directory, SurveyAnalysis analysis, List<Report.Vitals> removed) {
+    Map<ServerId, Long> uncounted = analysis.uncountedReplicas();
     List<FleetPosition> positions =
-        directory.positions().stream().filter(position -> isListed(position, directory)).toList();
+        directory.positions().stream()
+            .filter(
+                position -> isListed(position, directory) || uncounted.containsKey(position.id()))
+            .toList();
     List<BoardEntry> moving =
         directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
     return new Report.Fleet(
         self,
         Stream.concat(
-                positions.stream().map(position -> server(position, directory, analysis)),
-                removed.stream().flatMap(vitals -> withLostCopies(vitals, directory)))
+                positions.stream()
+                    .map(position -> server(position, directory, analysis, uncounted)),
+                removed.stream()
+                    .filter(vitals -> !uncounted.containsKey(vitals.server()))
+                    .flatMap(vitals -> withLostCopies(vitals, directory)))
             .toList(),
         Stream.concat(positions.stream().map(FleetPosition::id), unregisteredSeeds(directory))
             .filter(id -> !analysis.hasAnswered(id))
@@ -114,8 +129,12 @@ final class ReportBuilder {
   }
 
   private static Report.Server server(
-      FleetPosition position, Directory directory, SurveyAnalysis analysis) {
-    int replicas = directory.replicasOn(position.id());
+      FleetPosition position,
+      Directory directory,
+      SurveyAnalysis analysis,
+      Map<ServerId, Long> uncounted) {
+    int replicas =
+        directory.replicasOn(position.id()) + uncounted.getOrDefault(position.id(), 0L).intValue();
     String state =
         switch (position.duty()) {
           case ACTIVE -> "active";

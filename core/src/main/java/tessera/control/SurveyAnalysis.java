@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
@@ -103,6 +105,32 @@ final class SurveyAnalysis {
 
   boolean hasAnswered(ServerId server) {
     return first.hasAnswered(server);
+  }
+
+  /** Counts each server's replicas that {@linkplain #isUncounted the directory does not}. */
+  Map<ServerId, Long> uncountedReplicas() {
+    return first.byGroup().values().stream()
+        .flatMap(List::stream)
+        .filter(replica -> isUncounted(replica, directory))
+        .collect(groupingBy(Report.Replica::server, counting()));
+  }
+
+  /**
+   * Whether a replica on a server that is being emptied is a member, or may be about to become one,
+   * although the directory does not list it. The members may carry out a move before they hear that
+   * it is cancelled. A replica that has been replaced knows only an earlier roster, or one of an
+   * earlier choice.
+   */
+  static boolean isUncounted(Report.Replica replica, Directory directory) {
+    BoardEntry board = directory.boardOf(new GroupId(replica.group()));
+    FleetPosition position = directory.position(replica.server());
+    return board != null
+        && position != null
+        && !position.isActive()
+        && !board.roster().contains(replica.server())
+        && !replica.roster().isEmpty()
+        && replica.epoch() >= board.roster().epoch()
+        && replica.affirmedMillis() >= board.roster().affirmedMillis();
   }
 
   /** The servers that answered the second survey, including any that the mirror does not list. */

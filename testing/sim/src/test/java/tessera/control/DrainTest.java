@@ -177,6 +177,36 @@ class DrainTest extends FleetScenario {
     awaitRoster(board, 3, D, G);
   }
 
+  /** The members' report is late, so the directory cancels a move that they have carried out. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerIsNotShownAsEmptyWhileACancelledMoveHasMadeItAMember(boolean isRemoved) {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    order(new Command.Drain(D), A);
+    fleet.runUntil(() -> board.isOn(G));
+    fleet.runFor(Duration.ofMillis(60));
+    Stream.of(A, B, C)
+        .forEach(seed -> Stream.of(D, E, F).forEach(member -> fleet.network().cut(seed, member)));
+    fleet.runUntil(() -> board.hasView(D, E, F, G));
+
+    order(isRemoved ? new Command.Remove(G) : new Command.Drain(G), A);
+
+    for (int polls = 0; polls < 20; polls++) {
+      Report.Fleet status = status(G);
+      if (board.roster().contains(G)) {
+        assertThat(status.servers()).anyMatch(each -> each.name().equals(G) && each.replicas() > 0);
+      }
+      fleet.runFor(Duration.ofMillis(50));
+    }
+    fleet.heal();
+    awaitRoster(board, 3, D, G);
+    await(
+        () ->
+            status(A).servers().stream()
+                .noneMatch(each -> each.name().equals(G) && each.replicas() > 0));
+  }
+
   @Test
   void anUndrainedServerIsGivenBoardsAgain() {
     begin(3, 6);

@@ -1,0 +1,30 @@
+# `drain` ended while a move had just made the server a member
+
+## How it showed
+
+A server that was receiving a board was drained or removed. `status` showed no replicas on it, so the command said that it "may be stopped", although the board's members had admitted it.
+A board that was being repaired would then have had two of four members, and no majority.
+
+Found by a tester of the operator's tools, by reading the code, and reproduced in the simulator.
+
+## Cause
+
+`status` counted the rosters that the directory had recorded. Members admit a newcomer first and report it afterwards, up to 2 s later, and they may do so before they hear that the move is cancelled.
+
+## Fix
+
+In the survey behind `status`, a server also lists the working replicas that its copy of the directory does not have on it. It listed its learners already.
+For a server that is drained or removed, those count as its replicas, unless their roster is older than the directory's. The count falls to zero when the learner is erased, or when the member has been reported and moved off.
+
+## Test
+
+`DrainTest.aServerIsNotShownAsEmptyWhileACancelledMoveHasMadeItAMember`.
+
+## Cost
+
+A drain may last until a cancelled move's learner has been erased, which takes a few seconds. No format changes.
+
+## What is left
+
+The count is of one moment. Members that are cut off from the directory may begin a cancelled move later, if the server is left running. It is then reported and emptied again within seconds.
+The count also misses a new member if the server that gathers the status lags behind that member's copy of the directory for the whole survey.
