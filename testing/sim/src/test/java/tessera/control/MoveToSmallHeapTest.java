@@ -68,7 +68,7 @@ class MoveToSmallHeapTest extends FleetScenario {
     fleet.server(G).setHeap(2 * HEAP_BYTES);
     fleet.server(G).setReplayNanos(Duration.ofMillis(20).toNanos());
     fleet.restart(G);
-    fleet.runFor(Duration.ofSeconds(120));
+    fleet.runFor(Duration.ofMinutes(2));
 
     assertThat(boards).anyMatch(board -> board.roster().contains(G));
     assertThat(status(A).troubles()).isEmpty();
