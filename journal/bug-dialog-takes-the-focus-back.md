@@ -24,7 +24,7 @@ None.
 
 ## Other tests that could fail by chance
 
-In these the test was at fault. None had failed in CI.
+None of these had failed in CI.
 
 | Test | The race | The change |
 | --- | --- | --- |
@@ -32,5 +32,5 @@ In these the test was at fault. None had failed in CI.
 | The same | The identity provider could close an idle connection just as a test reused it. That was not seen. | It keeps idle connections. |
 | "a board is found among 20,000 by typing" | The former board shows two ships whose names end in "Aurora", so a look before the board had changed failed at once. | It first waits for the new board's name. |
 | "a rejected ship slides back" | It looked for the animation once a frame, and a busy browser may draw none in those 0.54 s. | It records the animation, and demands that it finishes. |
-| "after such a link, signing out still signs out" | It slept for 3 s. | It waits for the provider's page. |
+| "after such a link, signing out still signs out" | It slept for 3 s. Without that sleep, and with a throttled processor on a starved machine, the browser hung in 2 of 31 runs. In the one that was traced, the first tab had been told twice to reload, and a new tab had opened meanwhile. The hang could not be provoked again, so its cause is not proved. | A sign-out now tells the other tabs once. The test waits for the provider's page and for the first tab, which must reload exactly once. |
 | `StuckServiceTest.theTimeThatARequestWaitsForTheGatewaysThreadCountsTowardsItsTimeout` | It demanded an answer within 1.5 s, of which it needed 1 s. | It demands that 850 ms of a wait of 900 ms are taken off the timeout, where 450 ms were enough. `StarvedGatewayTest.theGatewaysOwnDeadlineCountsTheWait` covers the answer at the deadline. |

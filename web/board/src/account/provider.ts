@@ -12,6 +12,7 @@ const SHARED = "tessera.sign-in";
 export class Provider implements TokenSupply {
   readonly kind = "provider";
   readonly #users: UserManager;
+  readonly #tabs = new BroadcastChannel(SHARED);
   #onSignedIn = () => {};
 
   constructor(issuer: string, client: string, scope: string) {
@@ -26,11 +27,9 @@ export class Provider implements TokenSupply {
       requestTimeoutInSeconds: 10,
       userStore: sharedStore(),
     });
-    const tabs = new BroadcastChannel(SHARED);
-    tabs.onmessage = ({ data }) => (data === "out" ? location.reload() : this.#onSignedIn());
-    this.#users.events.addUserUnloaded(() => tabs.postMessage("out"));
+    this.#tabs.onmessage = ({ data }) => (data === "out" ? location.reload() : this.#onSignedIn());
     this.#users.events.addUserLoaded(() => {
-      tabs.postMessage("in");
+      this.#tabs.postMessage("in");
       this.#onSignedIn();
     });
   }
@@ -95,6 +94,8 @@ export class Provider implements TokenSupply {
       await this.#users.revokeTokens(["refresh_token"]).catch(() => {});
       const last = await this.#users.getUser();
       await this.#users.removeUser();
+      // The library's event for this comes twice, and each would make the other tabs reload.
+      this.#tabs.postMessage("out");
       return last;
     });
     await this.#users
