@@ -52,8 +52,8 @@ public final class Walkthrough {
     expect(insist(() -> api.getStatus(null)).getServers().get(0).getName(), "s1");
     expect(insist(() -> api.describeBoard(BOARD, null)).getEntry().getApp(), "json");
     expect(insist(() -> api.listBoards(null)).getBoards().isEmpty(), false);
-    expect(insist(() -> api.listReplicas(null)).getReplicas().isEmpty(), false);
-    expect(insist(() -> api.readAuditLog(null, null)).getEntries().isEmpty(), false);
+    expect(insist(() -> api.listReplicas(null, null)).getReplicas().isEmpty(), false);
+    expect(insist(() -> api.readAuditLog(null, null, null)).getEntries().isEmpty(), false);
     expect(api.listSecrets().getAccepts().size(), 1);
     expect(insist(api::readMetrics).contains("tessera_peers"), true);
   }
