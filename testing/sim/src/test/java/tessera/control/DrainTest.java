@@ -190,7 +190,7 @@ class DrainTest extends FleetScenario {
         .forEach(seed -> Stream.of(D, E, F).forEach(member -> fleet.network().cut(seed, member)));
     fleet.runUntil(() -> board.hasView(D, E, F, G));
 
-    order(isRemoved ? new Command.Remove(G) : new Command.Drain(G), A);
+    order(isRemoved ? new Command.Remove(G) : new Command.Drain(G), G);
 
     for (int polls = 0; polls < 20; polls++) {
       Report.Fleet status = status(G);
