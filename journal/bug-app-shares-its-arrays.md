@@ -23,3 +23,7 @@ The same held for an edit's operations, and for an array that `toJson` returned 
 ## Cost
 
 One more copy of each edit of a user's app, and of its JSON whenever that is written or restored. That was not measured. The built-in apps are not affected.
+
+## The attempt to break it
+
+A tester upgraded boards of 21 and 26 MiB on tight heaps, with and without the copies, and found no difference.

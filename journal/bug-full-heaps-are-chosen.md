@@ -28,3 +28,9 @@ Marking such a server as full, [as is done for a disk](bug-full-disks-are-chosen
 
 A new kind of change in the directory, as part of disk format 10. Such a board waits 5 to 10 s, and may end up with two replicas in one zone. While it waits, its members monitor the servers of their cell.
 A board still waits if its own cells have too little room, and so does a move that only spreads load.
+
+## The attempt to break it
+
+A tester found that repairs still went straight to full servers, because they may use the last of a server's room, and so never waited. A restart of 3 s also made a waiting move pass for a repair. Those boards then refused edits.
+A board may now use that room only once it has lacked a member for 11 s, which is time for two searches. A repair that has no better place is that much later.
+The tests are `soDoesTheRepairOfADeadServersBoard` and `aBriefRestartDoesNotReleaseAMoveThatWaitsForMemory`. A run with eight faults on seven servers, three of them full, lost and doubled nothing.

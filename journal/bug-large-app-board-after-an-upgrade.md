@@ -20,7 +20,7 @@ A start also needed more heap than a running server. It held the checkpoint thre
 ## Test
 
 `UsersAppMemoryTest.noEditIsTriedOnABoardThatIsTooLargeToBeRestoredInTheFreeHeap` and `aRestartCopiesTheReplayLogOutOfTheCheckpointOnlyOnce`, and `LedgerTest.aReplayLetsGoOfTheBytesOfACheckpointOnceTheyAreDecoded`.
-A real server with a checkpoint of 26 MiB ran out of memory at its start with 192 MiB, on the build of format 8 too. It now starts with 160 MiB.
+A real server with a checkpoint of 26 MiB ran out of memory at its start with 192 MiB, on the build of format 8 too. It now starts with 160 MiB. A tester's board of the same size now starts with 192 MiB, but not with 176.
 
 ## Cost
 

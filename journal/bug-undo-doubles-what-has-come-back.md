@@ -26,3 +26,4 @@ An undo is also rejected if a colleague has put the same thing back and removed 
 ## The attempt to break it
 
 A tester found that the first version missed whatever lay below an array's element, as the cards of a list of columns do, and an element that came back by `copy` or `move`. Both are closed, and have tests.
+It also widened an older fault: a lone user's queued undo was rejected because of a redo that was queued behind it. An undo now ignores those that come after it ("undone and redone before any answer").

@@ -127,6 +127,18 @@ describe("in a JSON document", () => {
     expect(states).toEqual([ships, { B1: ships.B2, B2: { ...ships.B1, cleared: true } }, ships]);
   });
 
+  test.each<[PatchOp, PatchOp]>([
+    [remove("/a"), add("/a", 2)],
+    [add("/a", 2), add("/a", 3)],
+  ])("%j and %j are undone and redone before any answer", async (first, second) => {
+    const { world, client, board } = await opened(json, { a: 1 });
+    const edits = [board.edit(first), board.edit(second)];
+    for (const index of [1, 0, 3, 2])
+      edits.push(...edits.slice(index, index + 1).map((edit) => client.undo(edit)));
+    await world.run(1_000);
+    expect(new Set(edits.map(({ state }) => state.status))).toEqual(new Set(["confirmed"]));
+  });
+
   test("an own swap that was not undone rejects it too", async () => {
     const { world, client, board } = await opened(json, ships);
     const edit = board.edit(clear);

@@ -31,7 +31,7 @@ export class LocalEdit implements Edit {
   readonly guesses: Map<string, number>;
   /** What is needed of the edit that this one undoes to correct a guess. */
   undone: Pick<LocalEdit, "inverses" | "seqs"> | undefined;
-  readonly standing = new Standing();
+  readonly standing: Standing;
   /** Whether the edit waits out an outage of any length, as one that a user sees pending must. */
   isKept = false;
   /** Whether the outcome is known, although it may not have been reported yet. */
@@ -46,6 +46,7 @@ export class LocalEdit implements Edit {
 
   constructor({ id, parts, name, undoes, guesses = {} }: StoredEdit) {
     this.id = id;
+    this.standing = new Standing(id);
     this.parts = parts;
     this.name = name;
     this.undoes = undoes;

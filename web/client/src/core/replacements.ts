@@ -6,12 +6,22 @@ const MOST_KEPT = 20_000;
 export class Standing {
   /** Is also true while the edit is pending, and does not apply to the state that is shown. */
   hasFailed = false;
+  readonly #id: number;
   #undo: Standing | undefined;
 
-  /** An edit is in effect again once its undo has failed, or has been undone in turn. */
-  isInEffect(): boolean {
+  constructor(id: number) {
+    this.#id = id;
+  }
+
+  /**
+   * An edit is in effect again once its undo has failed, or has been undone in turn.
+   *
+   * @param before the undos from this id on have yet to come, and do not count
+   */
+  isInEffect(before = Number.POSITIVE_INFINITY): boolean {
     let isEven = true;
     for (let next: Standing | undefined = this; next && !next.hasFailed; next = next.#undo) {
+      if (next !== this && next.#id >= before) break;
       isEven = !isEven;
     }
     return !isEven;
@@ -49,9 +59,10 @@ export class Replacements {
    * An edit that has no `seq` yet comes after all that are known.
    *
    * @param ahead what this client's later edits replace, which the watch has yet to bring
+   * @param asker the id of the undo that asks, if others may be queued behind it
    */
-  since(seq = Number.POSITIVE_INFINITY, ahead: readonly string[] = []): IsReplaced {
-    const later = this.#kept.filter((it) => it.seq > seq && (it.own?.isInEffect() ?? true));
+  since(seq = Number.POSITIVE_INFINITY, ahead: readonly string[] = [], asker?: number): IsReplaced {
+    const later = this.#kept.filter((it) => it.seq > seq && (it.own?.isInEffect(asker) ?? true));
     const keys = new Set([...later.map(({ key }) => key), ...ahead]);
     const isKnown = seq >= this.#knownAfter;
     return (key) => keys.has(key) || (isKnown ? false : undefined);

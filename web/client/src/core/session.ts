@@ -151,7 +151,11 @@ export class Session implements Client {
       const live = undo.undone && this.#live(board);
       const state = await live?.agreedAt(this.#outbox.seen(board));
       const undoing = undo.undone?.inverses.get(board);
-      const isReplaced = live?.replica.replacements.since(undo.undone?.seqs.get(board));
+      const isReplaced = live?.replica.replacements.since(
+        undo.undone?.seqs.get(board),
+        [],
+        undo.id,
+      );
       const isKnown = state !== undefined && undoing && undoing.rightAt === undefined;
       const ops = isKnown ? undoing.inverse(state as never, isReplaced) : [];
       if (!Array.isArray(ops)) return { status: "rejected", board, ...ops };

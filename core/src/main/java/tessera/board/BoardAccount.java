@@ -188,11 +188,11 @@ final class BoardAccount {
   }
 
   /** See {@link Board#reserveRoomOn}. */
-  boolean reserveOn(List<ServerId> newcomers) {
+  boolean reserveOn(List<ServerId> newcomers, boolean isRepair) {
     arrivals.releaseAllBut(newcomers);
     return newcomers.isEmpty()
         || (machine == null ? uploadBytes == 0 : isDirectory(machine))
-        || arrivals.reserveOn(newcomers, bytesToMove(), lacksRedundancy());
+        || arrivals.reserveOn(newcomers, bytesToMove(), isRepair);
   }
 
   /** Whether this server is not on the roster, and the board has its redundancy without it. */
@@ -200,12 +200,6 @@ final class BoardAccount {
     // A learner has not heard from every member, so it cannot go by whom it is waiting for.
     Roster roster = group.roster();
     return !roster.contains(self) && roster.size() >= 3 && !memory.isAnyGone(roster);
-  }
-
-  /** The group also waits for a learner that it has yet to hear from, which is no loss. */
-  private boolean lacksRedundancy() {
-    Roster roster = group.roster();
-    return roster.size() < 3 || group.waitingFor().stream().anyMatch(roster::contains);
   }
 
   /** Returns a refusal if there is no room for the outcome of this edit, which settles so much. */

@@ -102,6 +102,36 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
+  void soDoesTheRepairOfADeadServersBoard() {
+    begin(1, 5);
+    restartWithHeap(HEAP_BYTES / 2);
+    SimulatedBoard board = largeBoard(0);
+
+    fleet.crash(A);
+    fleet.runFor(Duration.ofSeconds(2));
+    order(new Command.Drain(A), B);
+
+    await(() -> !board.roster().contains(A));
+    assertThat(board.roster()).containsExactlyInAnyOrder(B, C, E);
+  }
+
+  @Test
+  void aBriefRestartDoesNotReleaseAMoveThatWaitsForMemory() {
+    begin(1, 4);
+    restartWithHeap(HEAP_BYTES / 2);
+    SimulatedBoard board = largeBoard(0);
+    order(new Command.Resize(board.name(), 4), A);
+    fleet.runFor(Duration.ofSeconds(30));
+
+    fleet.crash(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(board.roster()).doesNotContain(D);
+  }
+
+  @Test
   void newBoardsAreMadeOnTheServersThatHaveTheMemory() {
     begin(1, 4);
     restartWithHeap(32 << 10);
