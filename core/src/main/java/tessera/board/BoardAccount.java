@@ -87,9 +87,6 @@ final class BoardAccount {
   /** The last such edit that was refused. While the state is the same, it is not tried again. */
   private @Nullable Trial refusedTrial;
 
-  /** The {@code seq} at the last {@link BoardMessage.Rebase} from here. */
-  private long rebasedSeq = -1;
-
   private final Arrivals arrivals;
 
   BoardAccount(Group group, BoardMemory memory, BoardCounters counters, Clock clock) {
@@ -271,15 +268,9 @@ final class BoardAccount {
     if (runIfRoomFor(current, opsJson, true, answer, action)) {
       return;
     }
-    long seq = current.content().seq();
-    if (mayTry(current) && seq != rebasedSeq) {
+    if (mayTry(current) && ((GuardedState) current.content().state()).keepsManyEdits()) {
       isTrying = true;
-      multicast.accept(
-          new BoardMessage.Rebase(),
-          given -> {
-            isTrying = false;
-            rebasedSeq = given instanceof Answer.Reached reached ? reached.seq() : rebasedSeq;
-          });
+      multicast.accept(new BoardMessage.Rebase(), unused -> isTrying = false);
     }
     answer.accept(refuseGrowth());
   }

@@ -49,6 +49,9 @@ final class ReplayLog {
   private long measuredBytes;
   private long measuredAtStepBytes;
 
+  /** The steps for which a new base proved no smaller. Replicas may differ in this too. */
+  private long triedStepBytes;
+
   /** What each byte of edits added to the JSON between the last two measurements, or at least 1. */
   private double growthPerStepByte = 1;
 
@@ -114,6 +117,14 @@ final class ReplayLog {
 
   long stepBytes() {
     return stepBytes;
+  }
+
+  long untriedStepBytes() {
+    return stepBytes - triedStepBytes;
+  }
+
+  void onRebaseTried() {
+    triedStepBytes = stepBytes;
   }
 
   /** Returns the heap of this log and its state, if each edit has added its size to the state. */

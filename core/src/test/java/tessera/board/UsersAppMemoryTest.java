@@ -224,6 +224,18 @@ class UsersAppMemoryTest {
   }
 
   @Test
+  void aRefusedPartCausesNoRebaseThatWouldFreeLittle() {
+    fill();
+    replica.ask(partThatAddsNothing());
+    assertThat(replica.ask(edit(-1))).isInstanceOf(Answer.Confirmed.class);
+    long position = replica.position();
+
+    assertThat(replica.ask(partThatAddsNothing())).isEqualTo(BoardRefusals.noRoomToGrow());
+
+    assertThat(replica.position()).isEqualTo(position);
+  }
+
+  @Test
   void refusedPartsCauseOneRebaseForEachState() {
     fill();
     long position = replica.position();

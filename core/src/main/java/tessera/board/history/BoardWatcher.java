@@ -120,6 +120,9 @@ public final class BoardWatcher {
     }
     if (!board.canAnswer()) {
       enter(Simple.WAITING);
+      if (board.group().status() == Group.Status.STALLED) {
+        sendStatus(board.group()); // Survivors may wait long for their first view.
+      }
       return;
     }
     if (phase == Simple.WAITING && board.seq() >= seq) {

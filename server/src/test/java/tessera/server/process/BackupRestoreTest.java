@@ -59,7 +59,13 @@ class BackupRestoreTest {
         assertThat(http.insist("POST", "/v1/edits", move).field("reason")).isEqualTo("settled");
       }
       seqsGoOnBeyondAllThatWereGiven(http);
-      assertThat(succeed(run(fresh, "audit")))
+      String audit = succeed(run(fresh, "audit"));
+      // What init prints does not show this: after a timeout it finds its own cluster founded.
+      assertThat(audit.lines().skip(1).findFirst().orElseThrow())
+          .as("the damaged backup has not even founded the cluster")
+          .contains("init")
+          .doesNotContain("restore");
+      assertThat(audit)
           .as("the steps between which no board is called missing")
           .containsSubsequence("restore=begun", "restore=ended");
       assertThat(succeed(run(fresh, "verify"))).contains("agree");
@@ -198,8 +204,7 @@ class BackupRestoreTest {
     assertThat(restore.err())
         .contains("nothing was restored", "fails its checksum")
         .hasLineCount(1);
-    LaunchedProcess init = cluster.init();
-    assertThat(succeed(init)).as("the cluster was not even founded").contains("is founded");
+    succeed(cluster.init());
   }
 
   private static List<String> shipsOn(Http http) throws Exception {

@@ -11,11 +11,14 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Event;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
@@ -349,6 +352,30 @@ class QuorumLossRecoveryTest extends FleetScenario {
         .containsExactly(
             new Report.Trouble("east", "no_majority", List.of(D, E, F), List.of("D", "E", "F")),
             new Report.Trouble("west", "in_doubt", List.of(A, B, C), List.of("east")));
+  }
+
+  @Test
+  void aWatchIsToldOfAStallWhileTheSurvivorsCannotFormTheirFirstView() {
+    begin(1, 6);
+    confirm(fleet.createBoard("north", D, E, F), D);
+    fleet.crash(F);
+    fleet.network().cut(D, E);
+    fleet.runFor(Duration.ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(F), "north", true), A);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    var events = new ArrayList<Event>();
+    fleet
+        .server(D)
+        .connect(() -> {})
+        .orElseThrow()
+        .watch("north", OptionalLong.empty(), false, answer -> {}, events::add);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(events).hasAtLeastOneElementOfType(Event.Stalled.class);
+    fleet.heal();
+    fleet.runUntil(() -> events.contains(new Event.Live("north")));
+    assertThat(events).hasAtLeastOneElementOfType(Event.Snapshot.class);
   }
 
   @Test
