@@ -270,6 +270,7 @@ which test shows it, and what the fix cost.
 
 - [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
+- [A watch can start with a snapshot although history is whole](bug-watch-ahead-of-its-board.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 
 ### Fixed, except for a case that the README lists as a known issue
@@ -298,6 +299,7 @@ which test shows it, and what the fix cost.
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
 - [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
+- [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
 - [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [A survivor that had never received its board did not give way](bug-survivor-without-a-board-insists.md)
@@ -342,6 +344,7 @@ which test shows it, and what the fix cost.
 - [A closed dialog took the focus back, and browser tests failed by chance](bug-dialog-takes-the-focus-back.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
+- [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
 - [A restore that had ended came back with a survivor of the directory](bug-ended-restore-comes-back.md)
 - [An erased replica's state stayed on the heap](bug-erased-replicas-stay-on-the-heap.md)
@@ -419,6 +422,7 @@ which test shows it, and what the fix cost.
 - [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
 - [Replicas could have different logical clocks after an upgrade from disk format 6](bug-logical-clocks-differ-after-format-6.md)
 - [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
+- [A move that was planned for the losing side took a member off the winner](bug-losers-target-removes-a-member.md)
 - [`accept-loss` misjudged the server that a board was moving to](bug-loss-during-a-move.md)
 - [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
@@ -471,7 +475,9 @@ which test shows it, and what the fix cost.
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
 - [A restore left a cluster whose boards were all deleted unable to make any](bug-restore-into-an-emptied-cluster.md)
 - [A restore that did not fit killed the new servers](bug-restore-outgrows-the-heap.md)
+- [A restore over a slow link never finished](bug-restore-over-a-slow-link.md)
 - [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
+- [A test of the restore failed on a starved machine](bug-restore-test-trusts-init.md)
 - [A restore reserved no room for the boards' recent clients](bug-restored-clients-are-not-reserved.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
 - [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
@@ -483,12 +489,13 @@ which test shows it, and what the fix cost.
 - [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
 - [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
 - [An empty seed followed a wrong seed into the cluster that was being founded there](bug-seed-follows-a-wrong-founding.md)
-- [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
 - [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
 - [Two sides of a board did not meet while both of their directories were down](bug-sides-without-a-directory-never-meet.md)
+- [SIGTERM aborted moves that the stopping server was working on](bug-sigterm-aborts-a-move.md)
+- [A watch heard nothing while the survivors of a loss could not meet](bug-silent-watch-before-the-first-view.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
 - [A member whose application was slow kept its whole backlog in memory](bug-slow-application-fills-the-heap.md)
 - [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
@@ -496,6 +503,7 @@ which test shows it, and what the fix cost.
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
+- [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
 - [A proposal from a stale member made a good log count as lost](bug-stale-proposal-discounts-a-log.md)
 - [The Java client's `readAtLeast` could be older than history that it had read](bug-stale-read-behind-the-history.md)
@@ -533,6 +541,7 @@ which test shows it, and what the fix cost.
 - [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
 - [The upgrade to disk format 9 erased the history of `json` boards with arrays](bug-upgrade-erases-history.md)
 - [`verify` and `audit` believed a server of another cluster](bug-verify-and-audit-believe-a-stranger.md)
+- [`verify` took one member's answer for another's](bug-verify-believes-another-member.md)
 - [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [Both clients dropped `view` events after a restore](bug-views-dropped-after-a-restore.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
