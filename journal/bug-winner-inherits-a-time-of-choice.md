@@ -41,3 +41,18 @@ A sole survivor that has restarted cannot overtake before an operator vouches fo
 To stop the winner until an operator acts would need a record of the concession that outlasts restarts, which was not built.
 
 If the winner has an edit that the third side lacks, both have edits, and the winner goes on.
+
+## The attempt to break it
+
+The fix could split a move that had been dropped whole before. The edited side confirmed a move on two boards, and a server of only the second board died before the sides met. The second board's contest failed, and its edited copy was set aside.
+The first board's [comparison](bug-boards-of-a-move-choose-different-sides.md) was never sure of that, because a server was silent, and so its edited side went on by default. The move was half applied on four pairs of boards out of four (P6). A tester who attacked the fix found this, on real servers.
+
+A side that contests its own ancestor now gives way if the comparison is still unsure after 15 s, or has given no answer after 20 s (`Rivalry.contestsAncestor`). It still goes on if another board was seen to keep a share of one of its moves.
+Before the first fix such a side always gave way, so in doubt it now does what it did then. Boards that choose later either see that it has given way, or are unsure and give way too. No other kind of contest has changed.
+
+That rule alone set aside a move that could have been kept, on three seeds of forty. The winner had replaced the edited side's server, so the comparison did not ask that server, and was never sure. `CompareSides` now names the servers of such a side.
+
+`RepeatedLossTest.aMoveStaysWholeIfAServerOfOneOfItsBoardsIsSilent` fails without the rule, and `aMoveStaysWholeIfTheWinnersHaveReplacedItsSide` fails on those seeds without the names.
+
+It costs a field in wire 7. And in doubt the edited side is set aside with all its edits, even where each of its boards could have gone on. That applies only to a board with a multi-board edit since the parting.
+A move can still be split in the ways that any contest allows: if a server fails between the decisions of two boards, or if more than 256 boards are tied together. By reading, it can also be split if one of its boards contests an ancestor, the other is in an ordinary contest, and both stay unsure.

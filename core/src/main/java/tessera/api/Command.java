@@ -129,8 +129,12 @@ public sealed interface Command extends Request {
   /** Asks for the page of {@link Report.Rosters} that follows the given name. */
   record ListRosters(String after) implements Inquiry {}
 
-  /** Asks for the {@link Report.SideChoice} of a board whose forced side has conceded. */
-  record CompareSides(String board) implements Inquiry {}
+  /**
+   * Asks for the {@link Report.SideChoice} of a board whose forced side has conceded.
+   *
+   * @param unlisted servers that may hold a side of which the directory no longer knows
+   */
+  record CompareSides(String board, List<ServerId> unlisted) implements Inquiry {}
 
   /** Asks another server for the {@link Report.Sides} that its replicas of these groups are on. */
   record ShowSides(List<Integer> groups) implements Command {}

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.group.api.GroupId;
@@ -91,25 +92,31 @@ public final class SideArbiter {
     Report.SideChoice choice = task.choice;
     if (choice != null
         && (choice.isCertain() || clock.nanos() - task.sinceNanos > PATIENCE_NANOS)) {
-      if (!choice.workingSideGoesOn()) {
+      boolean goesOn =
+          choice.workingSideGoesOn() || (!choice.isCertain() && !rivalry.contestsAncestor());
+      if (!goesOn) {
         LOG.warn(
-            "board {} gives up its working side, since another board has lost its share of a"
+            "board {} gives up its working side, since another board {} lost its share of a"
                 + " multi-board edit that was confirmed there",
-            replica.name());
+            replica.name(),
+            choice.isCertain() ? "has" : "may have");
       }
-      rivalry.decide(choice.workingSideGoesOn());
+      rivalry.decide(goesOn);
     } else if (asking < MAX_ASKING && clock.nanos() >= task.nextAskingNanos) {
       open.remove(replica.group().id());
       open.put(replica.group().id(), task);
-      ask(replica.name(), task);
+      // The chain from which this one was forced may have replaced its servers.
+      List<ServerId> unlisted =
+          rivalry.contestsAncestor() ? replica.group().roster().servers() : List.of();
+      ask(new Command.CompareSides(replica.name(), unlisted), task);
     }
   }
 
-  private void ask(String board, Task task) {
+  private void ask(Command.CompareSides question, Task task) {
     asking++;
     task.nextAskingNanos = Clock.NEVER;
     keeper.submit(
-        new Command.CompareSides(board),
+        question,
         clock.nanos() + TIMEOUT_NANOS,
         answer -> {
           asking--;

@@ -72,12 +72,12 @@ final class SideComparison {
   }
 
   /**
-   * A board that is not examined, or in flux, may keep an edit, so nothing is given up for the
-   * others.
+   * A board that is not examined may keep an edit, so nothing is given up for the others. While one
+   * is in flux, only an edit that is kept elsewhere speaks for the working side.
    */
   Report.SideChoice choice() {
     return new Report.SideChoice(
-        isKeptElsewhere || !isLostElsewhere || isInFlux || !unexamined.isEmpty(),
+        isKeptElsewhere || (!isInFlux && (!isLostElsewhere || !unexamined.isEmpty())),
         isSurelyKeptElsewhere || !isInFlux,
         List.copyOf(tied));
   }

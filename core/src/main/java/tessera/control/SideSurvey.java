@@ -40,6 +40,7 @@ final class SideSurvey {
   private final DirectoryMirror mirror;
   private final FleetSurvey fleetSurvey;
   private final Clock clock;
+  private final List<ServerId> unlisted;
   private final long deadlineNanos;
   private final Consumer<Answer> answer;
   private final Map<String, Subject> byName = new HashMap<>();
@@ -54,11 +55,13 @@ final class SideSurvey {
       DirectoryMirror mirror,
       FleetSurvey fleetSurvey,
       Clock clock,
+      List<ServerId> unlisted,
       long deadlineNanos,
       Consumer<Answer> answer) {
     this.mirror = mirror;
     this.fleetSurvey = fleetSurvey;
     this.clock = clock;
+    this.unlisted = unlisted;
     this.deadlineNanos = deadlineNanos;
     this.answer = answer;
   }
@@ -95,6 +98,7 @@ final class SideSurvey {
       byGroup.put(entry.group().number(), subject);
       schedule(entry.group().number(), subject, entry.involved());
       schedule(entry.group().number(), subject, entry.roster().lost());
+      schedule(entry.group().number(), subject, unlisted);
     }
   }
 

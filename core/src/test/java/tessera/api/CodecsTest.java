@@ -95,7 +95,7 @@ class CodecsTest {
             new Command.Recall(new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 0, 4)),
             new Command.ListSites(),
             new Command.Bypass(),
-            new Command.CompareSides("north"),
+            new Command.CompareSides("north", SOME),
             new Command.ShowSides(List.of(7)),
             new Command.ClaimRebuild(SITES.get(0), 3),
             new Command.ListServers(),

@@ -273,6 +273,43 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertThat(stateOf("east", D)).contains("missed", "chosen");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveStaysWholeIfAServerOfOneOfItsBoardsIsSilent(boolean isEastEditedSince) {
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    SimulatedBoard east = fleet.createBoard("east", D, E, C, G, H);
+    letUneditedSidesWinBesideAMove(north, east);
+    if (isEastEditedSince) {
+      editEast(east);
+    }
+    fleet.crash(C);
+
+    heal();
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(D).contains("chosen")).isEqualTo(stateOf("east", D).contains("chosen"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveStaysWholeIfTheWinnersHaveReplacedItsSide(boolean isEastEditedSince) {
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    SimulatedBoard east = fleet.createBoard("east", D, E, F, G, H);
+    letUneditedSidesWinBesideAMove(north, east);
+    order(new Command.Drain(G), D);
+    await(() -> !north.on(D).replica().group().roster().contains(G));
+    await(() -> !east.on(D).replica().group().roster().contains(G));
+    if (isEastEditedSince) {
+      editEast(east);
+    }
+
+    heal();
+    fleet.runFor(AGES);
+
+    assertThat(stateVia(D).contains("chosen")).isEqualTo(!isEastEditedSince);
+    assertThat(stateOf("east", D).contains("chosen")).isEqualTo(!isEastEditedSince);
+  }
+
   @Test
   void theWinnerOfAContestKeepsAnEditThatItHasConfirmedSince() {
     beginWithNorthOn(8, D, E, F, G, H);
@@ -392,6 +429,20 @@ class RepeatedLossTest extends TwoSidesScenario {
     bringBackH();
   }
 
+  private void letUneditedSidesWinBesideAMove(SimulatedBoard north, SimulatedBoard east) {
+    fleet.runFor(NOTICED);
+    cutOff(H);
+    move("missed", D, north, east);
+    cutOff(G);
+    order(new Command.AcceptLoss(allBut(G), "north", true), G);
+    order(new Command.AcceptLoss(allBut(G), "east", true), G);
+    fleet.runFor(NOTICED);
+    move("chosen", G, north, east);
+    order(new Command.AcceptLoss(allBut(H), "north", true), H);
+    order(new Command.AcceptLoss(allBut(H), "east", true), H);
+    bringBackH();
+  }
+
   private void bringBackH() {
     fleet.serverIds().stream()
         .filter(server -> !server.equals(G))
@@ -433,6 +484,11 @@ class RepeatedLossTest extends TwoSidesScenario {
     String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
     fleet.runUntil(fleet.planner("p").via(via).submit(from.part(op), to.part(op))::isConfirmed);
     fleet.runFor(NOTICED);
+  }
+
+  private void editEast(SimulatedBoard east) {
+    String op = "{\"op\":\"equip\",\"addBerths\":[\"working\"]}";
+    fleet.runUntil(fleet.planner("p").via(D).submit(east.part(op))::isConfirmed);
   }
 
   private void heal() {

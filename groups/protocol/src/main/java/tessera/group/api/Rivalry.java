@@ -13,9 +13,16 @@ public interface Rivalry {
 
   /**
    * Whether every server of the forced chain has said that it has had no edit, and only a call of
-   * {@link #decide} is missing. If none comes within 20 s, the replica's own chain goes on.
+   * {@link #decide} is missing. If none comes within 20 s, the replica's own chain goes on, unless
+   * it {@link #contestsAncestor}.
    */
   boolean isConceded();
+
+  /**
+   * Whether this replica's chain was forced from the one that it contests, which outranks it only
+   * by an inherited time. It then gives way if nobody can tell what other groups will do.
+   */
+  boolean contestsAncestor();
 
   /** Says whether this replica's chain should go on. It counts only while {@link #isConceded}. */
   void decide(boolean shouldPrevail);

@@ -146,6 +146,11 @@ final class Contest implements Rivalry {
   }
 
   @Override
+  public boolean contestsAncestor() {
+    return requireNonNull(parting).isByRival();
+  }
+
+  @Override
   public void decide(boolean shouldPrevail) {
     if (isConceded()) {
       if (shouldPrevail) {
@@ -252,7 +257,7 @@ final class Contest implements Rivalry {
     }
     if (isConceded()) {
       if (trigger.isPast(closingNanos)) {
-        decide(true);
+        decide(!contestsAncestor());
       }
       return null;
     } else if (!isWon && stage != Stage.LOST && !trigger.isPast(closingNanos)) {
