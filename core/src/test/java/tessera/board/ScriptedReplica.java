@@ -381,6 +381,11 @@ final class ScriptedReplica implements Group {
   public void onObserved() {}
 
   @Override
+  public boolean hasOnlyViews() {
+    return false;
+  }
+
+  @Override
   public boolean keepsMessage(long position) {
     return logged.containsKey(position);
   }

@@ -1,6 +1,8 @@
 package tessera.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
+import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
 import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
@@ -19,6 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
@@ -27,6 +30,8 @@ import tessera.sim.world.SimulatedDisk;
 
 /** Tests which side goes on if a board has had more than one accepted loss. */
 class RepeatedLossTest extends TwoSidesScenario {
+  private static final GroupId NORTH = new GroupId(1);
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBoardDefendsItsEditsAgainstAServerThatItOnceLost(boolean isEditedBetween) {
@@ -373,9 +378,14 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertEveryServerShows("before", "working");
   }
 
+  /** The survey no longer chooses such a survivor, but an earlier version may have forced it. */
   @Test
   void aSurvivorThatWasCutOffWhileTheBoardWasMadeGivesWay() {
-    goOnWithCBeforeItHasTheBoard();
+    ObservedReplica survivor = acceptLossOnCBeforeItHasTheBoard();
+    survivor.group().acceptLoss(List.of(C), survivor.group().roster().epoch());
+    fleet.runFor(NOTICED);
+    assertThat(survivor.group().roster().servers()).containsExactly(C);
+    assertThat(survivor.seq()).isZero();
     confirm("working", D);
 
     heal();
@@ -384,37 +394,70 @@ class RepeatedLossTest extends TwoSidesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica without the board's first message is taken for a copy",
-      withExceptions = AssertionError.class)
   void aBoardThatNoSurvivorHasReceivedDoesNotRefuseForGood() {
-    goOnWithCBeforeItHasTheBoard();
+    acceptLossOnCBeforeItHasTheBoard();
+    assertTurnedDown(
+        new Command.AcceptLoss(allBut(C), "north", true), C, NOT_POSSIBLE, "has no copy left");
 
+    order(new Command.AcceptLoss(List.of(D, E, C), "north", true), C);
+    List.of(D, E, F).forEach(server -> order(new Command.Remove(server), C));
     fleet.runFor(AGES);
 
-    assertThat(add("later", C)).isNotInstanceOf(Answer.Refused.class);
+    assertThat(add("later", C))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class, it -> assertThat(it.reason()).isEqualTo(NO_SUCH_BOARD));
+  }
+
+  @Test
+  void aBoardThatNoSurvivorHasReceivedReturnsWithItsServers() {
+    acceptLossOnCBeforeItHasTheBoard();
+    order(new Command.AcceptLoss(List.of(D, E, C), "north", true), C);
+    confirm("working", D);
+    fleet.restart(D, E);
+
+    heal();
+
+    assertEveryServerShows("working");
+  }
+
+  @Test
+  void aSurvivorThatHasLoggedTheBoardButNotDeliveredItGoesOn() {
+    beginWithNorthOnItsWayToC();
+    Group group = fleet.server(C).replica(NORTH).orElseThrow().group();
+    fleet.runUntil(() -> !group.hasOnlyViews());
+    List.of(D, E).forEach(server -> fleet.network().cut(server, C));
+    fleet.runFor(NOTICED);
+    fleet.crash(D, E);
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+    assertThat(fleet.server(C).replica(NORTH).orElseThrow().name()).isEmpty();
+
+    force(C, D, E);
+
+    confirm("later", C);
   }
 
   /** C has the board's first view, and not its first message, so its {@code seq} never jumps. */
-  private void goOnWithCBeforeItHasTheBoard() {
-    beginUnchecked(FleetLayout.of(6));
-    fleet.requestBoard("north", 3, List.of(D, E, C));
-    var group = new GroupId(1);
-    fleet.runUntil(
-        () ->
-            fleet
-                .server(C)
-                .replica(group)
-                .filter(it -> !it.deliveredViews().isEmpty())
-                .isPresent());
+  private ObservedReplica acceptLossOnCBeforeItHasTheBoard() {
+    beginWithNorthOnItsWayToC();
     List.of(D, E).forEach(server -> fleet.network().cut(server, C));
     fleet.runFor(NOTICED);
     cutOff(C);
     order(new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C);
     fleet.runFor(NOTICED);
-    ObservedReplica survivor = fleet.server(C).replica(group).orElseThrow();
-    assertThat(survivor.group().roster().servers()).containsExactly(C);
-    assertThat(survivor.seq()).isZero();
+    return fleet.server(C).replica(NORTH).orElseThrow();
+  }
+
+  private void beginWithNorthOnItsWayToC() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.requestBoard("north", 3, List.of(D, E, C));
+    fleet.runUntil(
+        () ->
+            fleet
+                .server(C)
+                .replica(NORTH)
+                .filter(it -> !it.deliveredViews().isEmpty())
+                .isPresent());
   }
 
   /** G has every edit of D, E and F, and one more. They overtake H, which was chosen after G. */

@@ -129,6 +129,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public boolean hasOnlyViews() {
+    return group.hasOnlyViews();
+  }
+
+  @Override
   public boolean keepsMessage(long position) {
     return group.keepsMessage(position);
   }
