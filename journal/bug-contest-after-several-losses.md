@@ -50,6 +50,11 @@ A chain that was forced from a forced chain before disk format 10 has no descent
 The later choice still goes on in the cases that [the first entry](bug-lost-server-rolls-the-cluster-back.md#what-is-left) lists. Among the survivors that do not answer is one of several that has restarted, cannot rejoin the others, and has a message in its log that it cannot yet deliver.
 That message may be a confirmed edit or a rejected one, and only delivering it would tell, which takes a quorum. `RepeatedLossTest.survivorsThatHaveRestartedWithAnUndeliveredMessageGiveWay` shows it with a rejected edit, and is expected to fail.
 
+One fix was tried: a survivor of a roster of two delivers the rest of its log when it is contested, as a sole survivor does, since every later view of that roster needs its log.
+That test then passed. But in a second scenario the two were cut apart before an edit, and one of them applied that edit although it alone had logged it.
+That breaks the rule that nothing is delivered before a majority has logged it, and it does nothing for three survivors, so it was not kept.
+To concede without delivering is no fix either, because the message may be a confirmed edit, which would be set aside. What remains is to apply the message to a scratch copy of the board, or to have the contester relay the ends of the survivors' logs. Neither was tried.
+
 An edited side also lost to an unedited one if it [was forced on a restarted server](bug-side-forced-after-a-restart.md), or if the other [had first won against a third side](bug-winner-inherits-a-time-of-choice.md). Those entries have the fixes.
 
 A share of a move that the survivors finished after their first loss counts as an edit once they have begun another era, since a board counts such shares only for its latest (`UnderWayAtTheCutTest.aSecondLossCostsNoEditThatTheFirstWouldHaveSpared`).

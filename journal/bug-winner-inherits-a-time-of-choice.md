@@ -38,7 +38,9 @@ Up to six more bytes in the roster of a chain that has won a contest (disk forma
 
 The edited side must be at work when it meets the winner, and the winner's servers must answer within 10 s, as in [any contest](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
 A sole survivor that has restarted cannot overtake before an operator vouches for it, and is set aside at once. `RepeatedLossTest.anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes` shows that, and is expected to fail.
-To stop the winner until an operator acts would need a record of the concession that outlasts restarts, which was not built.
+One fix was tried. An edited sole survivor with an undamaged log contests its ancestor even after a restart. If all concede, it keeps the contest open and goes on asking, which keeps the ancestor stopped until a `vouch`.
+That test then passed, as did the scenarios and 1,400 random seeds. It does not help once the winner has replaced the survivor, since `vouch` and `status` then ignore that server.
+The rules for contesting an ancestor were changed at the same time, so that a move stays whole. The two changes were never tested together, so this one was left out.
 
 If the winner has an edit that the third side lacks, both have edits, and the winner goes on.
 

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
@@ -9,6 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -250,6 +252,42 @@ class RepeatedLossTest extends TwoSidesScenario {
     order(new Command.Drain(G), D);
     await(() -> !north.on(D).replica().group().roster().contains(G));
 
+    heal();
+
+    assertEveryServerShows("missed", "chosen");
+  }
+
+  /** A replica that is between views cannot tell that its side has no edit. */
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1600})
+  void aWinnerThatHasConcededNeitherOverrulesNorContestsDuringAViewChange(int waitMillis) {
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    letAnUneditedSideWinBesideG();
+    order(new Command.Drain(G), D);
+    await(() -> !north.on(D).replica().group().roster().contains(G));
+    fleet.runFor(NOTICED);
+    Group chosen = north.on(G).replica().group();
+    List<ServerId> winners = north.on(D).replica().group().roster().servers();
+    long era = north.on(D).replica().group().roster().era();
+    fleet.network().heal();
+    fleet.runUntil(() -> chosen.rivalry() != null);
+    fleet.runUntil(() -> chosen.rivalry() == null);
+    allBut(G).forEach(server -> fleet.network().hold(G, server));
+    fleet.runUntil(() -> chosen.roster().era() > era);
+
+    ServerId sequencer = requireNonNull(north.on(D).replica().group().sequencer());
+    List<ServerId> rest = winners.stream().filter(id -> !id.equals(sequencer)).toList();
+    rest.forEach(from -> rest.forEach(to -> fleet.network().delay(from, to, 200 * MILLIS)));
+    fleet.crash(sequencer);
+    List<Group> others = rest.stream().map(id -> north.on(id).replica().group()).toList();
+    fleet.runFor(Duration.ofMillis(waitMillis));
+    rest.forEach(server -> fleet.network().repairOneWay(G, server));
+    fleet.runUntil(
+        () -> {
+          assertThat(others).allMatch(group -> group.rivalry() == null);
+          return others.stream().allMatch(group -> group.roster().era() > era);
+        });
+    fleet.restart(sequencer);
     heal();
 
     assertEveryServerShows("missed", "chosen");
