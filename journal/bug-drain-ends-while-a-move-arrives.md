@@ -28,3 +28,8 @@ A drain may last until a cancelled move's learner has been erased, which takes a
 
 The count is of one moment. Members that are cut off from the directory may begin a cancelled move later, if the server is left running. It is then reported and emptied again within seconds.
 The count also misses a new member if the server that gathers the status lags behind that member's copy of the directory for the whole survey.
+
+## The attempt to break it
+
+A tester showed that a drain now waited for a learner that never erased itself, because a dead member's last status still invited it. A learner now ignores that status once it sees the group at work without that member.
+One that has logged the view that adds it still stays. The test is `DrainTest.aDrainDoesNotWaitForALearnerThatOnlyADeadMemberHasInvited`.

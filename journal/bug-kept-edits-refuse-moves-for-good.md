@@ -27,3 +27,4 @@ Format: the message is new in wire 7 and disk format 10. Speed: at the limit, a 
 
 The first version sent `Rebase` once for each `seq`. A tester showed that the resends of one refused move then kept the servers of a busy board saving and restoring it, and cut a neighbour's edits to a sixth.
 `aRefusedPartCausesNoRebaseThatWouldFreeLittle` tests the present rule. A run with over 1,000 rebases, real holds, two kills and a backup lost nothing, and the replicas agreed.
+A second tester showed that this rule missed a small edit that empties a board. Any edit is therefore worth one `Rebase` in 30 s (`aSmallEditIsWorthOneRebaseInHalfAMinute`).

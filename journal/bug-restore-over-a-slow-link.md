@@ -22,3 +22,8 @@ A piece that is larger than the window goes alone, and gets the time that it tak
 ## Cost
 
 A restore takes a few round trips to reach its full width, and again after a timeout. Once the window is at its smallest, a server that hangs can hold up the pieces for 30 s.
+
+## The attempt to break it
+
+A tester stopped all servers during a restore. The pieces took turns, and each spent `--wait` by itself, so the command did not give up. It now does so once no server has answered for that long after a timeout, which can be about a minute later than before this fix.
+The test is `UploadWindowTest.theSilenceOfAllServersCountsOnceForAllPieces`. Restores went on after one server had hung for good, and after all had hung for 8 s.

@@ -40,4 +40,8 @@ A move or a repair ends only when the newcomer has replayed the log, which takes
 ## What is left
 
 Spreading may fill a server right up to its limit, and repairs may still take it beyond. Its boards then cannot grow until the operator raises its heap or drains it.
-A board whose log passes through a state far larger than its present one may be called off again and again by a server that has room only for the present one.
+
+## The attempt to break it
+
+A tester showed two moves that the first version called off for ever: the repair of a board onto a server that had not seen the death itself, and the drain of a board whose log passes through a state far larger than its present one.
+A move is now called off only once for each newcomer, and a repair never. The tests are `aRepairGoesBeyondTheLimitOfAServerThatHasNotSeenTheDeath` and `aBoardThatWasOnceLargerThanTheRoomIsNotCalledOffForEver`.

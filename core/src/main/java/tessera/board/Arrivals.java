@@ -12,7 +12,9 @@ import tessera.runtime.Clock;
 
 /**
  * The room that one member has reserved on the servers to which its board is moving. Other servers
- * do not see the reservation, so it is given up if they turn out to have taken that room.
+ * do not see the reservation, so it is given up if they turn out to have taken that room. That is
+ * done only once, and never in a repair, since the board may itself have filled the room on its way
+ * through a larger state.
  */
 final class Arrivals {
   /** This leaves time for a search for another server. */
@@ -48,7 +50,10 @@ final class Arrivals {
         if (mayTry && memory.reserveOn(server, bytes, isRepair)) {
           reserved.put(server, bytes);
         }
-      } else if (group.lacksMemoryAt(server) && memory.isOutgrown(server, bytes)) {
+      } else if (!isRepair
+          && !server.equals(outgrown)
+          && group.lacksMemoryAt(server)
+          && memory.isOutgrown(server, bytes)) {
         memory.releaseOn(server, reserved.remove(server));
         outgrown = server;
         int spread = Math.floorMod(group.id().number(), RETRY_SPREAD_SECONDS);

@@ -1,5 +1,7 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,8 @@ final class BoardAccount {
   /** About the most that a state of a built-in app takes. */
   static final long LARGEST_STATE_BYTES = 64 << 20;
 
+  private static final long REBASE_PAUSE_NANOS = SECONDS.toNanos(30);
+
   private static final String RESTORE_DOES_NOT_FIT =
       "the boards would take over half of the heap of one of this board's servers; raise its heap, or restore onto more servers";
 
@@ -88,9 +92,12 @@ final class BoardAccount {
   private @Nullable Trial refusedTrial;
 
   private final Arrivals arrivals;
+  private final Clock clock;
+  private long nextRebaseNanos = Long.MIN_VALUE;
 
   BoardAccount(Group group, BoardMemory memory, BoardCounters counters, Clock clock) {
     this.arrivals = new Arrivals(group, memory, clock);
+    this.clock = clock;
     this.group = group;
     this.memory = memory;
     this.counters = counters;
@@ -268,11 +275,17 @@ final class BoardAccount {
     if (runIfRoomFor(current, opsJson, true, answer, action)) {
       return;
     }
-    if (mayTry(current) && ((GuardedState) current.content().state()).keepsManyEdits()) {
+    if (mayTry(current) && isRebaseDue((GuardedState) current.content().state())) {
       isTrying = true;
+      nextRebaseNanos = clock.nanos() + REBASE_PAUSE_NANOS;
       multicast.accept(new BoardMessage.Rebase(), unused -> isTrying = false);
     }
     answer.accept(refuseGrowth());
+  }
+
+  /** Even one small edit may have removed most of the state. */
+  private boolean isRebaseDue(GuardedState state) {
+    return state.keepsManyEdits() || (state.keepsUntriedEdit() && clock.nanos() >= nextRebaseNanos);
   }
 
   private boolean runIfRoomFor(

@@ -235,6 +235,24 @@ class UsersAppMemoryTest {
     assertThat(replica.position()).isEqualTo(position);
   }
 
+  /** Only a rebase shows that a small edit has made most of the base needless. */
+  @Test
+  void aSmallEditIsWorthOneRebaseInHalfAMinute() {
+    replica.ask(edit(300_000));
+    replica.ask(edit(0));
+    replica.ask(edit(-299_900, 0));
+
+    replica.ask(partThatAddsNothing(10 * STEP));
+    assertThat(((GuardedState) replica.board.state()).memoryBytes()).isLessThan(10_000);
+
+    replica.ask(edit(300_000));
+    replica.ask(edit(0));
+    replica.ask(edit(0, 0));
+    long position = replica.position();
+    replica.ask(partThatAddsNothing(10 * STEP));
+    assertThat(replica.position()).isEqualTo(position);
+  }
+
   @Test
   void refusedPartsCauseOneRebaseForEachState() {
     fill();
@@ -330,8 +348,12 @@ class UsersAppMemoryTest {
   }
 
   private MultiBoardStep.Ask partThatAddsNothing() {
+    return partThatAddsNothing(STEP);
+  }
+
+  private MultiBoardStep.Ask partThatAddsNothing(int padding) {
     var id = new EditId("planners", "ines", ++lastN);
-    byte[] ops = ("0" + " ".repeat(STEP)).getBytes(UTF_8);
+    byte[] ops = ("0" + " ".repeat(padding)).getBytes(UTF_8);
     return new MultiBoardStep.Ask(
         "north", id, replica.clock.wallMillis(), List.of("a", "north"), lastN, ops);
   }

@@ -156,6 +156,9 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       deadlineNanos += System.nanoTime() - queuedNanos;
       Answer answer;
       try {
+        if (window.isSilentFor(patience.plusMillis(READ_MILLIS), System.nanoTime())) {
+          return new Answer.Unknown("no server has answered for " + patience.toSeconds() + " s");
+        }
         answer = attempt(url, bytes, readMillis);
       } finally {
         window.release(bytes.length);
@@ -210,7 +213,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       }
     } catch (IOException | MalformedException e) {
       if (isConnected && e instanceof SocketTimeoutException) {
-        window.onTimeout(body.length);
+        window.onTimeout(body.length, System.nanoTime());
       }
       failedAtNanos.put(url, System.nanoTime());
       return new Answer.Unknown("no answer from " + url + " (" + e.getMessage() + ")");

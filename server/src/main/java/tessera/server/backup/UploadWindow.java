@@ -1,5 +1,8 @@
 package tessera.server.backup;
 
+import java.time.Duration;
+import java.util.OptionalLong;
+
 /**
  * Limits the bytes of the requests in flight to what the link carries well within a timeout.
  * Requests that share a slow link would otherwise all time out together, and be sent again for
@@ -17,6 +20,9 @@ final class UploadWindow {
   private final int timeoutMillis;
   private long limitBytes = FIRST_BYTES;
   private long inFlightBytes;
+
+  /** When a large request timed out, if none has been answered since. */
+  private OptionalLong silentSinceNanos = OptionalLong.empty();
 
   UploadWindow(int timeoutMillis) {
     this.timeoutMillis = timeoutMillis;
@@ -37,15 +43,25 @@ final class UploadWindow {
 
   /** Is called before {@link #release}. A window that is not being used does not grow. */
   synchronized void onAnswered(int bytes, long afterMillis) {
+    silentSinceNanos = OptionalLong.empty();
     if (afterMillis < timeoutMillis / 4 && 2 * inFlightBytes > limitBytes) {
       limitBytes += counted(bytes);
     }
   }
 
-  synchronized void onTimeout(int bytes) {
+  synchronized void onTimeout(int bytes, long nowNanos) {
     if (counted(bytes) > 0) {
       limitBytes /= 2;
+      silentSinceNanos = OptionalLong.of(silentSinceNanos.orElse(nowNanos));
     }
+  }
+
+  /**
+   * Whether no server has answered for this long. Requests that take turns would otherwise each
+   * spend that time by themselves.
+   */
+  synchronized boolean isSilentFor(Duration patience, long nowNanos) {
+    return nowNanos - silentSinceNanos.orElse(nowNanos) > patience.toNanos();
   }
 
   synchronized void release(int bytes) {

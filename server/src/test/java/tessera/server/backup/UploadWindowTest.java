@@ -2,6 +2,7 @@ package tessera.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,17 @@ final class UploadWindowTest {
     assertThat(timeouts).isLessThanOrEqualTo(WIDTH);
   }
 
+  @Test
+  void theSilenceOfAllServersCountsOnceForAllPieces() {
+    Duration patience = Duration.ofSeconds(40);
+    window.onTimeout(PIECE_BYTES, 0);
+    window.onTimeout(PIECE_BYTES, patience.toNanos());
+
+    assertThat(window.isSilentFor(patience, patience.toNanos() + 1)).isTrue();
+    window.onAnswered(PIECE_BYTES, 1);
+    assertThat(window.isSilentFor(patience, patience.toNanos() + 1)).isFalse();
+  }
+
   /** Returns how many pieces the last round had. */
   private int sendRounds(int rounds, int kilobitsPerSecond) throws InterruptedException {
     int pieces = 0;
@@ -48,7 +60,7 @@ final class UploadWindowTest {
       for (int i = 0; i < pieces; i++) {
         if (millis > timeoutMillis) {
           timeouts++;
-          window.onTimeout(PIECE_BYTES);
+          window.onTimeout(PIECE_BYTES, 0);
         } else {
           window.onAnswered(PIECE_BYTES, millis);
         }

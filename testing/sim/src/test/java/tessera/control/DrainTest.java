@@ -177,6 +177,26 @@ class DrainTest extends FleetScenario {
     awaitRoster(board, 3, D, G);
   }
 
+  /** F's last status names G as a newcomer for good. */
+  @Test
+  void aDrainDoesNotWaitForALearnerThatOnlyADeadMemberHasInvited() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    order(new Command.Drain(D), A);
+    fleet.runUntil(() -> board.isOn(G));
+    fleet.runFor(Duration.ofMillis(60));
+    fleet.crash(F);
+    fleet.server(G).stallDisk(true);
+    fleet.runFor(Duration.ofSeconds(2));
+    order(new Command.Undrain(D), A);
+    order(new Command.Drain(G), A);
+    fleet.runFor(Duration.ofSeconds(2));
+    fleet.server(G).stallDisk(false);
+    assertThat(board.roster()).doesNotContain(G);
+
+    await(() -> !board.isOn(G));
+  }
+
   /** The members' report is late, so the directory cancels a move that they have carried out. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -132,6 +132,37 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
+  void aBoardThatWasOnceLargerThanTheRoomIsNotCalledOffForEver() {
+    begin(1, 4);
+    restartWithHeap(700 << 10);
+    SimulatedBoard board = largeBoard(0);
+    for (int i = 0; i < 51; i++) {
+      fleet.runUntil(
+          fleet.planner("filler").via(A).submit(board, Ops.cancel("c" + i))::isConfirmed);
+    }
+
+    order(new Command.Drain(A), B);
+
+    await(() -> !board.roster().contains(A));
+  }
+
+  /** D shares no other board with the dead server, and so does not know that this is a repair. */
+  @Test
+  void aRepairGoesBeyondTheLimitOfAServerThatHasNotSeenTheDeath() {
+    begin(1, 5);
+    restartWithHeap(700 << 10);
+    SimulatedBoard board = fill(fleet.createBoard("north", A, B, E));
+    order(new Command.Drain(C), A);
+    await(() -> !fleet.directory().roster().contains(C));
+
+    fleet.crash(E);
+    fleet.runFor(Duration.ofSeconds(2));
+    order(new Command.Drain(E), A);
+
+    await(() -> board.roster().contains(D));
+  }
+
+  @Test
   void newBoardsAreMadeOnTheServersThatHaveTheMemory() {
     begin(1, 4);
     restartWithHeap(32 << 10);
