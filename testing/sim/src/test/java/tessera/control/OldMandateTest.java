@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
@@ -52,11 +53,19 @@ class OldMandateTest extends TwoSidesScenario {
 
     keepRejecting();
     fleet.network().heal();
+    fleet.runUntil(() -> isContested(north) || !north.isOn(D));
+    assertThat(isContested(north)).as("the busy side has opened a contest").isTrue();
     fleet.runFor(AGES);
     fleet.restart(H);
     fleet.runFor(AGES);
 
     assertEveryServerShows("before", "chosen");
+  }
+
+  private static boolean isContested(SimulatedBoard board) {
+    return Stream.of(D, E, F)
+        .filter(board::isOn)
+        .anyMatch(id -> board.on(id).replica().group().rivalry() != null);
   }
 
   private void removeDescent(Group group) {
