@@ -26,8 +26,11 @@ A drain may last until a cancelled move's learner has been erased, which takes a
 
 ## What is left
 
-The count is of one moment. Members that are cut off from the directory may begin a cancelled move later, if the server is left running. It is then reported and emptied again within seconds.
+The count is of one moment. Members that are cut off from the directory may begin a cancelled move later, if the server is left running. It is reported and emptied again once they reach the directory.
+`DrainTest.membersThatAreCutOffFromTheDirectoryAdmitNoServerThatWasShownAsEmpty` shows that.
+
 The count also misses a new member if the server that gathers the status lags behind that member's copy of the directory for the whole survey.
+`DrainTest.aMemberIsNotShownAsEmptyByAServerWhoseCopyOfTheDirectoryLags` shows that. Both tests are expected to fail, and no fix has been tried.
 
 ## The attempt to break it
 

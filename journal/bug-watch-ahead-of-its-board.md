@@ -32,5 +32,5 @@ Such a watcher is sent one state that it did not ask for.
 The whole of it. A watch also starts with a snapshot, whatever history holds, in three other cases:
 
 - Its `after` is from before [a jump of `seq`](bug-seq-reused-after-a-loss.md).
-- The board takes over 8 MiB of edits before the first page of history has been read.
-- The replica that serves it lacks the edits, although another has them. Each keeps what its own disk allows.
+- The board takes over 8 MiB of edits before the first page of history has been read. `WatchTest.aBacklogThatOutgrowsItsBoundIsReadFromTheHistory` is expected to fail.
+- The replica that serves it lacks the edits, although another has them. Each keeps what its own disk allows. This case has no test.

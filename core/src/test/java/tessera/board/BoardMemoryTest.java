@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.EditId;
@@ -89,6 +90,22 @@ class BoardMemoryTest {
 
     assertThat(flooded).isLessThan(HEAP / 5);
     assertThat(replica.metric("outcome_bytes") - flooded).isGreaterThan(HEAP / 40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each flood takes a part of the room that the earlier ones have left",
+      withExceptions = AssertionError.class)
+  void floodsOfManySubjectsDoNotShutOutOneThatSendsAThousandEdits() {
+    ScriptedReplica bystander = neighbour("0");
+    for (int i = 0; i < 12; i++) {
+      String subject = "flood" + i;
+      fill(neighbour("0"), n -> edit(subject, "c" + n, 1, 0, "0"));
+    }
+
+    for (int n = 1; n <= 1_000; n++) {
+      assertThat(bystander.ask(edit("other", "c", n, 0, "0"))).isInstanceOf(Answer.Confirmed.class);
+    }
   }
 
   @Test

@@ -183,6 +183,24 @@ class UsersAppMemoryTest {
     assertThat(replica.undelivered).isEmpty();
   }
 
+  /** With this heap, the server would itself refuse to try the edit, as the test above shows. */
+  @Test
+  @ExpectedToFail(
+      value = "only the server that takes an edit judges whether its trial has room",
+      withExceptions = AssertionError.class)
+  void aMemberWithASmallerHeapWaitsBeforeATrialThatItHasNoRoomFor() {
+    fill();
+    replica.submit(edit(-1));
+    byte[] trial = replica.undelivered.remove().message();
+    replica.heapBytes = HEAP / 5 * 2;
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    long needed = replica.board.memoryForMessage(trial);
+
+    assertThat(replica.board.hasMemoryFor(needed)).as("it goes on to the trial").isFalse();
+  }
+
   @Test
   void aRestartCopiesTheReplayLogOutOfTheCheckpointOnlyOnce() {
     var large = ScriptedReplica.ofUsersApp(app, 4L << 30);

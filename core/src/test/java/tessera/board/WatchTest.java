@@ -139,6 +139,22 @@ class WatchTest {
     assertThat(seen).containsExactly("snapshot 33", "edit 34");
   }
 
+  /** P70 as it is written. The test above demands the opposite, to bound a watcher's memory. */
+  @Test
+  @ExpectedToFail(
+      value = "a watcher whose backlog overflows is sent a snapshot instead",
+      withExceptions = AssertionError.class)
+  void aBacklogThatOutgrowsItsBoundIsReadFromTheHistory() {
+    replica.applyEdits(1, "1");
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.clock.runDueTimers();
+
+    replica.applyEdits(33, "1" + " ".repeat(BoardWatcher.MAX_BACKLOG_BYTES / 32));
+    replica.settle();
+
+    assertThat(seen).startsWith("edit 1");
+  }
+
   @Test
   void aWatcherAheadOfTheReplicaWaitsForIt() {
     var seen = replica.watch(OptionalLong.of(2));

@@ -9,6 +9,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -225,6 +227,68 @@ class DrainTest extends FleetScenario {
         () ->
             status(A).servers().stream()
                 .noneMatch(each -> each.name().equals(G) && each.replicas() > 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the members have not heard that the move is cancelled",
+      withExceptions = AssertionError.class)
+  void membersThatAreCutOffFromTheDirectoryAdmitNoServerThatWasShownAsEmpty() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    cutBetween(List.of(G), List.of(D, E, F));
+    order(new Command.Drain(D), A);
+    fleet.runFor(Duration.ofMillis(200));
+    cutBetween(List.of(A, B, C), List.of(D, E, F));
+    order(new Command.Drain(G), A);
+    fleet.runFor(CALM);
+    boolean wasShownAsEmpty = isShownAsEmpty(G, A);
+
+    Stream.of(D, E, F).forEach(member -> fleet.network().repair(G, member));
+    fleet.runFor(Duration.ofSeconds(30));
+
+    assertThat(wasShownAsEmpty && board.roster().contains(G))
+        .as("a server that was shown as empty has become a member")
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member does not list a replica that its own copy of the directory has",
+      withExceptions = AssertionError.class)
+  void aMemberIsNotShownAsEmptyByAServerWhoseCopyOfTheDirectoryLags() {
+    begin(1, 8, H);
+    var board = fleet.createBoard("north", D, E, F);
+    order(new Command.Drain(D), A);
+    fleet.runUntil(() -> board.isOn(G));
+    fleet.runFor(Duration.ofMillis(60));
+    cutBetween(List.of(A, B, C), List.of(D, E, F));
+    fleet.runUntil(() -> board.hasView(D, E, F, G));
+    order(new Command.Drain(G), A);
+    fleet.restart(H);
+    fleet.runUntil(() -> fleet.server(H).directory().position(G) != null);
+    Stream.of(A, B, C).forEach(seed -> fleet.network().hold(seed, H));
+    Stream.of(A, B, C)
+        .forEach(
+            seed -> Stream.of(D, E, F).forEach(member -> fleet.network().repair(seed, member)));
+    fleet.runUntil(() -> fleet.server(G).directory().replicasOn(G) > 0);
+    cutBetween(List.of(A, B, C), List.of(D, E, F)); // This keeps G on the roster.
+
+    boolean isShownAsEmpty = isShownAsEmpty(G, H);
+
+    assertThat(isShownAsEmpty && board.roster().contains(G))
+        .as("a member is shown as empty")
+        .isFalse();
+  }
+
+  /** This is what {@code drain} and {@code remove} wait for. */
+  private boolean isShownAsEmpty(ServerId server, ServerId via) {
+    return status(via).servers().stream()
+        .noneMatch(each -> each.name().equals(server) && each.replicas() > 0);
+  }
+
+  private void cutBetween(List<ServerId> some, List<ServerId> others) {
+    some.forEach(one -> others.forEach(other -> fleet.network().cut(one, other)));
   }
 
   @Test

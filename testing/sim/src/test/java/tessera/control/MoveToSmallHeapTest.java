@@ -11,9 +11,11 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -72,6 +74,32 @@ class MoveToSmallHeapTest extends FleetScenario {
 
     assertThat(boards).anyMatch(board -> board.roster().contains(G));
     assertThat(status(A).troubles()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a learner replays the log, and so needs room for the largest state in it",
+      withExceptions = AssertionError.class)
+  void aBoardThatWasOnceFarLargerMovesToAServerWithRoomForItsPresentState() {
+    begin(1, 4);
+    restartWithHeap(HEAP_BYTES / 2);
+    SimulatedBoard board = fleet.createBoard("north", A, B, C);
+    // The log is short, so a newcomer is sent all of it instead of a snapshot.
+    for (int first = 0; first < 180; first += 6) {
+      apply(
+          board,
+          IntStream.range(first, first + 6)
+              .boxed()
+              .flatMap(
+                  i -> Stream.of(Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000))));
+    }
+    apply(board, IntStream.range(10, 180).mapToObj(i -> Ops.cancel("c" + i)));
+
+    order(new Command.Resize(board.name(), 4), A);
+    fleet.runUntil(() -> board.isOn(D)); // The members have found room for the present state.
+    fleet.runFor(Duration.ofMinutes(1));
+
+    assertThat(board.roster()).contains(D);
   }
 
   @Test
@@ -171,6 +199,11 @@ class MoveToSmallHeapTest extends FleetScenario {
       assertThat(board.roster()).containsExactlyInAnyOrder(A, B, C);
       confirm(board, A);
     }
+  }
+
+  private void apply(SimulatedBoard board, Stream<String> ops) {
+    fleet.runUntil(
+        fleet.planner("filler").via(A).submit(board, ops.toArray(String[]::new))::isConfirmed);
   }
 
   private void restartWithHeap(long bytes) {
