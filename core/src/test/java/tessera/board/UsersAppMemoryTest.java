@@ -272,6 +272,15 @@ class UsersAppMemoryTest {
   }
 
   @Test
+  void aBoardWithoutEditsIsNeverRebased() {
+    long position = replica.position();
+
+    assertThat(replica.ask(partThatAddsNothing(HEAP / 10))).isInstanceOf(Answer.Refused.class);
+
+    assertThat(replica.position()).isEqualTo(position);
+  }
+
+  @Test
   void refusedPartsCauseOneRebaseForEachState() {
     fill();
     long position = replica.position();
