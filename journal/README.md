@@ -278,12 +278,15 @@ which test shows it, and what the fix cost.
 - [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
 - [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
+- [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
 - [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
 - [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
+- [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
+- [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
 - [Requests were answered up to half a second late during a surge](bug-late-answers-in-a-surge.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
 - [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
@@ -302,7 +305,7 @@ which test shows it, and what the fix cost.
 - [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
 - [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
-- [A survivor that had never received its board did not give way](bug-survivor-without-a-board-insists.md)
+- [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
 
@@ -344,7 +347,6 @@ which test shows it, and what the fix cost.
 - [A closed dialog took the focus back, and browser tests failed by chance](bug-dialog-takes-the-focus-back.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
-- [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
 - [A restore that had ended came back with a survivor of the directory](bug-ended-restore-comes-back.md)
 - [An erased replica's state stayed on the heap](bug-erased-replicas-stay-on-the-heap.md)
@@ -358,7 +360,6 @@ which test shows it, and what the fix cost.
 - [A server stopped for a namesake that did not exist](bug-false-namesake-on-another-side.md)
 - [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
 - [A flipped bit in the cached JSON of a board was shown for as long as the board was idle](bug-flipped-bit-in-cached-json.md)
-- [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A board waited for ever for a flush that did not fit a member's disk](bug-flush-that-does-not-fit-the-disk.md)
 - [The check of the data folder could stop a healthy server](bug-folder-check-stops-a-healthy-server.md)
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
@@ -407,7 +408,6 @@ which test shows it, and what the fix cost.
 - [A `json` undo erased a colleague's edit](bug-json-undo-hits-another-element.md)
 - [A board of a user's app that got only multi-board edits could stay refused](bug-kept-edits-refuse-moves-for-good.md)
 - [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
-- [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
 - [A path that dropped only large datagrams hung a healthy member's edits](bug-large-datagrams-are-dropped.md)
 - [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
 - [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
@@ -503,7 +503,6 @@ which test shows it, and what the fix cost.
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
-- [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
 - [A proposal from a stale member made a good log count as lost](bug-stale-proposal-discounts-a-log.md)
 - [The Java client's `readAtLeast` could be older than history that it had read](bug-stale-read-behind-the-history.md)
@@ -517,6 +516,7 @@ which test shows it, and what the fix cost.
 - [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
 - [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
 - [A survivor applied its share of a move that the lost servers had aborted](bug-survivor-applies-an-aborted-move.md)
+- [A survivor that had never received its board did not give way](bug-survivor-without-a-board-insists.md)
 - [Survivors missed a restore although the network was whole](bug-survivors-miss-a-restore.md)
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
 - [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)

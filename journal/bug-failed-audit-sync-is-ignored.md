@@ -23,3 +23,7 @@ Some file systems report a lack of room only at the sync. That is a full disk an
 ## Cost
 
 Availability: a server stops in one more case of a failing disk. No format changes.
+
+## The attempt to break it
+
+A tester injected failed syncs on real servers. An I/O error stopped the server, a lack of space or quota did not, and after the restarts every audit log had the records.

@@ -30,3 +30,7 @@ A subject can take three quarters of the pool, where it could take half. Each bo
 
 A subject that floods some 250 boards of one server has spent its allowances too, and so has any subject but the smallest once about ten have flooded in turn. The heap is finite, so some such limit must remain.
 `BoardMemoryTest.floodsOfManySubjectsDoNotShutOutOneThatSendsAThousandEdits` shows the second case, and is expected to fail: with a heap of 40 MiB, after twelve floods, a subject that does not settle is refused at its 77th edit. The first case has no test.
+
+## The attempt to break it
+
+On real servers, a subject that had flooded two boards could still edit a third, also after a restart of all. Floods of 400 boards stopped at about four fifths of the pool, and another subject's edits were confirmed.

@@ -33,3 +33,7 @@ The side that is asked could not apply such a check. A replica that merely lags 
 ## Cost
 
 In this case the side that gives way does so 10 s later, and refuses clients meanwhile. No format changes.
+
+## The attempt to break it
+
+A tester played 288 random stories with three sides on real servers, but none with a mandate of format 9, so this fix has not been attacked directly.

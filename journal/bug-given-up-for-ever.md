@@ -27,3 +27,4 @@ A stuck replica keeps what a program that ignores `hasRoom()` sends during the p
 ## The attempt to break it
 
 In the first version a stuck replica had room for one message. A tester showed that a hundred stuck groups then held enough memory to stop a healthy one, for 19 s on end. They now have room for none.
+A second tester flooded 30 stuck boards and healed them in four ways, and every board took edits again.

@@ -24,3 +24,7 @@ A working side that has committed a move on the survivor's vote offers it until 
 ## Cost
 
 The answer to `ShowSides` has a new value (wire 7). A hold whose decider is a third board still counts as a share, which is part of [the open case](bug-boards-of-a-move-choose-different-sides.md#what-is-left).
+
+## The attempt to break it
+
+A tester played random stories with three sides and moves on real servers, and found no new way to split a move that was due to this fix.

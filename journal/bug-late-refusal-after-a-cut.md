@@ -25,3 +25,7 @@ The rule only makes a replica refuse sooner. It takes no part in a view change, 
 ## Cost
 
 If a member fails just after another has restarted, and is back within 1.2 s, edits that used to wait for it may now be refused, and are sent again.
+
+## The attempt to break it
+
+A tester ran rolling restarts, a pause, a drain, a removal, a wipe and a failover under about 20,000 edits on real servers. None was refused, and no watcher was told of a stall. Slow disks were not tried.

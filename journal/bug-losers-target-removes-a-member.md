@@ -22,3 +22,7 @@ A report of a roster from another chain cancels the board's target. The planner 
 ## Cost
 
 A field in the directory's `Report`, as part of disk format 10, so that older logs replay as before.
+
+## The attempt to break it
+
+A tester ran accepted losses, regrowth, a removal and a drain on 30 boards, also across an upgrade from disk format 9, and found nothing.

@@ -22,3 +22,7 @@ A replica whose side could have a majority without the forced side's servers wai
 ## Cost
 
 A server that was declared lost, and returns alone without having restarted, sets its copies aside and rejoins up to 1 s later. No format changes.
+
+## The attempt to break it
+
+A tester played random stories with three sides, restarts and different orders of healing on real servers, and found nothing that was due to this fix.

@@ -23,3 +23,7 @@ With a placeholder's animation held at 0.34 s, axe-core reported the same fault 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader held the fade at four moments, and found no fault of contrast. That reader found [a second cause of chance failures](bug-dialog-takes-the-focus-back.md) in the same test.

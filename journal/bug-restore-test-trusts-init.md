@@ -21,3 +21,7 @@ The test was wrong, and now reads the audit log. Its first record must be the op
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second reader reproduced the sentence by dropping the first answer to `init`, and saw the new assertion fail when a restore's first request came before it.

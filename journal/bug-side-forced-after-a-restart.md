@@ -32,3 +32,7 @@ A side that was forced also contests if it has an edit after its own departure. 
 
 A board's snapshot has one more number, and one more for each jump (disk format 10). A stance has two more (wire 7).
 A jump or a last edit that is known only from a snapshot of an earlier format has no view, and is judged by the mandate as before.
+
+## The attempt to break it
+
+A tester played 288 random stories with three sides and restarts on real servers. In those without moves, no edit was lost where only one side had edits.

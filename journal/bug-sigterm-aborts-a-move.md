@@ -31,3 +31,7 @@ The wait is bounded. If all the other members are slow too, peers may go on send
 
 There is no test of the bound, because it could not be reached in the simulator. With disks that took 320 to 410 ms for each operation, the stopping server always exited within about 3 s.
 From 350 ms on, some moves were aborted even without the signal, and often more with it: at 380 ms, 4 to 60 of 340 against none. Their cause was not traced. Such disks are a second fault, which P114 excludes.
+
+## The attempt to break it
+
+A tester stopped and restarted four real servers, and drained one, amid 2,672 moves. All were confirmed, and each stop took under 2 s. Slow disks were not tried on real servers.

@@ -21,3 +21,7 @@ They are told `stalled` meanwhile. The snapshot and `live` follow that view.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester tried 21 early, late, resumed and local watches on real servers. Each got `stalled`, and later a snapshot and `live`.

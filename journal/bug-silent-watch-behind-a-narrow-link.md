@@ -37,3 +37,7 @@ No fix was built. The end of a feed could overtake its events, but a feed that h
 A timeout in the subscriber would report stalls of boards that work, and would make the directory's mirrors change their source whenever they are behind. A fix needs a message of its own, outside the feeds.
 
 A watcher that already knows of the stall, and needs a snapshot that is as slow, gets it only once a member is live again.
+
+## The attempt to break it
+
+A tester read the paths that feed a watch, and found [another silent watch](bug-silent-watch-before-the-first-view.md), which is fixed. Narrow links were not tried again.

@@ -21,3 +21,7 @@ It ends with status 2, as [a reclaimed seed](bug-wrong-cluster-reclaims-the-seed
 ## Cost
 
 Servers that a trial restore has stopped must be started by hand. The verdict is not written to the disk, so that they can be. A survivor that is started again, as by a reboot, therefore serves [until it has met the new seeds once more](bug-survivors-after-a-restore.md#what-is-left), and for up to 30 s after that.
+
+## The attempt to break it
+
+A tester saw each survivor exit once, with status 2. No healthy server stopped when seeds were wiped, reused for another cluster, or replaced.

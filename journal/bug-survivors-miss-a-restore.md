@@ -23,3 +23,7 @@ A server that has a cluster goes on greeting a seed until that seed answers with
 ## Cost
 
 An empty seed gets a hello from each server every few seconds, until it has joined.
+
+## The attempt to break it
+
+A tester repeated the case with the old names, and with seeds that were listed by host name, and the survivors stopped. Empty seeds got as many datagrams from six servers as before. A large fleet was not tried.

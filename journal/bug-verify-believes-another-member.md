@@ -21,3 +21,7 @@ They also name the server, and any other refuses. The dead server then counts as
 ## Cost
 
 `/v1/replicas` and `/v1/audit` have one more optional parameter.
+
+## The attempt to break it
+
+A tester saw the test fail without the fix. After a real takeover of an address, `audit` named the dead server, which it had not done before.
