@@ -7,6 +7,9 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +60,28 @@ class UnderWayAtTheCutTest extends TwoSidesScenario {
           .as("the boards that have the move after a cut at %d µs", micros)
           .isIn(move.lastAnswer() instanceof Answer.Confirmed ? List.of(2L) : List.of(0L, 2L));
     }
+  }
+
+  /** The decider has one side only, beside the lost servers, and those have no edit yet. */
+  @Test
+  void aVoteThatIsOnItsWayWhenTheSidesMeetIsHonoured() {
+    beginUnchecked(FleetLayout.of(9));
+    north = fleet.createBoard("north", F, D, E);
+    SimulatedBoard central = fleet.createBoard("central", G, H, I);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E, G, H, I));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(LOST, "north", true), A);
+    LOST.forEach(server -> fleet.network().delay(server, G, Duration.ofMillis(100).toNanos()));
+    fleet.runFor(NOTICED);
+
+    submit(G, north.part(equip("early")), central.part(equip("early")));
+    fleet.runUntil(() -> !north.on(D).replica().holds().isEmpty());
+    fleet.runFor(Duration.ofMillis(5));
+    LOST.forEach(server -> fleet.network().repair(server, F));
+    meet();
+
+    assertThat(boardsWith("early", "north", "central")).isIn(0L, 2L);
   }
 
   /** A share that both of north's sides have is no reason to keep the working one. */

@@ -160,6 +160,11 @@ public interface Application {
     return false;
   }
 
+  /** Whether another group may yet decide something on the strength of a vote of this one. */
+  default boolean hasOpenVote() {
+    return false;
+  }
+
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 

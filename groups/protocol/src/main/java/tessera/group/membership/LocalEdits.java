@@ -79,7 +79,9 @@ public record LocalEdits(
       return false;
     }
     long left = Math.max(parting.rivalProgress(), departureAt(parting).progress());
-    return hasShareToApply() || mayHaveChangedAfter(Math.min(parting.progress(), left));
+    return hasShareToApply()
+        || application.get().hasOpenVote()
+        || mayHaveChangedAfter(Math.min(parting.progress(), left));
   }
 
   /** Whether this chain was forced from the other, and this log may have an edit from since. */
