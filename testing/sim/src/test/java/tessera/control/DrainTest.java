@@ -186,9 +186,9 @@ class DrainTest extends FleetScenario {
     var board = fleet.createBoard("north", D, E, F);
     order(new Command.Drain(D), A);
     fleet.runUntil(() -> board.isOn(G));
-    fleet.runFor(Duration.ofMillis(60));
+    fleet.server(G).stallDisk(true); // It must not join before F dies.
+    fleet.runFor(Duration.ofMillis(200));
     fleet.crash(F);
-    fleet.server(G).stallDisk(true);
     fleet.runFor(Duration.ofSeconds(2));
     order(new Command.Undrain(D), A);
     order(new Command.Drain(G), A);
