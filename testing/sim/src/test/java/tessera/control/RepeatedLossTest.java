@@ -295,7 +295,19 @@ class RepeatedLossTest extends TwoSidesScenario {
 
   @Test
   void aMoveOfAnEditedSideOutlastsAContestBetweenTwoUneditedOnes() {
-    letUneditedSidesWinBesideAMoveOnG();
+    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
+    SimulatedBoard east = fleet.createBoard("east", D, E, F, G, H);
+    fleet.runFor(NOTICED);
+    cutOff(H);
+    move("missed", D, north, east);
+    cutOff(G);
+    order(new Command.AcceptLoss(allBut(G), "north", true), G);
+    order(new Command.AcceptLoss(allBut(G), "east", true), G);
+    fleet.runFor(NOTICED);
+    move("chosen", G, north, east);
+    order(new Command.AcceptLoss(allBut(H), "north", true), H);
+    order(new Command.AcceptLoss(allBut(H), "east", true), H);
+    bringBackH();
 
     fleet.network().heal();
     fleet.runFor(NOTICED.multipliedBy(3));
@@ -365,91 +377,12 @@ class RepeatedLossTest extends TwoSidesScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a side that is at work can contest",
+      withExceptions = AssertionError.class)
   void anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes() {
     beginWithNorthOn(8, D, E, F, G, H);
     letAnUneditedSideWinBesideG();
-    fleet.restart(G);
-
-    heal();
-    ask(new Command.Vouch(G, "north", true), G);
-    fleet.runFor(AGES);
-
-    assertEveryServerShows("before", "missed", "chosen");
-  }
-
-  @Test
-  void theWinnerOfAContestWaitsForARestartedSideOnlyWhileThatRuns() {
-    beginWithNorthOn(8, D, E, F, G, H);
-    letAnUneditedSideWinBesideG();
-    fleet.restart(G);
-    heal();
-    assertThat(add("refused", D)).isInstanceOf(Answer.Refused.class);
-    assertThat(status(D).troubles().get(0).waitingFor()).containsExactly(G.name());
-
-    fleet.crash(G);
-    fleet.runFor(NOTICED.multipliedBy(4));
-    confirm("working", D);
-    fleet.restart(G);
-    fleet.runFor(AGES);
-
-    assertEveryServerShows("before", "missed", "working");
-  }
-
-  @Test
-  void theWinnerOfAContestDoesNotWaitForARestartedSideWithoutAnEdit() {
-    beginWithNorthOn(8, D, E, F, G, H);
-    cutOff(H);
-    confirm("missed", D);
-    fleet.runFor(NOTICED);
-    cutOff(G);
-    goOnWith(G);
-    goOnWith(H);
-    bringBackH();
-    fleet.restart(G);
-
-    heal();
-
-    assertEveryServerShows("before", "missed");
-  }
-
-  @Test
-  void aMoveOfASideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes() {
-    letUneditedSidesWinBesideAMoveOnG();
-    fleet.restart(G);
-    heal();
-
-    order(new Command.Vouch(G, "north", true), G);
-    fleet.runFor(AGES);
-    order(new Command.Vouch(G, "east", true), G);
-    fleet.runFor(AGES);
-
-    assertEveryServerShows("missed", "chosen");
-    assertThat(stateOf("east", D)).contains("missed", "chosen");
-  }
-
-  @Test
-  void aMoveOfASideThatHasRestartedStaysWholeIfOneOfItsBoardsLoses() {
-    letUneditedSidesWinBesideAMoveOnG();
-    confirm("working", D);
-    fleet.restart(G);
-    heal();
-
-    order(new Command.Vouch(G, Command.ALL_BOARDS, true), G);
-    fleet.runFor(AGES.multipliedBy(2));
-
-    assertEveryServerShows("missed", "working");
-    assertThat(stateOf("east", D).contains("chosen")).isEqualTo(stateVia(D).contains("chosen"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "nobody can vouch for a server that the winner has replaced",
-      withExceptions = AssertionError.class)
-  void anEditedSideThatHasRestartedOutlastsAWinnerThatHasReplacedIt() {
-    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
-    letAnUneditedSideWinBesideG();
-    order(new Command.Drain(G), D);
-    await(() -> !north.on(D).replica().group().roster().contains(G));
     fleet.restart(G);
 
     heal();
@@ -575,11 +508,6 @@ class RepeatedLossTest extends TwoSidesScenario {
     confirm("chosen", G);
     goOnWith(H);
     bringBackH();
-  }
-
-  private void letUneditedSidesWinBesideAMoveOnG() {
-    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
-    letUneditedSidesWinBesideAMove(north, fleet.createBoard("east", D, E, F, G, H));
   }
 
   private void letUneditedSidesWinBesideAMove(SimulatedBoard north, SimulatedBoard east) {

@@ -24,8 +24,7 @@ import tessera.group.schedule.StepTrigger;
  * overtakes theirs. They add no server meanwhile, since that one would not have conceded.
  *
  * <p>The winner takes over the loser's time of choice, and so outranks other chains that were
- * forced from its own. Those contest it in the same way. A sole survivor that has restarted cannot
- * overtake, so it keeps the contest open, and the other chain stopped, until it is vouched for.
+ * forced from its own. Those contest it in the same way.
  *
  * <p>If one insists, or the time runs out, the operator's choice stands. Nothing here is logged, so
  * a restart has the same effect.
@@ -167,26 +166,10 @@ final class Contest implements Rivalry {
     List<ServerId> opponents = opponentsIn(told);
     return !(told.isDecreed() && told.contains(peers.identity().server()))
         && !hasConcededTo(told)
-        && (trust() == LogTrust.PROVEN || mayAwaitVouchAgainst(told))
+        && peers.self().memberStatus().voter().trust() == LogTrust.PROVEN
         && peers.isMajority(peer -> !opponents.contains(peer.server()))
         && opponents.size() >= told.majority()
         && edits.mayExceed(told);
-  }
-
-  /**
-   * Whether this is an edited sole survivor that has restarted, and the rival is the chain that it
-   * was forced from. That chain must still list it, or an operator could not vouch for it.
-   */
-  private boolean mayAwaitVouchAgainst(Roster rival) {
-    ServerId self = peers.identity().server();
-    return trust() == LogTrust.INTACT
-        && peers.roster().servers().equals(List.of(self))
-        && rival.contains(self)
-        && edits.mayHaveOneSinceLeaving(rival);
-  }
-
-  private LogTrust trust() {
-    return peers.self().memberStatus().voter().trust();
   }
 
   /**
@@ -266,13 +249,6 @@ final class Contest implements Rivalry {
         stage != Stage.LOST
             && conceders.containsAll(opponentsIn(contested))
             && conceders.size() >= contested.majority();
-    if (isWon && trust() != LogTrust.PROVEN) {
-      if (mayAwaitVouchAgainst(contested)) {
-        return null; // It goes on asking, which renews the concessions.
-      }
-      stage = Stage.LOST;
-      isWon = false;
-    }
     if (isWon
         && stage == Stage.ASKING
         && (needsDecision || edits.involveOthersAfter(keptProgress()))) {

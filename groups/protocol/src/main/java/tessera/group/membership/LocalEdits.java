@@ -84,14 +84,6 @@ public record LocalEdits(
         || mayHaveChangedAfter(Math.min(parting.progress(), left));
   }
 
-  /** Whether this chain was forced from the other, and this log may have an edit from since. */
-  boolean mayHaveOneSinceLeaving(Roster origin) {
-    Parting parting = origin.partingFrom(peers.roster());
-    return parting != null
-        && parting.isByRival()
-        && (!areAllDelivered() || application.get().hasChangedAfter(parting.rivalProgress()));
-  }
-
   /** Whether this chain may have an edit from after the forced one began. */
   boolean mayHaveOutgrown(Roster forced) {
     Long kept = keptProgressOf(forced);
