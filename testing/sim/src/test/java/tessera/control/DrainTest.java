@@ -260,10 +260,8 @@ class DrainTest extends FleetScenario {
     begin(1, 8, H);
     var board = fleet.createBoard("north", D, E, F);
     order(new Command.Drain(D), A);
-    fleet.runUntil(() -> board.isOn(G));
-    fleet.runFor(Duration.ofMillis(60));
-    cutBetween(List.of(A, B, C), List.of(D, E, F));
     fleet.runUntil(() -> board.hasView(D, E, F, G));
+    cutBetween(List.of(A, B, C), List.of(D, E, F)); // The members have yet to report that.
     order(new Command.Drain(G), A);
     fleet.restart(H);
     fleet.runUntil(() -> fleet.server(H).directory().position(G) != null);

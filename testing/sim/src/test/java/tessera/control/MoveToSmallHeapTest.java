@@ -60,6 +60,25 @@ class MoveToSmallHeapTest extends FleetScenario {
     await(() -> boards.stream().noneMatch(board -> board.roster().contains(E)));
   }
 
+  /**
+   * Any member may invite a learner, whose copy may then take the room that the sequencer asks for.
+   */
+  @Test
+  void aLearnerThatHasTheBoardIsAdmittedWhicheverMemberFoundTheRoom() {
+    begin(1, 4);
+    SimulatedBoard board = largeBoard(0);
+    restartWithHeap(1_700 << 10);
+    fleet.network().cut(A, D);
+    fleet.runFor(Duration.ofSeconds(20)); // The sequencer forgets D's last report of room.
+    order(new Command.Resize(board.name(), 4), B);
+    await(() -> fleet.server(D).metric("board_state_bytes") > 250_000);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    fleet.heal();
+
+    await(() -> board.roster().contains(D));
+  }
+
   /** The new server replays so slowly that it has fetched all boards before it has rebuilt one. */
   @Test
   void aNewcomerReplacesNoMemberBeforeItKnowsThatTheBoardFits() {

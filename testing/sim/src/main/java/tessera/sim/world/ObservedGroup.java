@@ -20,6 +20,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public boolean isReadyToJoin(ServerId server) {
+    return group.isReadyToJoin(server);
+  }
+
+  @Override
   public boolean lacksMemoryAt(ServerId server) {
     return group.lacksMemoryAt(server);
   }
