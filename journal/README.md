@@ -412,6 +412,7 @@ which test shows it, and what the fix cost.
 - [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
 - [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
+- [A move waited for ever for room that its own learner had taken](bug-learner-takes-its-own-room.md)
 - [The library accepted a roster that it could not count](bug-library-accepts-a-huge-roster.md)
 - [A wiped member of a library's group believed the roster that `createGroup` named](bug-library-believes-a-wrong-roster.md)
 - [The library founded a group again after its first servers had lost their disks](bug-library-founds-a-grown-group-again.md)
@@ -544,6 +545,7 @@ which test shows it, and what the fix cost.
 - [`verify` took one member's answer for another's](bug-verify-believes-another-member.md)
 - [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [Both clients dropped `view` events after a restore](bug-views-dropped-after-a-restore.md)
+- [A side gave way while its vote was on the way, and the move was half applied](bug-vote-outlives-its-side.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)

@@ -32,3 +32,7 @@ A log without a message has no edit to lose. A write-off erases nothing, and the
 ## Cost
 
 `board show` lists such a replica as catching up, with no view. A board that an earlier version has already forced onto such a replica is not repaired.
+
+## The attempt to break it
+
+A tester forced restored, unedited and new boards onto a restarted sole survivor on real servers, and no copy was reported missing. Whether a run reached the case of a replica with views alone was not confirmed.

@@ -23,31 +23,24 @@ The ancestor concedes if it has no edit beyond the point at which the asker left
 The ancestor's roster may still list the asker's servers. All its other servers must concede, and they must be a majority of it, so one of them has each confirmed edit.
 A replica neither contests nor overrules a chain to which it has just conceded, or the two could overtake each other in turn. A jump of `seq` no longer counts as an edit of a group that has replaced its sole survivor.
 
-A sole survivor that has restarted cannot overtake before an operator vouches for it, and was at first set aside at once. It now contests too, if its log is undamaged and may have an edit since it left, and the ancestor still lists it.
-If all concede, it keeps the contest open and goes on asking. That renews the concessions, so the ancestor stays stopped until the `vouch`, as it would have if it had inherited no time.
-The rules for conceding are unchanged, and the survivor serves nobody and overtakes nothing before the `vouch`, which is an operator's choice in itself. Nothing needs to be logged: if the survivor restarts again, it asks again.
-
 The winner could instead have kept its own time, with a list of the chains that it has beaten. But one forgotten copy of a chain that the loser had overruled would then outrank the winner, and could roll back all its later edits.
 
 ## Test
 
 `RepeatedLossTest.anEditedSideOutlastsAContestBetweenTwoUneditedOnes`, `anEditedSideOutlastsAWinnerThatHasReplacedIt` and `aMoveOfAnEditedSideOutlastsAContestBetweenTwoUneditedOnes`.
 `theWinnerOfAContestKeepsAnEditThatItHasConfirmedSince` and `theWinnerOfAContestGoesOnIfAnOperatorHasChosenItSince` show where the rule ends.
-`anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes` and `aMoveOfASideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes` have a restart.
-`theWinnerOfAContestWaitsForARestartedSideOnlyWhileThatRuns`, `theWinnerOfAContestDoesNotWaitForARestartedSideWithoutAnEdit` and `aMoveOfASideThatHasRestartedStaysWholeIfOneOfItsBoardsLoses` show its limits.
 
 ## Cost
 
 Up to six more bytes in the roster of a chain that has won a contest (disk format 10 and wire 7). A time that was inherited under an earlier format counts as an operator's.
 
-A winner that has conceded to a restarted survivor refuses clients, and changes no roster, until an operator vouches for that server or stops it.
-
 ## What is left
 
-The winner's servers must answer within 10 s, as in [any contest](bug-lost-server-rolls-the-cluster-back.md#what-is-left). An edited side of several servers must be at work when it meets the winner.
-
-A sole survivor that has restarted is still set aside at once if the winner has replaced it. `vouch` takes only a server that the latest choice needs, and `status` names only those, so the winner would wait with nothing to tell an operator why.
-To change that, the survey would have to report contests, which was not tried. `RepeatedLossTest.anEditedSideThatHasRestartedOutlastsAWinnerThatHasReplacedIt` shows the case, and is expected to fail.
+The edited side must be at work when it meets the winner, and the winner's servers must answer within 10 s, as in [any contest](bug-lost-server-rolls-the-cluster-back.md#what-is-left).
+A sole survivor that has restarted cannot overtake before an operator vouches for it, and is set aside at once. `RepeatedLossTest.anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes` shows that, and is expected to fail.
+One fix was tried. An edited sole survivor with an undamaged log contests its ancestor even after a restart. If all concede, it keeps the contest open and goes on asking, which keeps the ancestor stopped until a `vouch`.
+That test then passed, as did the scenarios and 4,400 random seeds, but a tester broke it on real servers. While the winner waited, the accepted loss of another server kept the survivor on the winner's roster with its own log:
+its edits vanished without a copy, and the replica never caught up. A `vouch` for only one board of a move left that move half applied. That was worse than this bug, which leaves the edits in a copy that `status` reports, so the fix was undone.
 
 If the winner has an edit that the third side lacks, both have edits, and the winner goes on.
 
