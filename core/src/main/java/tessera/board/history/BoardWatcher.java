@@ -120,8 +120,9 @@ public final class BoardWatcher {
     }
     if (!board.canAnswer()) {
       enter(Simple.WAITING);
-      if (board.group().status() == Group.Status.STALLED) {
-        sendStatus(board.group()); // Survivors may wait long for their first view.
+      // Survivors may wait long for their first view. A replica without the board has no name yet.
+      if (board.group().status() == Group.Status.STALLED && !board.name().isEmpty()) {
+        sendStatus(board.group());
       }
       return;
     }

@@ -25,6 +25,16 @@ final class SwarmTest {
     }
   }
 
+  /** In this seed a replica stalls before it has received its board. */
+  @Test
+  void noWatcherIsToldOfAStallUnderAnEmptyName() throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(1, failed -> {});
+
+    runner.run(47_000_861, 47_000_861, 1);
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
+
   @Test
   void severalMistakenLossesCostNoEditIfNobodyUsesTheSurvivors()
       throws InterruptedException, ExecutionException {
