@@ -270,6 +270,7 @@ which test shows it, and what the fix cost.
 
 - [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
+- [A side gave way while its vote was on the way, and the move was half applied](bug-vote-outlives-its-side.md)
 - [A watch can start with a snapshot although history is whole](bug-watch-ahead-of-its-board.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 
@@ -545,7 +546,6 @@ which test shows it, and what the fix cost.
 - [`verify` took one member's answer for another's](bug-verify-believes-another-member.md)
 - [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [Both clients dropped `view` events after a restore](bug-views-dropped-after-a-restore.md)
-- [A side gave way while its vote was on the way, and the move was half applied](bug-vote-outlives-its-side.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)

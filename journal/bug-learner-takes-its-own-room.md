@@ -21,3 +21,7 @@ A member needs no reservation for a learner that has replayed the board and wait
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester read the change, and ran five earlier cases of moves onto small heaps on real servers, which passed.

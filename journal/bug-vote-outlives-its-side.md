@@ -9,16 +9,24 @@ Found by the random simulation.
 
 ## Cause
 
-A working side contested the survivors only if it had an edit of its own, or a committed share to apply. With nothing but an open vote it gave way at once.
+A working side contests the survivors only if it has an edit of its own, or a committed share to apply. With nothing but an open vote it gives way at once.
 
 ## Fix
 
-An open vote is a reason to contest too (`Application.hasOpenVote`). The rules for conceding are unchanged, so the survivors give way only if that costs them no edit.
+None. One was made, and undone.
 
 ## Test
 
-`UnderWayAtTheCutTest.aVoteThatIsOnItsWayWhenTheSidesMeetIsHonoured`.
+`UnderWayAtTheCutTest.aVoteThatIsOnItsWayWhenTheSidesMeetIsHonoured` is expected to fail.
 
 ## Cost
 
-Unedited survivors now also give way to a side that has only voted. If they have been edited they still go on, and the move can be [half applied, as before](bug-boards-of-a-move-choose-different-sides.md#what-is-left).
+None.
+
+## What is left
+
+The fix made an open vote a reason to contest too. The test, the seed and 4,000 other seeds with mistaken losses then passed.
+But a tester showed on real servers that it split confirmed moves. A side whose only open vote was from before the cut now contested a survivor that had finished that move, and prevailed if no keeper answered for 20 s.
+That takes only a move under way at the cut and a partial heal, whereas this bug takes a meeting within the round trip of one vote. So the fix was worse.
+
+A narrower version, in which such a side accepts only an unconditional concession, passed the tester's case. By reading, it still splits the move of a survivor that has an open vote of its own, so it was not taken either.

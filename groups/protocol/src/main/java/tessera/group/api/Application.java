@@ -160,11 +160,6 @@ public interface Application {
     return false;
   }
 
-  /** Whether another group may yet decide something on the strength of a vote of this one. */
-  default boolean hasOpenVote() {
-    return false;
-  }
-
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 
