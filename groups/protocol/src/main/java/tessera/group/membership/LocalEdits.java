@@ -79,9 +79,7 @@ public record LocalEdits(
       return false;
     }
     long left = Math.max(parting.rivalProgress(), departureAt(parting).progress());
-    return hasShareToApply()
-        || application.get().hasOpenVote()
-        || mayHaveChangedAfter(Math.min(parting.progress(), left));
+    return hasShareToApply() || mayHaveChangedAfter(Math.min(parting.progress(), left));
   }
 
   /** Whether this chain may have an edit from after the forced one began. */
