@@ -8,16 +8,16 @@ import java.util.OptionalInt;
  */
 public final class Formats {
   /** The wire versions that this build supports. Two servers use the newest that both support. */
-  public static final Range WIRE = new Range(7, 7);
+  public static final Range WIRE = new Range(8, 8);
 
   /** The disk versions that this build can read. */
-  public static final Range DISK = new Range(6, 10);
+  public static final Range DISK = new Range(6, 11);
 
   /**
    * The disk version that this build writes. It lags one release behind what the build can read, so
    * that an upgrade can be rolled back.
    */
-  public static final int DISK_WRITTEN = 10;
+  public static final int DISK_WRITTEN = 11;
 
   /**
    * The first byte of each datagram. It identifies the layout and signature of the hello message.

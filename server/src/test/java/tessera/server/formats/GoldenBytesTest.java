@@ -21,6 +21,9 @@ import tessera.jsondoc.JsonApp;
 final class GoldenBytesTest {
   private static final Path GOLDEN = Path.of("../release/golden-bytes.txt");
 
+  /** The versions of the last release from which an upgrade may stop all servers. */
+  private static final List<String> LAST_WITH_A_FULL_STOP = List.of("wire 7 7", "disk 10 10");
+
   /** The versions, and then the samples. */
   private static final List<String> NOW = new ArrayList<>();
 
@@ -83,7 +86,8 @@ final class GoldenBytesTest {
       String[] was = released.get(line).split(" ", -1);
       String[] is = now.get(line).split(" ", -1);
       String medium = was[0];
-      if (Integer.parseInt(is[1]) > Integer.parseInt(was[2])) {
+      if (Integer.parseInt(is[1]) > Integer.parseInt(was[2])
+          && !LAST_WITH_A_FULL_STOP.contains(released.get(line))) {
         complaints.add("the latest release can't read " + medium + " version " + is[1]);
       } else if (released.get(line).equals(now.get(line))) {
         lacking(now, released, medium).forEach(it -> complaints.add(medium + " was: " + it.line()));
