@@ -139,16 +139,23 @@ public sealed interface Command extends Request {
   /** Asks another server for the {@link Report.Sides} that its replicas of these groups are on. */
   record ShowSides(List<Integer> groups) implements Command {}
 
-  /** Tells another server to carry out a confirmed rescue on its own replicas. */
+  /** Tells another server to carry out a confirmed {@link Vouch} on its own replicas. */
   record Rescue(List<Rescue.Order> orders) implements Command {
     /**
-     * Accepts the loss of all servers but the survivors. With no survivors, it is a {@link Vouch}.
+     * One replica to vouch for.
      *
      * @param epoch the epoch of the roster that was found stalled. A delayed order must not affect
      *     a later roster
      */
-    public record Order(int group, long epoch, List<ServerId> survivors) {}
+    public record Order(int group, long epoch) {}
   }
+
+  /**
+   * Tells the server with the best copy of the directory to go on with these survivors.
+   *
+   * @param epoch the epoch of the roster that was found stalled
+   */
+  record ForceDirectory(long epoch, List<ServerId> survivors) implements Command {}
 
   /**
    * Asks whether another server objects to a rebuild of the directory. If it does not, it answers

@@ -55,7 +55,8 @@ public final class RoutingTarget implements Target {
                 List.of(new Command.Survey.Subject(1, 2)),
                 100,
                 List.of(new Report.Site(PEER, new Address("h", 1), "z"))),
-            new Command.Rescue(List.of(new Command.Rescue.Order(1, 2, List.of(PEER)))));
+            new Command.Rescue(List.of(new Command.Rescue.Order(1, 2))),
+            new Command.ForceDirectory(2, List.of(PEER)));
     Stream<Answer> answers =
         Stream.of(
             new Answer.Confirmed(Map.of("b", 1L)),
