@@ -17,7 +17,7 @@ public sealed interface Command extends Request {
   /** Gathers {@link Report.Fleet} from all the servers that answer in time. */
   record Status() implements Command {}
 
-  /** Lists the boards from the receiving server's mirror of the directory. */
+  /** Lists the boards in a mirror of the directory, and the kept copies of servers that answer. */
   record ListBoards() implements Command {}
 
   /** Gathers {@link Report.Board} from one board's replicas. */
@@ -83,6 +83,9 @@ public sealed interface Command extends Request {
     /** The directory's era, and the servers that it is on, which a stale mirror may not know. */
     public record RollCall(int era, List<ServerId> directory) {}
   }
+
+  /** Asks another server for its own {@link Report.Copies}. */
+  record ListCopies() implements Command {}
 
   /** A read-only query from one server to a keeper of the whole directory. */
   sealed interface Inquiry extends Command {}

@@ -81,7 +81,9 @@ final class ReportBuilder {
             .toList(),
         directory.hasOutage(),
         moving.size(),
-        moving.stream().limit(MAX_MOVES_SHOWN).map(ReportBuilder::entry).toList());
+        moving.stream().limit(MAX_MOVES_SHOWN).map(ReportBuilder::entry).toList(),
+        List.of(),
+        List.of());
   }
 
   static Report.Boards boards(Directory directory) {

@@ -32,6 +32,8 @@ class CodecsTest {
   private static final BoardSpec SPEC = new BoardSpec("north", "json", 3, "oslo", SOME, "0f");
   private static final Report.Entry ENTRY =
       new Report.Entry("north", "json", "", true, "moving", 3, SOME, List.of(S1));
+  private static final Report.KeptCopy COPY =
+      new Report.KeptCopy("recovered-7.north", "north", S1, "json", 9L, null, 700, 1_799);
   private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4, 5);
   private static final Report.Replica REPLICA =
       new Report.Replica(
@@ -77,6 +79,7 @@ class CodecsTest {
             new BackupRequest.Open("north", -5),
             new Command.Status(),
             new Command.ListBoards(),
+            new Command.ListCopies(),
             new Command.Describe("north"),
             new Command.Drain(S1),
             new Command.Undrain(S1),
@@ -165,7 +168,8 @@ class CodecsTest {
             new Report.Location("berth-plan", 4, 2, SOME, true, SITES),
             new Report.Rosters(Map.of("north", SOME), null),
             new Report.Rescue(true, List.of("north"), "beware"),
-            new Report.Boards(List.of(ENTRY)),
+            new Report.Boards(List.of(ENTRY, COPY.asEntry())),
+            new Report.Copies(List.of(COPY)),
             new Report.Board(ENTRY, 2, S1, List.of(REPLICA), SOME),
             new Report.Findings(List.of(VITALS), List.of(REPLICA)),
             new Report.Fleet(
@@ -178,7 +182,9 @@ class CodecsTest {
                 List.of(new Report.Progress("drain", "s1", 7)),
                 true,
                 1,
-                List.of(ENTRY)),
+                List.of(ENTRY),
+                List.of(COPY),
+                List.of(REPLICA)),
             Answer.Verdict.WAIT));
   }
 
