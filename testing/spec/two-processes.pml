@@ -5,7 +5,6 @@
  * process has an empty disk or, with -DCOPIED_DISK, a copy of the first one's from any moment. No
  * process ever stops, and no link or directory keeps any of them out. With -DOLD_DISK the last
  * server goes back once to a copy of its disk, and with -DRESTARTS the first processes may restart.
- * The directory, if it is asked afresh, then either lists the second process or does not answer.
  *
  * As in roster-change.pml, a change of view is one step, views are numbered in the order of their
  * cuts, and a log is a set of bits.
@@ -91,10 +90,6 @@ byte running, intact, proven; /* sets of processes, as each sees itself */
 #ifdef OLD_DISK
 Process image;
 bool hasImage, wentBack;
-#endif
-
-#ifdef OLD_LISTING_SUFFICES
-byte listedOnce; /* first processes that restarted and registered before their successors began */
 #endif
 
 hidden byte i, judgedIntact, judgedProven, supplanted, knowsAdmissions, set;
@@ -253,11 +248,8 @@ inline judge() {
   for (i : 0 .. PROCESSES - 1) { supplanted = supplanted | (isReplaced(i, carriedOut) << i) }
   supplanted = supplanted & intact;
 #endif
-#ifdef RESTARTED_IS_LISTED
+#ifdef RESTARTED_COMPLETES
   supplanted = supplanted & proven;
-#endif
-#ifdef OLD_LISTING_SUFFICES
-  supplanted = supplanted & (proven | ~listedOnce);
 #endif
 #ifdef WAIT_ONLY_BESIDE_PROVEN
   supplanted = ((reporters & proven & ~set) == 0 -> supplanted & ~proven : supplanted);
@@ -425,9 +417,6 @@ proctype Server(byte me) {
   :: d_step {
     me < TWINS && has(proven, me) ->
     printf("process %d restarts\n", me);
-#ifdef OLD_LISTING_SUFFICES
-    listedOnce = (has(running, SERVERS + me) -> listedOnce & ~only(me) : listedOnce | only(me));
-#endif
     restart()
   }
 #endif

@@ -45,7 +45,11 @@ export function Troubles(props: { troubles: readonly Trouble[]; age: Age; route:
   );
 }
 
-const WARNINGS = { in_doubt: "In doubt", short_of_memory: "Short of memory" };
+const WARNINGS = {
+  in_doubt: "In doubt",
+  short_of_memory: "Short of memory",
+  supplanted: "Disk from before a wipe",
+};
 
 const DOINGS: Record<string, string> = {
   drain: "Draining",

@@ -30,7 +30,6 @@ import tessera.runtime.Clock;
 public final class ServerRegistration implements DirectoryMirror.Listener, NameRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
-  private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
   private static final int ERA_BITS = 16;
 
   private final ServerEntry self;
@@ -46,8 +45,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private boolean registering;
   private boolean joined;
   private long knownHistory;
-  private long completeAtNanos = Long.MIN_VALUE;
-  private boolean catchingUp;
 
   public ServerRegistration(
       ServerEntry self,
@@ -138,23 +135,6 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     return entry == null
         ? new Holder(0, history(), 0, epoch)
         : new Holder(entry.member().incarnation(), history(), mirror.seq(), epoch);
-  }
-
-  @Override
-  public boolean isCompleteAfter(long nanos) {
-    if (completeAtNanos <= nanos && !catchingUp) {
-      catchingUp = true;
-      long askedNanos = clock.nanos();
-      directory.catchUp(
-          askedNanos + CATCH_UP_NANOS,
-          () -> {
-            completeAtNanos = askedNanos;
-            catchingUp = false;
-          },
-          unused -> catchingUp = false);
-      return false; // The caller has read the mirror before this call.
-    }
-    return completeAtNanos > nanos;
   }
 
   /** Two sides of the directory may be in one era, so the time of the accepted loss is added. */

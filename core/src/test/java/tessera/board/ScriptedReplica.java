@@ -349,6 +349,11 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public List<ServerId> supplanted() {
+    return List.of();
+  }
+
+  @Override
   public List<ServerId> waitingFor() {
     return List.of(B, C);
   }

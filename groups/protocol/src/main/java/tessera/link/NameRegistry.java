@@ -36,14 +36,6 @@ public interface NameRegistry {
 
   Holder holderOf(ServerId name);
 
-  /**
-   * Returns whether this copy is known to have everything that the registry had at some moment
-   * after the given time. If not, it begins to find out, and the caller should ask again.
-   */
-  default boolean isCompleteAfter(long nanos) {
-    return false;
-  }
-
   /** Is told of another process with this server's name, which has answered this one. */
   default void onNamesakeRunning(Member namesake) {}
 

@@ -97,6 +97,21 @@ public final class StatusCommand implements Callable<Integer> {
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
     }
     troubles.forEach(StatusCommand::printAdvice);
+    troubles
+        .valueStream()
+        .filter(trouble -> trouble.path("problem").asString().equals(Report.Trouble.SUPPLANTED))
+        .flatMap(trouble -> trouble.path("waitingFor").valueStream())
+        .map(JsonNode::asString)
+        .distinct()
+        .forEach(StatusCommand::printRemedyForOldDisk);
+  }
+
+  private static void printRemedyForOldDisk(String server) {
+    System.out.printf(
+        "%1$s runs on a disk from before it was wiped or replaced. If another machine has taken its"
+            + " name, stop this one and bring that one back. Otherwise stop %1$s, empty its data"
+            + " folder and start it again, or vouch for the other servers that have restarted.%n",
+        server);
   }
 
   private static void printAdvice(JsonNode trouble) {

@@ -21,7 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.SimulatedBoard;
 import tessera.group.api.Group;
 import tessera.sim.fleet.SimulationFailure;
 import tessera.sim.world.SimulatedDisk;
@@ -235,9 +239,6 @@ class ReplacedServerTest extends GroupScenario {
 
   /** The directory cannot reach the successors, and so gives the names to the first machines. */
   @Test
-  @ExpectedToFail(
-      value = "a first machine that has restarted looks like a server on an old disk",
-      withExceptions = SimulationFailure.class)
   void norDoTheyIfBothHadRestartedAndHaveTheDirectoryOnTheirSide() {
     begin(THREE);
     confirmVia(D);
@@ -252,11 +253,8 @@ class ReplacedServerTest extends GroupScenario {
     assertOnlyOneSideWorks(E, D, firstE, firstF);
   }
 
-  /** Its three members see just what they see in the next test, in which they must go on. */
+  /** Its three members see just what they see in the next test, which is why they wait there. */
   @Test
-  @ExpectedToFail(
-      value = "a first machine that has restarted looks like a server on an old disk",
-      withExceptions = SimulationFailure.class)
   void norDoTheyInTheDirectoryIfTheFirstHadRestartedWhileItWasCutOff() {
     begin(THREE);
     SimulatedServer firstB = restartCutOffAndReplace(B);
@@ -273,8 +271,13 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
-  void theDirectoryBearsADiskFromBeforeAWipeWhileAnotherMemberRestarts() {
+  void theDirectoryWaitsForADiskFromBeforeAWipeBesideARestartUntilThatIsWipedAgain() {
     goBackToBeforeAWipeAndRestart(B, A);
+    fleet.runFor(AGES.multipliedBy(5));
+    assertThat(fleet.directory().on(C).status()).isEqualTo(Group.Status.STALLED);
+    assertThatStatusNames(B, DirectoryApp.NAME, List.of(A, B, C));
+
+    fleet.wipe(B);
 
     recover();
   }
@@ -282,44 +285,51 @@ class ReplacedServerTest extends GroupScenario {
   @Test
   void soDoesABoard() {
     goBackToBeforeAWipeAndRestart(E, D);
+    assertThatTheBoardWaitsForE();
+
+    fleet.wipe(E);
+
+    recover();
+  }
+
+  @Test
+  void vouchingForTheMemberThatRestartedEndsThatWaitToo() {
+    goBackToBeforeAWipeAndRestart(E, D);
+    assertThatTheBoardWaitsForE();
+
+    fleet.ask(new Command.Vouch(D, board.name(), true), A);
 
     confirmVia(F);
     recover();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the directory can tell a server on an old disk from a replaced machine",
-      withExceptions = AssertionError.class)
-  void aBoardBearsThatWhileTheDirectoryIsDown() {
+  void aWipeEndsThatWaitWhileTheDirectoryIsDown() {
     restartDAndAnOldDiskOfEWithoutTheDirectory();
+    assertThatTheBoardWaitsForE();
 
-    assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
+    fleet.wipe(E);
+    fleet.restart(E);
+
+    confirmVia(F);
+    recover();
   }
 
+  /** Only the directory can tell a server on an old disk from a machine that was replaced. */
   @Test
-  @ExpectedToFail(
-      value = "only the directory can tell a server on an old disk from a replaced machine",
-      withExceptions = AssertionError.class)
-  void aBoardFailsOverToADiskFromBeforeAWipeWhileTheDirectoryIsDown() {
+  void aDiskFromBeforeAWipeStaysOutWhileTheDirectoryIsDownAndSoMakesNoMajority() {
     goBackToBeforeAWipe(E);
     fleet.crash(B, C);
     fleet.restart(E);
     fleet.runFor(AGES.multipliedBy(5));
+    assertThat(board.on(E).status()).isNotEqualTo(Group.Status.MEMBER);
 
     fleet.crash(D);
     fleet.runFor(AGES);
+    assertThatTheBoardWaitsForE();
 
-    assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
-  }
-
-  @Test
-  void aBoardThatWaitsForTheDirectoryGoesOnOnceThatIsBack() {
-    restartDAndAnOldDiskOfEWithoutTheDirectory();
-
-    List.of(B, C).forEach(fleet::restart);
-    fleet.runUntil(() -> board.hasView(D, E, F));
-
+    fleet.wipe(E);
+    List.of(D, E).forEach(fleet::restart);
     confirmVia(F);
     recover();
   }
@@ -545,9 +555,9 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
-  void aFirstProcessThatEndsAsItIsProposedIsNotTakenBack() {
+  void aFirstProcessThatEndsSoonAfterItWakesIsNotTakenBack() {
     SimulatedServer first = letCBackBeforeItsSuccessorRegisters();
-    runUntilNext(fleet.directory().sequencer().orElseThrow(), VIEWS_PROPOSED);
+    fleet.runUntil(() -> fleet.directory().on(B).replica().group().supplanted().contains(C));
 
     first.crash();
     fleet.runFor(ofSeconds(2));
@@ -575,8 +585,8 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
-  void aSupplantedSuccessorIsTakenBackThoughItsReportIsAlwaysLast() {
-    takeCBackBeforeItsSuccessorRegisters().crash();
+  void theGroupGoesOnWithASuccessorWhoseReportIsAlwaysLast() {
+    keepCOutBeforeItsSuccessorRegisters().crash();
     List.of(A, B).forEach(other -> network.delay(C, other, MOMENT.toNanos()));
 
     fleet.resume(C);
@@ -614,60 +624,49 @@ class ReplacedServerTest extends GroupScenario {
 
   /** Only the directory takes in an empty server at a new address before that has registered. */
   @Test
-  void aFirstProcessIsTakenBackIfItsSuccessorNeverRegistered() {
-    takeCBackBeforeItsSuccessorRegisters();
+  void aFirstProcessWhoseSuccessorNeverRegisteredComesBackOnceItRestarts() {
+    SimulatedServer first = keepCOutBeforeItsSuccessorRegisters();
+    fleet.crash(C);
 
+    first.crash();
+    first.start();
+    fleet.runFor(AGES);
     fleet.crash(A);
     fleet.runFor(AGES);
 
     assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
   }
 
-  /** B and the successor of C hold every confirmed edit, but cannot know that. */
   @Test
-  @ExpectedToFail(
-      value = "the first process may have confirmed edits together with the disk that is lost",
-      withExceptions = AssertionError.class)
-  void aFirstProcessThatWasTakenBackAndEndsAsAnotherDiskIsLostDoesNotStopTheGroup() {
-    takeCBackBeforeItsSuccessorRegisters().crash();
+  void aFirstProcessThatWasKeptOutAndEndsAsAnotherDiskIsLostDoesNotStopTheGroup() {
+    keepCOutBeforeItsSuccessorRegisters().crash();
     fleet.wipe(A);
     fleet.restart(A);
     fleet.resume(C);
     fleet.runFor(AGES.multipliedBy(5));
 
     assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a discounted successor looks like a replaced process",
-      withExceptions = AssertionError.class)
-  void aFirstProcessThatWasTakenBackAndEndsAsAnotherMemberRestartsDoesNotStopTheGroup() {
-    discountSuccessorOfCAndRestartA();
-
-    assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
-  }
-
-  @Test
-  void aGroupThatWaitsForADiscountedSuccessorGoesOnOnceThatRestarts() {
-    discountSuccessorOfCAndRestartA();
-    assertThat(fleet.directory().on(B).replica().group().waitingFor()).containsExactly(C);
-
-    restart(C);
-
     recover();
   }
 
-  private void discountSuccessorOfCAndRestartA() {
-    takeCBackBeforeItsSuccessorRegisters().crash();
+  @Test
+  void aFirstProcessThatWasKeptOutAndEndsAsAnotherMemberRestartsDoesNotStopTheGroup() {
+    keepCOutBeforeItsSuccessorRegisters().crash();
     fleet.restart(A);
     fleet.resume(C);
     fleet.runFor(AGES.multipliedBy(5));
+
+    assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
+    recover();
   }
 
-  private SimulatedServer takeCBackBeforeItsSuccessorRegisters() {
+  private SimulatedServer keepCOutBeforeItsSuccessorRegisters() {
     SimulatedServer first = letCBackBeforeItsSuccessorRegisters();
+    Member successor = fleet.directory().on(B).view().members().stream().filter(each -> each.server().equals(C)).findAny().orElseThrow();
     fleet.runFor(AGES);
+    assertThat(fleet.directory().on(B).replica().group().supplanted()).containsExactly(C);
+    assertThat(fleet.directory().on(B).view().members())
+        .allMatch(member -> !member.server().equals(C) || member.equals(successor));
     return first;
   }
 
@@ -694,6 +693,18 @@ class ReplacedServerTest extends GroupScenario {
     wakeBeside(List.of(D, E), first);
     fleet.runFor(AGES);
     first.crash();
+  }
+
+  private void assertThatTheBoardWaitsForE() {
+    fleet.runFor(AGES);
+    assertStuck(F);
+    assertThatStatusNames(E, board.name(), List.of(D, E, F));
+  }
+
+  private void assertThatStatusNames(ServerId supplanted, String stalled, List<ServerId> roster) {
+    var status = (Report.Fleet) fleet.ask(new Command.Status(), roster.get(2));
+    assertThat(status.troubles())
+        .contains(new Report.Trouble(stalled, "supplanted", roster, List.of(supplanted.name())));
   }
 
   private void assertThatFRejoinsForGood() {

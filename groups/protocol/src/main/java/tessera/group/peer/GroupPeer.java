@@ -63,7 +63,6 @@ public final class GroupPeer implements Links.Source {
   private boolean isEstranged;
 
   /** A time at which the peer's present process was already running. */
-  private long metNanos;
 
   /** The latest proposal that gave up waiting for that process. */
   private long unansweredProposal = Long.MAX_VALUE;
@@ -89,7 +88,6 @@ public final class GroupPeer implements Links.Source {
     this.neighbour = neighbour;
     this.trigger = trigger;
     this.memberStatus = MemberStatus.unheard(roster);
-    this.metNanos = trigger.nowNanos();
     neighbour.add(this);
   }
 
@@ -138,20 +136,7 @@ public final class GroupPeer implements Links.Source {
    * again. Few replicas ever ask, so the registry does not wake them all at each change.
    */
   boolean isListed() {
-    return pollUnless(neighbour.isListed());
-  }
-
-  /** Returns the same, but only from a copy of the registry that was complete after that time. */
-  boolean isListedAfter(long nanos) {
-    return pollUnless(neighbour.isListedAfter(nanos));
-  }
-
-  private boolean pollUnless(boolean isListed) {
-    return isListed || trigger.isPast(trigger.nowNanos() + REGISTRY_POLL_NANOS);
-  }
-
-  long metNanos() {
-    return metNanos;
+    return neighbour.isListed() || trigger.isPast(trigger.nowNanos() + REGISTRY_POLL_NANOS);
   }
 
   /**
@@ -242,7 +227,6 @@ public final class GroupPeer implements Links.Source {
   /** Resets the state for a new incarnation, which knows nothing of what the previous one sent. */
   void onSession() {
     memberStatus = MemberStatus.unheard(memberStatus.roster());
-    metNanos = trigger.nowNanos();
     unansweredProposal = Long.MAX_VALUE;
     isHeard = false;
     change = null;

@@ -149,10 +149,6 @@ public final class NeighbourTable {
               && registry.holderOf(server).incarnation() == incarnation.incarnation());
     }
 
-    boolean isListedAfter(long nanos) {
-      return registryKeeper == null || (isListed() && registry.isCompleteAfter(nanos));
-    }
-
     /** Returns how many sessions have begun while this server was a neighbour. */
     int sessions() {
       return sessions;
