@@ -1,7 +1,6 @@
 package tessera.discovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

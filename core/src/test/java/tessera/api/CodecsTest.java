@@ -37,7 +37,21 @@ class CodecsTest {
   private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4, 5);
   private static final Report.Replica REPLICA =
       new Report.Replica(
-          S1, "north", 1, "member", 2, SOME, null, 3, "ab", 4, SOME, SOME, SOME, List.of("south"), 5);
+          S1,
+          "north",
+          1,
+          "member",
+          2,
+          SOME,
+          null,
+          3,
+          "ab",
+          4,
+          SOME,
+          SOME,
+          SOME,
+          List.of("south"),
+          5);
   private static final Event.Edit EDIT =
       new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"));
 

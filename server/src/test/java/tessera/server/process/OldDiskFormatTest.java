@@ -3,20 +3,13 @@ package tessera.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
-import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.server.testing.Http;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Starts this build on the data folders of three servers that wrote an older disk format and were
@@ -24,8 +17,6 @@ import tools.jackson.databind.JsonNode;
  * checkpoint of {@code notes}.
  */
 final class OldDiskFormatTest {
-  private static final String SECRET = "the secret of the format 6 fixture";
-
   /** What the old build last answered. */
   private static final Map<String, String> HASHES =
       Map.of(
@@ -40,11 +31,8 @@ final class OldDiskFormatTest {
   @Test
   void everyBoardIsAsItWasAndTakesEditsThatOutliveARestart(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
-    try (var cluster = new ProcessCluster(dir, 3, SECRET)) {
-      for (ProcessCluster.Server server : cluster.servers) {
-        unpack(6, server);
-        server.start();
-      }
+    try (var cluster = new ProcessCluster(dir, 3, OldFolders.SECRET)) {
+      new OldFolders("disk-6").start(cluster.servers);
       for (ProcessCluster.Server server : cluster.servers) {
         server.awaitReady();
         for (String board : HASHES.keySet()) {
@@ -71,48 +59,24 @@ final class OldDiskFormatTest {
 
   /**
    * These logs hold moves, rejected and held edits, a deletion, and an accepted loss of two of the
-   * servers of {@code south}. {@code boards.json} has what the old build last answered.
+   * servers of {@code south}.
    */
   @ParameterizedTest
-  @ValueSource(ints = {7, 8, 9})
+  @ValueSource(ints = {7, 10})
   void aLogWithRejectionsAndAnAcceptedLossReplaysToTheSameBoards(
       int format, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    try (var cluster = new ProcessCluster(dir, 3, SECRET);
-        FileSystem zip = openFolders(format)) {
-      JsonNode boards = Http.json(Files.readString(zip.getPath("boards.json")));
-      for (ProcessCluster.Server server : cluster.servers) {
-        unpack(format, server);
-        server.start();
-      }
+    var folders = new OldFolders("disk-" + format);
+    try (var cluster = new ProcessCluster(dir, 3, OldFolders.SECRET)) {
+      folders.start(cluster.servers);
       for (ProcessCluster.Server server : cluster.servers) {
         server.awaitReady();
-        for (String board : List.of("north", "south", "notes")) {
-          JsonNode answer = read(server, board).json();
-          assertThat(answer.path("seq")).as(board).isEqualTo(boards.path(board).path("seq"));
-          assertThat(answer.path("state")).as(board).isEqualTo(boards.path(board).path("state"));
-        }
+        folders.assertThatBoardsAreAsTheyWere(server);
         assertThat(read(server, "gone").field("reason")).isEqualTo("no_such_board");
-        assertThat(server.process().out() + server.process().err())
-            .doesNotContain("its checkpoint's hash");
       }
     }
   }
 
   private static Http.Response read(ProcessCluster.Server server, String board) throws Exception {
     return server.http.insist("GET", "/v1/boards/" + board, "");
-  }
-
-  private static FileSystem openFolders(int format) throws IOException {
-    return FileSystems.newFileSystem(Path.of("src/test/resources/formats/disk-" + format + ".zip"));
-  }
-
-  private static void unpack(int format, ProcessCluster.Server server) throws IOException {
-    Files.createDirectory(server.data);
-    try (FileSystem zip = openFolders(format);
-        Stream<Path> files = Files.list(zip.getPath(server.name))) {
-      for (Path file : files.toList()) {
-        Files.copy(file, server.data.resolve(file.getFileName().toString()));
-      }
-    }
   }
 }

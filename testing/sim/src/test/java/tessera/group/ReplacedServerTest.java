@@ -18,16 +18,13 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
-import tessera.sim.fleet.SimulatedBoard;
 import tessera.group.api.Group;
-import tessera.sim.fleet.SimulationFailure;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
@@ -662,7 +659,11 @@ class ReplacedServerTest extends GroupScenario {
 
   private SimulatedServer keepCOutBeforeItsSuccessorRegisters() {
     SimulatedServer first = letCBackBeforeItsSuccessorRegisters();
-    Member successor = fleet.directory().on(B).view().members().stream().filter(each -> each.server().equals(C)).findAny().orElseThrow();
+    Member successor =
+        fleet.directory().on(B).view().members().stream()
+            .filter(each -> each.server().equals(C))
+            .findAny()
+            .orElseThrow();
     fleet.runFor(AGES);
     assertThat(fleet.directory().on(B).replica().group().supplanted()).containsExactly(C);
     assertThat(fleet.directory().on(B).view().members())
