@@ -21,6 +21,7 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.group.api.EraAware;
 import tessera.group.api.GroupId;
@@ -42,15 +43,22 @@ public final class Directory implements State, StreamedState, EraAware {
    * @param era left out until edits have been lost, so that older data keeps its hash
    * @param isRestoring true during a restore, false after it, and otherwise left out
    * @param founded the time of the founding in seconds, left out if that was before disk format 9
+   * @param cluster the id at the founding
+   * @param recovered the id that the cluster has taken since, left out until it has
    */
   record Header(
       long cluster,
       int nextGroup,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isRestoring,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long founded) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long founded,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterId recovered) {
     Header with(int group, @Nullable Era nextEra, @Nullable Boolean restoring) {
-      return new Header(cluster, group, nextEra, restoring, founded);
+      return new Header(cluster, group, nextEra, restoring, founded, recovered);
+    }
+
+    Header named(ClusterId id) {
+      return new Header(cluster, nextGroup, era, isRestoring, founded, id);
     }
   }
 
@@ -73,7 +81,7 @@ public final class Directory implements State, StreamedState, EraAware {
    */
   private static final int MAX_ORPHANS = 16_384;
 
-  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null);
+  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
@@ -133,7 +141,30 @@ public final class Directory implements State, StreamedState, EraAware {
 
   /** The cluster's id, or 0 until it is founded. */
   public long cluster() {
-    return header.cluster();
+    return header.recovered() == null ? header.cluster() : header.recovered().id();
+  }
+
+  /** The cluster's id with its ancestors. It is an ancestor's while {@link #awaitsId}. */
+  public ClusterId clusterId() {
+    return header.recovered() == null ? ClusterId.of(header.cluster()) : header.recovered();
+  }
+
+  /**
+   * Whether the directory has begun an era, and has yet to record the id that its servers took for
+   * it. It issues no board's era until then.
+   */
+  public boolean awaitsId() {
+    return clusterId().generation() < eraNumber();
+  }
+
+  /** Returns what this directory adds to an era's first {@code seq}: 0 until it is recovered. */
+  public long seqOffset() {
+    return header.recovered() == null ? 0 : header.recovered().seqOffset();
+  }
+
+  /** Returns a number that lies below all eras that this directory gives to boards. */
+  public int boardErasAbove() {
+    return Era.BOARD_ERAS * eraNumber();
   }
 
   /** The directory's own roster; empty until the cluster is founded. */
@@ -226,6 +257,13 @@ public final class Directory implements State, StreamedState, EraAware {
   /** Returns the era number, which increases whenever the directory resumes after losing edits. */
   public int eraNumber() {
     return era().number();
+  }
+
+  /** Returns the era of the directory that gave out the group's number, or else its later era. */
+  public static int issuerOf(GroupId group, int groupEra) {
+    return group.equals(DirectoryApp.GROUP)
+        ? groupEra
+        : Math.max(Era.of(group), (groupEra - 1) / Era.BOARD_ERAS);
   }
 
   /** Whether the group's number was given out before the directory's latest loss. */
@@ -366,6 +404,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return new ServerRules(this, loads).testify(testify);
     } else if (change instanceof DirectoryChange.ReportRoom report) {
       return new ServerRules(this, loads).reportRoom(report);
+    } else if (change instanceof DirectoryChange.RecordId record) {
+      return recoveryRules().recordId(record.cluster());
     } else if (change instanceof DirectoryChange.Adopt adopt) {
       return recoveryRules().adopt(adopt);
     } else if (change instanceof DirectoryChange.EndRecovery end) {
@@ -415,6 +455,10 @@ public final class Directory implements State, StreamedState, EraAware {
 
   Era era() {
     return header.era() == null ? Era.FIRST : header.era();
+  }
+
+  void setId(ClusterId id) {
+    header = header.named(id);
   }
 
   void setEra(Era era) {
@@ -516,7 +560,8 @@ public final class Directory implements State, StreamedState, EraAware {
     if (cluster() != 0) {
       return ChangeRejection.STALE.because("the cluster is founded");
     }
-    header = new Header(found.cluster(), nextGroup(), null, found.isRestore(), found.seconds());
+    header =
+        new Header(found.cluster(), nextGroup(), null, found.isRestore(), found.seconds(), null);
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(

@@ -94,6 +94,7 @@ public final class DirectoryMirror {
   private long seq;
   private boolean needsSnapshot;
   private boolean isDisowned;
+  private boolean isOfAnotherDirectory;
 
   public DirectoryMirror(int maxKeepers) {
     this.maxKeepers = maxKeepers;
@@ -157,6 +158,16 @@ public final class DirectoryMirror {
   }
 
   /**
+   * Gives up the copy of a directory that this server has left. Any snapshot replaces it, and none
+   * of its entries is offered to the new directory.
+   */
+  public void abandon() {
+    seq = Math.min(seq, 1);
+    isOfAnotherDirectory = true;
+    disown();
+  }
+
+  /**
    * Takes note that a barrier found the directory behind where this copy was before it. The copy
    * may have followed an old disk of a sole member, and nothing else would show that until the
    * directory has overtaken it.
@@ -211,11 +222,11 @@ public final class DirectoryMirror {
   }
 
   private void onSnapshot(Event.Snapshot snapshot) {
-    if (isDisowned) {
+    if (isDisowned && !isOfAnotherDirectory) {
       replaceDisowned(snapshot);
       return;
     }
-    if ((needsSnapshot || snapshot.seq() < seq) && isOutgrownBy(snapshot)) {
+    if (!isDisowned && (needsSnapshot || snapshot.seq() < seq) && isOutgrownBy(snapshot)) {
       disown();
       return;
     }
@@ -271,7 +282,7 @@ public final class DirectoryMirror {
     needsSnapshot = false;
     directory = next;
     keepers = null;
-    if (next.eraNumber() > old.eraNumber()) {
+    if (next.eraNumber() > old.eraNumber() || isOfAnotherDirectory) {
       // A copy that was behind the surviving replica adds nothing, and could undo an edit that was
       // kept.
       Directory ahead = !notifiesAll && seq > next.era().keptSeq() ? old : new Directory();
@@ -289,6 +300,7 @@ public final class DirectoryMirror {
       }
     }
     isDisowned = false;
+    isOfAnotherDirectory = false;
     for (BoardEntry board : directory.boards()) {
       if (notifiesAll || !board.equals(old.board(board.name()))) {
         collector.onBoard(null, board);

@@ -39,6 +39,9 @@ record Era(
    */
   private static final int GROUP_BITS = 22;
 
+  /** Each era of the directory has this many for each board, above those of the era before. */
+  static final int BOARD_ERAS = 64;
+
   /** From this era on there are no numbers left, and no board can be made. */
   static final int EXHAUSTED = Integer.MAX_VALUE >> GROUP_BITS;
 

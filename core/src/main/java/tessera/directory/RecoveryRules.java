@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
+import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -56,6 +57,14 @@ record RecoveryRules(Directory directory, ServerRules servers) {
         .boards()
         .forEach(it -> whole.put(it.isDirectory() ? it.boundFor(List.of(holder)) : it));
     return whole;
+  }
+
+  Optional<Rejection> recordId(ClusterId id) {
+    if (!directory.awaitsId() || id.generation() != directory.eraNumber()) {
+      return ChangeRejection.STALE.because("the directory has its id, or is in another era");
+    }
+    directory.setId(id);
+    return Optional.empty();
   }
 
   Optional<Rejection> endRecovery(DirectoryChange.EndRecovery end) {

@@ -37,6 +37,12 @@ public final class DeletedGroups {
     ledger.append(ledger.lastIndex() + 1, encode(List.of(group.number())));
   }
 
+  /** Lets any copy of the directory take these deletions back, since another one made them. */
+  void forgetDirectory() {
+    directorySeq = 0;
+    checkpoint();
+  }
+
   public boolean contains(GroupId group) {
     return numbers.contains(group.number());
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Consumer;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.board.BoardTable;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
@@ -129,8 +130,8 @@ public final class SeedReclamation {
     Occupant occupant = links.occupantOf(seed);
     return occupant != null
         && (occupant.claim() == Claim.SUPERSEDED
-            || ClusterIds.lineageOf(occupant.cluster())
-                == ClusterIds.lineageOf(registration.cluster()));
+            || ClusterId.lineageOf(occupant.cluster())
+                == ClusterId.lineageOf(registration.cluster()));
   }
 
   private Claim claimOnForeigner(Address advertised) {

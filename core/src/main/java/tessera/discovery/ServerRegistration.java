@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.ChangeRejection;
@@ -17,7 +18,6 @@ import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.directory.ServerEntry;
 import tessera.group.ServerIdentity;
-import tessera.group.api.Mandate;
 import tessera.link.DatagramLinks;
 import tessera.link.NameRegistry;
 import tessera.runtime.Clock;
@@ -29,7 +29,6 @@ import tessera.runtime.Clock;
 public final class ServerRegistration implements DirectoryMirror.Listener, NameRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
-  private static final int ERA_BITS = 16;
 
   private final ServerEntry self;
   private final ServerIdentity identity;
@@ -100,10 +99,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     }
   }
 
-  /**
-   * After a loss, or on another side of the directory, this registration may be missing, and an
-   * earlier incarnation on record again.
-   */
+  /** After a loss, this registration may be missing, and an earlier incarnation on record again. */
   private void followHistory() {
     if (history() != knownHistory) {
       knownHistory = history();
@@ -136,11 +132,8 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
         : new Holder(entry.member().incarnation(), history(), mirror.seq(), epoch);
   }
 
-  /** Two sides of the directory may be in one era, so the time of the accepted loss is added. */
   private long history() {
-    Mandate mandate = mirror.directory().roster().mandate();
-    long forcedMillis = mandate == null ? 0 : mandate.forcedMillis();
-    return forcedMillis << ERA_BITS | mirror.directory().eraNumber();
+    return mirror.directory().eraNumber();
   }
 
   /**
@@ -171,10 +164,11 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   @Override
   public void onAdvanced(Event event) {
     followHistory();
-    long cluster = mirror.directory().cluster();
-    if (identity.cluster() == 0) {
-      join(cluster);
-    } else if (cluster != 0 && identity.cluster() != cluster) {
+    ClusterId listed = mirror.directory().clusterId();
+    if (identity.cluster() == 0 || identity.cluster() == listed.id()) {
+      join(mirror.directory().awaitsId() ? identity.clusterId() : listed);
+    } else if (listed.id() != 0
+        && ClusterId.lineageOf(identity.cluster()) != ClusterId.lineageOf(listed.id())) {
       fatal.accept("the data folder belongs to another cluster than the seeds do");
     }
     if (!joined) {
@@ -189,14 +183,14 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    */
   public void onReplicaChanged() {
     if (identity.cluster() == 0) {
-      join(links.clusterOfSeeds());
+      join(ClusterId.of(links.clusterOfSeeds()));
     }
   }
 
-  private void join(long cluster) {
-    if (cluster != 0) {
+  private void join(ClusterId cluster) {
+    if (!cluster.equals(identity.clusterId())) {
       identity.join(cluster);
-      links.setCluster(cluster);
+      links.setCluster(cluster.id());
     }
   }
 

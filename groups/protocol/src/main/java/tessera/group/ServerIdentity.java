@@ -1,5 +1,6 @@
 package tessera.group;
 
+import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
@@ -14,7 +15,8 @@ public final class ServerIdentity {
 
   private final Ledger ledger;
   private final ServerId owner;
-  private long cluster;
+  private ClusterId cluster = ClusterId.NONE;
+  private ClusterId promised = ClusterId.NONE;
   private boolean isDiskNew;
   private long seenSeeds;
 
@@ -31,10 +33,13 @@ public final class ServerIdentity {
     var in = new Decoder(state);
     Formats.requireReadable("the server's identity", in.number());
     owner = ServerId.read(in);
-    cluster = in.fixed64();
+    long id = in.fixed64();
     // Disk formats 6 and 7 end here.
     isDiskNew = in.remaining() > 0 && in.flag();
-    seenSeeds = in.remaining() > 0 ? in.fixed64() : cluster == 0 ? 0 : SEEDS_UNRECORDED;
+    seenSeeds = in.remaining() > 0 ? in.fixed64() : id == 0 ? 0 : SEEDS_UNRECORDED;
+    // Disk format 10 ends here.
+    cluster = in.remaining() > 0 ? ClusterId.read(in) : ClusterId.of(id);
+    promised = in.remaining() > 0 ? ClusterId.read(in) : ClusterId.NONE;
     if (ledger.wasDamaged()) {
       save();
     }
@@ -47,11 +52,27 @@ public final class ServerIdentity {
 
   /** The cluster's id, or 0 if this server has yet to learn it. */
   public long cluster() {
+    return cluster.id();
+  }
+
+  /** The cluster's id with its ancestors. */
+  public ClusterId clusterId() {
     return cluster;
   }
 
-  public void join(long clusterId) {
-    cluster = clusterId;
+  public void join(ClusterId joined) {
+    cluster = joined;
+    promised = ClusterId.NONE;
+    save();
+  }
+
+  /** The id of a recovery under way, which this server has agreed to take, or else none. */
+  public ClusterId promised() {
+    return promised;
+  }
+
+  public void promise(ClusterId successor) {
+    promised = successor;
     save();
   }
 
@@ -78,6 +99,9 @@ public final class ServerIdentity {
   private void save() {
     var out = new Encoder().number(Formats.DISK_WRITTEN);
     owner.write(out);
-    ledger.putState(out.fixed64(cluster).flag(isDiskNew).fixed64(seenSeeds).toBytes());
+    out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds);
+    cluster.write(out);
+    promised.write(out);
+    ledger.putState(out.toBytes());
   }
 }

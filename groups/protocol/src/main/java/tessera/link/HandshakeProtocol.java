@@ -1,10 +1,12 @@
 package tessera.link;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class HandshakeProtocol {
   private BiFunction<ServerId, Address, Claim> claims = (server, address) -> Claim.NONE;
   private Function<Address, Claim> foreignClaims = address -> Claim.NONE;
   private LongSupplier founded = () -> 0;
+  private LongConsumer foreignListener = cluster -> {};
   private boolean nameTaken;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
@@ -98,6 +101,10 @@ final class HandshakeProtocol {
   void useForeignClaims(Function<Address, Claim> claims, LongSupplier founded) {
     this.foreignClaims = claims;
     this.founded = founded;
+  }
+
+  void useForeignListener(LongConsumer listener) {
+    foreignListener = listener;
   }
 
   /** Sends one hello to a server that is claimed, whether or not it seems to have a session. */
@@ -152,11 +159,21 @@ final class HandshakeProtocol {
   void endIfForeign(Link link) {
     LinkSession session = link.session();
     if (session != null && session.isForeign()) {
-      end(link);
+      part(link, session);
     }
   }
 
+  /** Ends a session under a new alias, so that the two can meet again if one of them is adopted. */
+  private void part(Link link, LinkSession session) {
+    Member peersAlias = Hello.aliasOf(session.peer(), link.renewals().peers());
+    end(link);
+    link.renew(peersAlias, session.address());
+  }
+
   private void onHello(Hello hello, Address source) {
+    if (endpoint.isForeign(hello.cluster())) {
+      foreignListener.accept(hello.cluster());
+    }
     Link link = linkTable.find(hello.sender().server());
     if (hello.sender().equals(endpoint.self)) {
       seeds.onOwnGreeting(hello.greeting());
@@ -316,7 +333,7 @@ final class HandshakeProtocol {
   private void onForeignHello(Hello hello, @Nullable Link link) {
     endpoint.metrics.count(DropReason.FOREIGN);
     if (link != null && link.isInSessionWith(hello.alias())) {
-      end(link);
+      part(link, requireNonNull(link.session()));
     }
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());
@@ -412,7 +429,9 @@ final class HandshakeProtocol {
   }
 
   private void greet(Address seed, int greeting) {
-    ask(seed, linkTable.firstChallenge(), greeting, 0);
+    Occupant known = seeds.occupantOf(seed);
+    int renewals = known == null ? 0 : renewalsTowards(known.server());
+    ask(seed, linkTable.firstChallenge(), greeting, renewals);
   }
 
   private void ask(Address to, long challenge, int greeting, int renewals) {

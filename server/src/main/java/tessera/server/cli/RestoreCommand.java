@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.Restore;
-import tessera.discovery.ClusterIds;
+import tessera.base.ClusterId;
 import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.HttpCluster;
@@ -72,7 +72,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (BackupFile backup = BackupFile.open(file)) {
       BackupArchive archive = backup.archive(AppLoader.with(appJars)).without(leftOut);
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
-      int lineage = ClusterIds.lineageOf(archive.manifest().cluster());
+      int lineage = ClusterId.lineageOf(archive.manifest().cluster());
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
       report(restore(rehearsal, idOf(backup.id(), leftOut), admin));

@@ -7,6 +7,7 @@ import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.fuzz.Codec;
@@ -39,7 +40,7 @@ public final class DirectoryTarget implements Target {
     }
     var excerpt =
         new DirectoryExcerpt(
-            new Directory.Header(7, 3, null, null, null),
+            new Directory.Header(7, 3, null, null, null, ClusterId.of(7).descendant(1, 9)),
             List.of("json"),
             List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),

@@ -15,8 +15,8 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.base.ClusterId;
 import tessera.base.Encoder;
-import tessera.discovery.ClusterIds;
 import tessera.log.Log;
 
 /** A healthy fleet must go on when the machines of its former seeds get another use. */
@@ -202,7 +202,7 @@ final class OutdatedSeedsTest {
   }
 
   private Answer beginRestore() {
-    int lineage = ClusterIds.lineageOf(machines.get(4).cluster());
+    int lineage = ClusterId.lineageOf(machines.get(4).cluster());
     return machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, lineage));
   }
 

@@ -24,7 +24,7 @@ import tessera.api.Request;
 import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
-import tessera.discovery.ClusterIds;
+import tessera.base.ClusterId;
 import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
@@ -748,7 +748,7 @@ final class WhichClusterTest {
   }
 
   private Answer beginRestore() {
-    int lineage = ClusterIds.lineageOf(machines.get(5).cluster());
+    int lineage = ClusterId.lineageOf(machines.get(5).cluster());
     return machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, lineage));
   }
 

@@ -1,0 +1,189 @@
+package tessera.discovery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Report;
+import tessera.base.ClusterId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryMirror;
+import tessera.group.ServerIdentity;
+import tessera.group.api.GroupId;
+import tessera.group.replica.ReplicaManager;
+import tessera.link.DatagramLinks;
+import tessera.log.Log;
+
+/**
+ * Moves this server to another directory of its lineage, without a restart. This is the only place
+ * where a server's cluster id changes.
+ *
+ * <p>What the new directory or one of its ancestors has issued stays, and the server offers it as
+ * after any loss. Groups and eras from any other directory become kept copies, since their numbers
+ * may mean something else there. The id is written last, so a crash leaves either a server that is
+ * adopted, or one that has lost some replicas in its old cluster and can be adopted again.
+ */
+public final class Adoption {
+  private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
+
+  /** What an adoption does to one board. */
+  public enum Effect {
+    NONE,
+    /** The replica here is of an earlier era than the directory lists, and so freezes. */
+    FREEZES,
+    /** The replica here is of a group or an era from a rival directory, and becomes a kept copy. */
+    SETS_ASIDE,
+    /** This server knows a higher era than the directory lists, and so that era goes on. */
+    SUPERSEDES
+  }
+
+  /**
+   * What a server knows of one board.
+   *
+   * @param board empty if the server does not know the name
+   * @param era the highest that its replica, its tombstone or its mirror has
+   */
+  public record Holding(GroupId group, String board, int era, boolean hasReplica) {
+    /**
+     * Says what it does to this board if its server goes from one cluster to another.
+     *
+     * @param listedEra the group's era in the target's directory, or its own if it has no entry
+     */
+    public Effect effectOf(ClusterId own, ClusterId target, int listedEra) {
+      if (isForeign(own, target)) {
+        return hasReplica ? Effect.SETS_ASIDE : Effect.NONE;
+      } else if (era > listedEra) {
+        return Effect.SUPERSEDES;
+      }
+      return era < listedEra && hasReplica ? Effect.FREEZES : Effect.NONE;
+    }
+
+    private boolean isForeign(ClusterId own, ClusterId target) {
+      return !target.descendsFrom(own)
+          && Directory.issuerOf(group, era) >= own.generationsSharedWith(target);
+    }
+  }
+
+  private final ServerIdentity identity;
+  private final DatagramLinks links;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final DeletedGroups deleted;
+  private final Log log;
+
+  public Adoption(
+      ServerIdentity identity,
+      DatagramLinks links,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      ReplicaManager groups,
+      BoardTable boards,
+      DeletedGroups deleted,
+      Log log) {
+    this.identity = identity;
+    this.links = links;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.groups = groups;
+    this.boards = boards;
+    this.deleted = deleted;
+    this.log = log;
+    links.useForeignListener(this::onClusterMet);
+  }
+
+  public ClusterId cluster() {
+    return identity.clusterId();
+  }
+
+  /** Lists the boards on which an adoption could have an effect, by their groups' numbers. */
+  public List<Holding> holdings() {
+    var holdings = new ArrayList<>(held());
+    holdings.removeIf(holding -> holding.group().equals(DirectoryApp.GROUP));
+    for (BoardEntry board : mirror.directory().boards()) {
+      if (!board.isDirectory() && board.roster().era() > 0 && !groups.hasHeardOf(board.group())) {
+        holdings.add(new Holding(board.group(), board.name(), board.roster().era(), false));
+      }
+    }
+    return holdings;
+  }
+
+  /**
+   * Adopts this server, unless it has that id already.
+   *
+   * @param setAside the groups whose era here must not go on, and becomes a kept copy instead
+   * @param members where the target's directory is, if that is known
+   * @param done is run once the adoption would outlast a crash
+   */
+  public void adopt(
+      ClusterId target, Set<GroupId> setAside, List<Report.Site> members, Runnable done) {
+    ClusterId own = cluster();
+    if (own.id() != target.id()) {
+      for (Holding holding : held()) {
+        if (holding.isForeign(own, target) || setAside.contains(holding.group())) {
+          groups.dissolve(holding.group());
+        }
+      }
+      if (!target.descendsFrom(own)) {
+        deleted.forgetDirectory();
+      }
+      if (!target.descendsFrom(own) || !setAside.isEmpty()) {
+        mirror.abandon();
+      }
+      identity.join(target);
+      links.setCluster(target.id());
+      LOG.info("This server leaves cluster {}, and is adopted by {}", own, target);
+    }
+    if (!members.isEmpty()) {
+      members.forEach(member -> links.learn(member.server(), member.address()));
+      directory.onMovedTo(members.stream().map(Report.Site::server).toList());
+    }
+    log.afterSync(done);
+  }
+
+  /**
+   * Agrees to be adopted by a descendant as soon as any of its servers is met. A recovery has all
+   * its servers agree first, because it can give them no order once it has changed its own id.
+   */
+  public void promise(ClusterId descendant, Runnable done) {
+    if (descendant.descendsFrom(cluster())) {
+      identity.promise(descendant);
+    }
+    log.afterSync(done);
+  }
+
+  private void onClusterMet(long id) {
+    if (id == identity.promised().id()) {
+      adopt(identity.promised(), Set.of(), List.of(), () -> {});
+    }
+  }
+
+  /** Lists the replicas and the tombstones. */
+  private List<Holding> held() {
+    var held = new TreeMap<Integer, Holding>();
+    for (GroupId group : groups.tombstones()) {
+      int era = groups.rosterInTombstone(group).orElseThrow().era();
+      held.put(group.number(), holding(group, "", era, false));
+    }
+    for (Board replica : boards.all()) {
+      GroupId group = replica.group().id();
+      int era = replica.group().roster().era();
+      held.put(group.number(), holding(group, replica.name(), era, true));
+    }
+    return List.copyOf(held.values());
+  }
+
+  private Holding holding(GroupId group, String name, int era, boolean hasReplica) {
+    BoardEntry listed = mirror.directory().boardOf(group);
+    return listed == null
+        ? new Holding(group, name, era, hasReplica)
+        : new Holding(group, listed.name(), Math.max(era, listed.roster().era()), hasReplica);
+  }
+}
