@@ -82,6 +82,11 @@ final class ReportBuilder {
         directory.hasOutage(),
         moving.size(),
         moving.stream().limit(MAX_MOVES_SHOWN).map(ReportBuilder::entry).toList(),
+        directory.boards().stream()
+            .filter(board -> !board.isDirectory() && board.roster().era() > 0)
+            .map(BoardEntry::name)
+            .limit(MAX_CHANGES_SHOWN)
+            .toList(),
         List.of(),
         List.of());
   }
@@ -107,7 +112,9 @@ final class ReportBuilder {
         furthest.map(Report.Replica::view).orElse(0L),
         furthest.map(Report.Replica::sequencer).orElse(null),
         findings.replicas().stream().sorted(Comparator.comparing(Report.Replica::server)).toList(),
-        board.involved().stream().filter(server -> !answered.contains(server)).toList());
+        board.involved().stream().filter(server -> !answered.contains(server)).toList(),
+        List.of(),
+        List.of());
   }
 
   private static Report.Entry entry(BoardEntry board) {

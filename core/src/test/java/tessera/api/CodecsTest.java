@@ -184,7 +184,16 @@ class CodecsTest {
             new Report.Rescue(true, List.of("north"), "beware"),
             new Report.Boards(List.of(ENTRY, COPY.asEntry())),
             new Report.Copies(List.of(COPY)),
-            new Report.Board(ENTRY, 2, S1, List.of(REPLICA), SOME),
+            new Report.Board(
+                ENTRY,
+                2,
+                S1,
+                List.of(REPLICA),
+                SOME,
+                List.of(
+                    new HalfMove(
+                        "ines", "tab", 3, Map.of("east", 7L), List.of("north"), List.of("west"))),
+                List.of(new HalfMove.Unchecked("west", "it did not answer"))),
             new Report.Findings(List.of(VITALS), List.of(REPLICA)),
             new Report.Fleet(
                 S1,
@@ -197,6 +206,7 @@ class CodecsTest {
                 true,
                 1,
                 List.of(ENTRY),
+                List.of("north"),
                 List.of(COPY),
                 List.of(REPLICA)),
             Answer.Verdict.WAIT));
