@@ -48,6 +48,16 @@ public sealed interface Command extends Request {
   record AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) implements Command {}
 
   /**
+   * Takes servers that follow another directory into this one. The answer is a {@link
+   * Report.Adoption}.
+   *
+   * @param setsAside whether a later era on those servers becomes a kept copy, and does not go on
+   * @param isConfirmed false for a dry run
+   */
+  record AdoptServers(List<ServerId> servers, boolean setsAside, boolean isConfirmed)
+      implements Command {}
+
+  /**
    * Sent between servers to gather {@link Report.Findings}. The receiver delegates parts of the
    * list to other servers.
    *

@@ -13,6 +13,8 @@ import tessera.base.Formats;
  * HELLO   version kind  fields, padded to one size   HMAC
  * SEALED  version kind  session  number  ciphertext  GCM tag
  * PROMPT  version kind  session  number              HMAC
+ * CALL    version kind  id       ticket  address, or a SEALED datagram  HMAC
+ * RETURN  version kind  id       ticket  nothing, or a SEALED datagram  HMAC
  * </pre>
  */
 final class DatagramHeader {
@@ -29,6 +31,12 @@ final class DatagramHeader {
    * StatelessReset}.
    */
   static final byte PROMPT = 3;
+
+  /** From the caller in one of the {@link SessionlessCalls}. */
+  static final byte CALL = 4;
+
+  /** From the callee in one of the {@link SessionlessCalls}. */
+  static final byte RETURN = 5;
 
   static final int PREFIX_BYTES = 2;
   static final int HEADER_BYTES = PREFIX_BYTES + 2 * Long.BYTES;

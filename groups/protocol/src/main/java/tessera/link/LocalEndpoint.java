@@ -58,6 +58,11 @@ final class LocalEndpoint {
     return !silence.hasBegunAfterAnother(nowNanos) || network.admitsProbe(silence, 0);
   }
 
+  /** Whether a small datagram may go to an address at which no machine may be running. */
+  boolean admitsProbe(Object stream) {
+    return network.admitsProbe(stream, 0);
+  }
+
   /** Encrypts and sends what the {@link #writer} holds, and returns the datagram's length. */
   int sendPayload(Address to, SessionCipher cipher, long number) {
     int length = writer.seal(cipher, number, sealed);

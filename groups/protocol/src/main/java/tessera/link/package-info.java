@@ -13,6 +13,8 @@
  * ReplayWindow} rejects replays and builds the acks, and {@code ReceiveBuffer} puts each stream in
  * order.
  *
+ * <p>Servers of different clusters have no session, and can only make {@code SessionlessCalls}.
+ *
  * <p>The buffers for messages and datagrams are reused, so their bytes are valid only during the
  * call that passes them. Everything here runs on the server's event loop.
  */
