@@ -88,6 +88,8 @@ final class ReportBuilder {
             .limit(MAX_CHANGES_SHOWN)
             .toList(),
         List.of(),
+        List.of(),
+        List.of(),
         List.of());
   }
 

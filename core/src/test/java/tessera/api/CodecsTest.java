@@ -98,6 +98,7 @@ class CodecsTest {
             new Command.Drain(S1),
             new Command.Undrain(S1),
             new Command.Remove(S1),
+            new Command.AdoptServers(SOME, true, false),
             new Command.Resize("north", 5),
             new Command.Delete("north"),
             new Command.Vouch(S1, "north", true),
@@ -161,6 +162,8 @@ class CodecsTest {
             new Answer.Batch(List.of(new Answer.Reached(9), new Answer.Unknown("lost"))),
             new Answer.Voted(5),
             new Report.Accepted("done"),
+            new Report.Adoption(
+                true, SOME, List.of(new Report.Adoption.Effect(S1, "north", "frozen"))),
             new Report.Sites(SITES),
             new Report.Claimants(SITES, SITES),
             new Report.Sides(
@@ -208,7 +211,9 @@ class CodecsTest {
                 List.of(ENTRY),
                 List.of("north"),
                 List.of(COPY),
-                List.of(REPLICA)),
+                List.of(REPLICA),
+                SOME,
+                List.of(new Report.Foreigner(S1, "h:1", "rival", true, false))),
             Answer.Verdict.WAIT));
   }
 

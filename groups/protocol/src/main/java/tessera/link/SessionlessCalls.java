@@ -75,8 +75,8 @@ public final class SessionlessCalls {
   }
 
   /**
-   * Calls back exactly once, after this call and by the deadline. If there is no answer, the request
-   * may still have been served.
+   * Calls back exactly once, after this call and by the deadline. If there is no answer, the
+   * request may still have been served.
    */
   public void call(
       Address to, byte[] request, long deadlineNanos, Consumer<Optional<byte[]>> answer) {
