@@ -308,6 +308,15 @@ final class DiskAssumption implements Observer {
         .allMatch(disk -> disk.isSpoiled || !disk.isFlushed);
   }
 
+  /** Whether some disk may be from before a wipe, or be that of a machine that was replaced. */
+  boolean mayHaveSupplantedLog() {
+    return !held.isEmpty() || incarnations.keySet().stream().anyMatch(this::isOld);
+  }
+
+  boolean isSpoiled(GroupId group, ServerId server) {
+    return history(group).disk(server).isSpoiled;
+  }
+
   boolean leavesASeed(List<ServerId> victims) {
     return !victims.containsAll(soundSeeds);
   }

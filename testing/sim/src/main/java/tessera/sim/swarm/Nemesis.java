@@ -43,6 +43,7 @@ final class Nemesis {
    * known.
    */
   void finishOrders() {
+    new SupplantedLogs(context).attend();
     MajorityLossFault.rescueTheHalfEmpty(context);
     fleet.runUntil(() -> !context.deletions.areUnderWay());
     MajorityLossFault.putBackAfterRecovery(context);
