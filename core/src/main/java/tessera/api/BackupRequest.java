@@ -79,7 +79,11 @@ public sealed interface BackupRequest extends Request {
     }
   }
 
-  /** Reads the first page of {@code count} applied edits. The answer is {@link Answer.Edits}. */
+  /**
+   * Reads the first page of {@code count} applied edits. The answer is {@link Answer.Edits}. If
+   * {@code after} is 0 and the board starts above that, it is {@link Answer.Reached} with the
+   * start.
+   */
   record Tail(String board, long after, int count) implements Export {
     @Override
     public void write(Encoder out) {

@@ -33,7 +33,11 @@ public sealed interface Event {
       long n,
       byte[] opsJson,
       List<String> with)
-      implements Event {}
+      implements Event {
+    public Edit at(long otherSeq) {
+      return new Edit(board, otherSeq, hash, view, subject, client, n, opsJson, with);
+    }
+  }
 
   /** A view that was installed after edit {@code seq}. */
   record View(String board, long view, long seq, List<ServerId> members) implements Event {}

@@ -293,11 +293,15 @@ public final class Backup {
     ask(
         boardBackup,
         new BackupRequest.Tail(boardBackup.name(), boardBackup.readSeq(), count),
-        Answer.Edits.class,
+        Answer.class,
         failed,
-        page -> {
-          boardBackup.onRead(
-              page.events(), archive.applyAsInt(ArchiveRecords.ofPage(page.events())));
+        answer -> {
+          if (answer instanceof Answer.Reached start) {
+            boardBackup.onStartsAt(start.seq());
+          } else {
+            var page = expect(Answer.Edits.class, answer, "board " + boardBackup.name()).events();
+            boardBackup.onRead(page, archive.applyAsInt(ArchiveRecords.ofPage(page)));
+          }
           read(boardBackup, seq, hasEnough, failed, then);
         });
   }

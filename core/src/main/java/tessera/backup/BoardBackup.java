@@ -98,6 +98,11 @@ final class BoardBackup {
     return readSeq;
   }
 
+  /** Notes that the board's first edit follows this {@code seq}. */
+  void onStartsAt(long seq) {
+    readSeq = seq;
+  }
+
   void onRead(List<Event.Edit> edits, int record) {
     records.add(record);
     for (Event.Edit edit : edits) {

@@ -9,8 +9,8 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.Request;
-import tessera.board.history.SeqJumps;
 import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.SeqJumps;
 import tessera.guard.AppFailure;
 import tessera.guard.GuardedState;
 
@@ -34,7 +34,9 @@ final class BackupReader {
     if (!board.canAnswer() || board.isSealed()) {
       answer.accept(board.refusal());
     } else if (export instanceof BackupRequest.Tail tail) {
-      if (jumps.hasOneAfter(tail.after())) {
+      if (tail.after() == 0 && jumps.skipGapsAfter(0) > 0) {
+        answer.accept(new Answer.Reached(jumps.skipGapsAfter(0)));
+      } else if (jumps.hasOneAfter(tail.after())) {
         // The copy may hold edits that were lost, so it must be taken again.
         answer.accept(new Answer.Invalid(Answer.Invalid.Reason.GONE, "a loss was accepted since"));
       } else if (tail.after() < 0 || tail.after() > board.seq() - tail.count()) {

@@ -144,9 +144,8 @@ final class BoardInitializer {
     if (upload == null) {
       App app = resources.apps().named(create.app());
       try {
-        var content =
-            new BoardContent(create.name(), app, app.create(create.initJson()), 0, publisher);
-        holder.replace(new BoardStateMachine(content, new DedupTable(), participant::onTurn));
+        holder.replace(
+            BoardStateMachine.create(create, app, history.jumps(), publisher, participant::onTurn));
       } catch (RuntimeException e) {
         resources.counters().appFailures().increment();
         LOG.error("app {} could not make board {}", app.name(), create.name(), e);

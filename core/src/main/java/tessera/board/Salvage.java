@@ -11,11 +11,12 @@ import tessera.api.DedupWatermarks;
 import tessera.api.Event;
 import tessera.app.App;
 import tessera.base.Decoder;
+import tessera.board.history.EditHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
-import tessera.board.machine.DedupTable;
+import tessera.board.machine.SeqJumps;
 import tessera.group.SetAsideReader;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.api.View;
@@ -39,6 +40,7 @@ public final class Salvage {
       boolean isWhole) {}
 
   private final AppRegistry apps;
+  private SeqJumps jumps = new SeqJumps();
   private @Nullable BoardStateMachine machine;
   private @Nullable RestoreUpload upload;
 
@@ -67,6 +69,7 @@ public final class Salvage {
       machine =
           BoardStateMachine.read(
               BoardContent.read(in, apps, BoardContent.Observer.NONE), in, format, unused -> {});
+      jumps = EditHistory.skip(in, format);
     } else {
       upload = RestoreUpload.readUncreated(in, format);
     }
@@ -85,7 +88,7 @@ public final class Salvage {
 
   private void onView(View view) {
     if (machine != null) {
-      machine.jumpAt(view);
+      machine.jumpAt(view, jumps);
     }
   }
 
@@ -93,11 +96,9 @@ public final class Salvage {
     if (machine == null && upload == null) {
       upload = RestoreUpload.awaitedBy(create);
       if (upload == null) {
-        App app = apps.named(create.app());
-        var content =
-            new BoardContent(
-                create.name(), app, app.create(create.initJson()), 0, BoardContent.Observer.NONE);
-        machine = new BoardStateMachine(content, new DedupTable(), unused -> {});
+        machine =
+            BoardStateMachine.create(
+                create, apps.named(create.app()), jumps, BoardContent.Observer.NONE, unused -> {});
       }
     }
   }

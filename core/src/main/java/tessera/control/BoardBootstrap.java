@@ -19,8 +19,10 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.machine.SeqRanges;
 import tessera.directory.BoardEntry;
 import tessera.directory.ChangeRejection;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -217,8 +219,9 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
           || ageNanos > Math.max(1, rank) * HELP_AFTER_NANOS) {
         if (replica.isBegun()) {
           change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
-        } else {
-          replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));
+        } else if (!mirror.directory().awaitsId()) {
+          byte[] initJson = plan.initJson().getBytes(UTF_8);
+          replica.create(board.name(), board.settings().app(), initJson, firstSeqOf(replica));
           redirectIfDue(board, replica, founding);
         }
       }
@@ -231,6 +234,12 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
           founding,
           new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
     }
+  }
+
+  private long firstSeqOf(Board replica) {
+    Directory known = mirror.directory();
+    long restoredMillis = known.isRestored() ? replica.agreedWallMillis() : 0;
+    return SeqRanges.firstOfNewBoard(known.boardErasAbove(), known.seqOffset(), restoredMillis);
   }
 
   private void redirectIfDue(BoardEntry board, Board replica, Founding founding) {

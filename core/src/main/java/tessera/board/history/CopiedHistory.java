@@ -2,10 +2,12 @@ package tessera.board.history;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import tessera.api.Event;
 import tessera.api.EventCodec;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -117,6 +119,7 @@ public final class CopiedHistory {
     return ledger().firstIndex() <= ordinal && ordinal <= ledger().lastIndex();
   }
 
+  /** An accepted loss may have renumbered an edit since it was copied. */
   void read(long after, long count, Consumer<List<Event.Edit>> done) {
     ledger()
         .read(
@@ -124,9 +127,10 @@ public final class CopiedHistory {
             HistoryPageReader.MAX_BYTES,
             records ->
                 done.accept(
-                    records.stream()
+                    IntStream.range(0, records.size())
                         .limit(Math.min(count, HistoryPageReader.MAX_EDITS))
-                        .map(record -> EventCodec.readEdit(new Decoder(record)))
+                        .mapToObj(
+                            i -> EventCodec.readEdit(new Decoder(records.get(i))).at(after + 1 + i))
                         .toList()));
   }
 

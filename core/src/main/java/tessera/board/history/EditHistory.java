@@ -9,6 +9,7 @@ import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.board.machine.EditPart;
+import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -41,11 +42,6 @@ public final class EditHistory {
   private long fullBatches;
   private long lastBatchChecksum;
 
-  /**
-   * The view of the last edit. A snapshot before disk format 10 leaves it at the highest number.
-   */
-  private long lastView;
-
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
@@ -60,10 +56,6 @@ public final class EditHistory {
 
   public SeqJumps jumps() {
     return jumps;
-  }
-
-  public long lastView() {
-    return lastView;
   }
 
   public CopiedHistory copied() {
@@ -85,7 +77,6 @@ public final class EditHistory {
 
   public void onApplied(long seq, HistoryRecord record) {
     record.write(openBatch);
-    lastView = record.view();
     long ordinal = jumps.ordinalOf(seq);
     if (ordinal % RECORDS_PER_BATCH == 0) {
       long index = ordinal / RECORDS_PER_BATCH;
@@ -129,7 +120,6 @@ public final class EditHistory {
   public void write(Encoder out) {
     out.number(fullBatches).number(lastBatchChecksum).bytes(openBatch.toBytes());
     jumps.write(out);
-    out.number(lastView);
   }
 
   public void restore(Decoder in, long format) {
@@ -137,21 +127,24 @@ public final class EditHistory {
     lastBatchChecksum = in.number();
     openBatch.clear();
     HistoryRecord.readAll(in.bytes()).forEach(record -> record.write(openBatch));
-    jumps.restore(in, format);
-    lastView = readLastView(in, format);
+    readJumps(in, format, jumps);
   }
 
-  private static long readLastView(Decoder in, long format) {
-    return format >= 10 ? in.number() : Long.MAX_VALUE;
-  }
-
-  /** Passes over what {@link #write} wrote. */
-  public static void skip(Decoder in, long format) {
+  /** Passes over what {@link #write} wrote, and returns only the jumps. */
+  public static SeqJumps skip(Decoder in, long format) {
     in.number();
     in.number();
     in.bytes();
-    new SeqJumps().restore(in, format);
-    readLastView(in, format);
+    var jumps = new SeqJumps();
+    readJumps(in, format, jumps);
+    return jumps;
+  }
+
+  private static void readJumps(Decoder in, long format, SeqJumps jumps) {
+    jumps.restore(in, format);
+    if (format == 10) {
+      in.number(); // The view of the last edit.
+    }
   }
 
   /** Records, before a peer's snapshot is logged, that the edits in it are to be copied. */

@@ -44,7 +44,8 @@ public sealed interface BoardMessage {
   static BoardMessage read(byte[] bytes) {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.ALL)) {
-      case CREATE -> new Create(in.string(), in.string(), in.bytes());
+      case CREATE ->
+          new Create(in.string(), in.string(), in.bytes(), in.remaining() > 0 ? in.number() : 0);
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
@@ -57,13 +58,20 @@ public sealed interface BoardMessage {
     };
   }
 
-  /** Creates the board. Only the first such message to be delivered has any effect. */
-  record Create(String name, String app, byte[] initJson) implements BoardMessage {
+  /**
+   * Creates the board. Only the first such message to be delivered has any effect.
+   *
+   * @param firstSeq the {@code seq} of its first state. It is written only if it is not 0
+   */
+  record Create(String name, String app, byte[] initJson, long firstSeq) implements BoardMessage {
+    public Create(String name, String app, byte[] initJson) {
+      this(name, app, initJson, 0);
+    }
+
     @Override
     public byte[] toBytes() {
       Encoder out = new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson);
-
-      return out.toBytes();
+      return (firstSeq == 0 ? out : out.number(firstSeq)).toBytes();
     }
   }
 

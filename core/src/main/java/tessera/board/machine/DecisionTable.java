@@ -155,6 +155,10 @@ public final class DecisionTable {
     record(requireNonNull(find(id)), content.name(), seq);
   }
 
+  void renumber(Renumbering renumbering) {
+    open.values().forEach(commitRecord -> renumbering.applyTo(commitRecord.seqs()));
+  }
+
   void write(Encoder out) {
     out.list(open.values(), CommitRecord::write);
   }

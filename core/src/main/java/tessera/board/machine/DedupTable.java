@@ -250,6 +250,16 @@ public final class DedupTable {
     }
   }
 
+  void renumber(Renumbering renumbering) {
+    for (ClientOutcomes client : clients.all()) {
+      long bytesBefore = client.bytes();
+      digest -= client.digest();
+      client.renumber(renumbering);
+      digest += client.digest();
+      count(client, client.bytes() - bytesBefore);
+    }
+  }
+
   private void add(ClientOutcomes client) {
     clients.add(client);
     digest += client.digest();

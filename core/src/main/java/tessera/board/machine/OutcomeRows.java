@@ -74,6 +74,16 @@ final class OutcomeRows {
     }
   }
 
+  /** A row that was not sound stays so. The answer must be of the same kind as before. */
+  void replaceAnswer(int row, long seq, byte @Nullable [] other) {
+    long error = get(row, CHECK) - checkOf(get(row, N), get(row, SEQ), otherAt(row));
+    set(row, SEQ, seq);
+    set(row, CHECK, checkOf(get(row, N), seq, other) + error);
+    if (others != null) {
+      others[start + row] = other;
+    }
+  }
+
   void removeFirst(int count) {
     clearOthers(start, start + count);
     start += count;

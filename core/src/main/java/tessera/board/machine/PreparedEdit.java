@@ -105,6 +105,10 @@ public final class PreparedEdit {
     return seq;
   }
 
+  void renumber(Renumbering renumbering) {
+    seq = renumbering.of(seq);
+  }
+
   long digest() {
     return Digests.of(
         vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong());

@@ -36,6 +36,10 @@ final class SharedEdits {
     }
   }
 
+  void renumber(Renumbering renumbering) {
+    latest.replaceAll(it -> new SharedEdit(it.board(), it.timestamp(), renumbering.of(it.seq())));
+  }
+
   void write(Encoder out) {
     out.list(
         latest, (edit, to) -> to.string(edit.board()).number(edit.timestamp()).number(edit.seq()));

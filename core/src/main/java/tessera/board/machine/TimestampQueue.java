@@ -109,9 +109,15 @@ public final class TimestampQueue {
     return byId.containsKey(id);
   }
 
-  boolean isAppliedAt(EditId id, long seq) {
+  /** Returns the {@code seq} of a part that is applied and not yet released, and otherwise 0. */
+  long seqOf(EditId id) {
     PreparedEdit prepared = byId.get(id);
-    return prepared != null && prepared.seq() == seq;
+    return prepared == null ? 0 : prepared.seq();
+  }
+
+  void renumber(Renumbering renumbering) {
+    byVote.values().forEach(prepared -> prepared.renumber(renumbering));
+    applied.renumber(renumbering);
   }
 
   boolean isCommitted(EditId id) {

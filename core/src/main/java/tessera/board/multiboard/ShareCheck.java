@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
@@ -12,8 +14,8 @@ import tessera.board.machine.BoardRefusals;
 
 /**
  * Asks the voters whether they still have their parts, before a decider confirms an edit by {@code
- * seq}s that it remembers. An accepted loss may have taken one since, which the decider never
- * hears.
+ * seq}s that it remembers. An accepted loss may have taken one since, or given it another {@code
+ * seq}, which the decider never hears.
  */
 public final class ShareCheck {
   private static final long VERIFY_NANOS = MILLISECONDS.toNanos(500);
@@ -24,14 +26,18 @@ public final class ShareCheck {
 
   private final Answer.Confirmed remembered;
   private final Consumer<Answer> done;
-  private Answer answer;
+  private final TreeMap<String, Long> seqs;
+  private @Nullable Answer objection;
   private int unanswered = 1;
 
-  /** The answer is the confirmation, "invalid" if a part is lost, or else a refusal. */
+  /**
+   * The answer is a confirmation with the present {@code seq}s, "invalid" if a part is lost, or
+   * else a refusal.
+   */
   public ShareCheck(Answer.Confirmed remembered, Consumer<Answer> done) {
     this.remembered = remembered;
     this.done = done;
-    this.answer = remembered;
+    this.seqs = new TreeMap<>(remembered.seqs());
   }
 
   /** Asks every board of the edit but those that are known to have their parts. */
@@ -52,21 +58,21 @@ public final class ShareCheck {
   }
 
   private void onAnswer(String voter, Answer given) {
-    if (given.equals(BoardRefusals.writtenOff(voter))) {
-      answer = BoardRefusals.partlyLost();
+    if (given instanceof Answer.Reached reached) {
+      seqs.put(voter, reached.seq());
+    } else if (given.equals(BoardRefusals.writtenOff(voter))) {
+      objection = BoardRefusals.partlyLost();
     } else if (given instanceof Answer.Invalid invalid && DISOWNED.contains(invalid.reason())) {
-      answer = given;
-    } else if (answer.equals(remembered)
-        && !(given instanceof Answer.Reached)
-        && !BoardRefusals.saysDeleted(given, voter)) {
-      answer = BoardRefusals.unverifiedShare(voter);
+      objection = given;
+    } else if (objection == null && !BoardRefusals.saysDeleted(given, voter)) {
+      objection = BoardRefusals.unverifiedShare(voter);
     }
     countDown();
   }
 
   private void countDown() {
     if (--unanswered == 0) {
-      done.accept(answer);
+      done.accept(objection != null ? objection : new Answer.Confirmed(seqs));
     }
   }
 }

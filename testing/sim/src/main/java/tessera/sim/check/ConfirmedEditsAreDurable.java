@@ -66,8 +66,13 @@ final class ConfirmedEditsAreDurable implements Observer {
   }
 
   @Override
-  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
-    if (furthestSeq.getOrDefault(copy.group(), 0L) == keptSeq) {
+  public void onStartsAt(ReplicaId copy, long seq) {
+    furthestSeq.merge(copy.group(), seq, Math::max);
+  }
+
+  @Override
+  public void onEraBegun(ReplicaId copy, View view, long lastSeq, long seq) {
+    if (furthestSeq.getOrDefault(copy.group(), 0L) == lastSeq) {
       furthestSeq.put(copy.group(), seq);
     }
   }

@@ -15,7 +15,8 @@ import tessera.group.api.GroupId;
 
 /**
  * Checks that an edit is applied at most once and has one final outcome, however often and wherever
- * it is sent, and that a refused or invalid attempt has no effect.
+ * it is sent, and that a refused or invalid attempt has no effect. After an accepted loss, that
+ * outcome may be given under the new number of the same place in the board's order.
  */
 final class ExactlyOnce implements Observer {
   private static final String PROMISE = "an edit takes effect at most once, and has one outcome";
@@ -42,6 +43,15 @@ final class ExactlyOnce implements Observer {
 
     boolean wasHeld;
     @Nullable Answer outcome;
+
+    /** A part that was lost may be applied again, and is then confirmed at another {@code seq}. */
+    boolean mayEndAs(Answer next) {
+      return outcome == null
+          || outcome.equals(next)
+          || (!lostParts.isEmpty()
+              && outcome instanceof Answer.Confirmed
+              && next instanceof Answer.Confirmed);
+    }
 
     /** Only an attempt from before a loss may be given the {@code seq} of a part that it took. */
     boolean explains(Call call, Map<String, Long> claimed) {
@@ -152,8 +162,9 @@ final class ExactlyOnce implements Observer {
           answer,
           fate.appliedAt);
     } else if (!(answer instanceof Answer.Unknown)) {
+      Answer outcome = reference.asApplied(answer);
       Map<String, Long> claimed =
-          answer instanceof Answer.Confirmed confirmed ? confirmed.seqs() : Map.of();
+          outcome instanceof Answer.Confirmed confirmed ? confirmed.seqs() : Map.of();
       require(
           claimed.equals(fate.appliedAt) || (!claimed.isEmpty() && fate.explains(call, claimed)),
           PROMISE,
@@ -161,14 +172,8 @@ final class ExactlyOnce implements Observer {
           call,
           answer,
           fate.appliedAt);
-      require(
-          fate.outcome == null || fate.outcome.equals(answer),
-          PROMISE,
-          "%s got %s after %s",
-          call,
-          answer,
-          fate.outcome);
-      fate.outcome = answer;
+      require(fate.mayEndAs(outcome), PROMISE, "%s got %s after %s", call, answer, fate.outcome);
+      fate.outcome = outcome;
     }
   }
 

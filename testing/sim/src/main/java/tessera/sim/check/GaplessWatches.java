@@ -74,10 +74,12 @@ final class GaplessWatches implements Observer {
     if (call.request() instanceof Request.History history && answer instanceof Answer.Edits edits) {
       List<Long> seqs = edits.events().stream().map(Event.Edit::seq).toList();
       int count = Math.min(seqs.size(), history.limit());
-      List<Long> expected =
-          reference.jumpsFrom(history.board(), history.after())
-              ? reference.seqsAfter(history.board(), history.after(), count)
-              : LongStream.rangeClosed(1, count).mapToObj(i -> history.after() + i).toList();
+      // A page that was read before a jump goes on without it.
+      long first =
+          seqs.contains(history.after() + 1)
+              ? history.after() + 1
+              : reference.seqAfter(history.board(), history.after());
+      List<Long> expected = LongStream.range(first, first + count).boxed().toList();
       require(seqs.equals(expected), PROMISE, "%s got seqs %s", call, seqs);
     }
   }

@@ -39,11 +39,15 @@ public interface Observer {
 
   /**
    * The view just delivered is the first of its era, and took the board from one seq to another.
+   * The edits before it were reported under the numbers at which they were applied.
    */
-  default void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {}
+  default void onEraBegun(ReplicaId copy, View view, long lastSeq, long seq) {}
 
-  /** The message just delivered made the board, at {@code seq} 0. */
+  /** The message just delivered made the board. */
   default void onCreated(ReplicaId copy, String board) {}
+
+  /** The new board just made starts at this {@code seq} instead of 0. */
+  default void onStartsAt(ReplicaId copy, long seq) {}
 
   /** The message just delivered applied an edit. */
   default void onApplied(ReplicaId copy, String board, long seq, Tag edit) {}

@@ -26,6 +26,7 @@ public final class Promises {
         new ConfirmedEditsAreDurable(),
         new CatchUpFirst(),
         new MinorityRefuses(reference, nanos, errors::mayBeStale),
+        new OneEditPerSeq(reference),
         new ExactlyOnce(reference),
         new AllOrNone(reference),
         new NoCycle(reference),

@@ -51,7 +51,7 @@ final class RealTimeOrder implements Observer {
   @Override
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Request.Edit edit) {
-      onEditAnswered(call, edit, answer);
+      onEditAnswered(call, edit, reference.asApplied(answer));
     }
     for (Event.Snapshot snapshot : ReferenceHistory.snapshotsIn(answer)) {
       long seq = snapshot.seq();

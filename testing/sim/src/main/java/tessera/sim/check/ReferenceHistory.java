@@ -19,6 +19,7 @@ import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.group.api.Decree;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
@@ -29,6 +30,10 @@ import tessera.group.api.View;
  * <p>Searching for an order that explains the clients' record takes exponential time, while
  * checking a given order is linear. The fleet therefore supplies its order, and the checkers verify
  * it: it must be valid, identical on all replicas, and consistent with everything that clients saw.
+ *
+ * <p>An edit is kept under the {@code seq} at which it was applied. If an accepted loss has
+ * renumbered it since, {@link #appliedSeq} leads from the number that clients are shown to that
+ * one.
  */
 public final class ReferenceHistory implements Observer {
   /** One applied edit, the view that it was applied in, and what the model makes of it. */
@@ -41,8 +46,20 @@ public final class ReferenceHistory implements Observer {
   private static final class Past {
     final TreeMap<Long, Step> steps = new TreeMap<>();
 
-    /** The {@code seq}s to which it has jumped after accepted losses. */
+    /** The {@code seq}s to which it has jumped, at its start or after accepted losses. */
     final TreeSet<Long> jumps = new TreeSet<>(List.of(0L));
+
+    /** The ends of the gaps in the numbers that clients are now shown, by their beginnings. */
+    final TreeMap<Long, Long> gaps = new TreeMap<>();
+
+    /** For each number that a renumbered edit was given, the one at which it was applied. */
+    final Map<Long, Long> appliedSeqs = new HashMap<>();
+
+    /** The survivors of an accepted loss whose era has yet to begin. */
+    List<ServerId> survivors = List.of();
+
+    /** The numbers at which only such survivors have applied edits. */
+    final TreeSet<Long> uncertainSeqs = new TreeSet<>();
 
     /** The highest {@code seq} that it has had, even if that was lost. */
     long highestEver;
@@ -65,12 +82,19 @@ public final class ReferenceHistory implements Observer {
     /** Those rosters and also forced ones, which take effect before any view contains them. */
     final Set<Roster> believed = new HashSet<>();
 
+    void jumpTo(long seq, NaivePlan plan) {
+      planAfterJump.put(seq, plan);
+      highestEver = seq;
+      jumps.add(seq);
+    }
+
     long seq() {
       return Math.max(jumps.last(), steps.isEmpty() ? 0 : steps.lastKey());
     }
   }
 
   private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
+  private static final String FRESH = "no seq is given twice";
 
   private final Map<Tag, Request.Edit> sent = new HashMap<>();
   private final Map<String, NaivePlan> initialPlans = new HashMap<>();
@@ -116,34 +140,73 @@ public final class ReferenceHistory implements Observer {
   }
 
   @Override
-  public void onEraBegun(ReplicaId copy, View view, long keptSeq, long seq) {
+  public void onStartsAt(ReplicaId copy, long seq) {
+    Past past = past(copy.group());
+    Optional<String> board = boardOf(copy.group());
+    if (!expectsRivalOrders && board.isPresent() && past.seq() == 0) {
+      past.gaps.put(0L, seq);
+      past.jumpTo(seq, plan(board.get(), 0));
+    }
+  }
+
+  @Override
+  public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
+    past(copy.group()).survivors = survivors;
+  }
+
+  @Override
+  public void onEraBegun(ReplicaId copy, View view, long lastSeq, long seq) {
     Past past = past(copy.group());
     if (expectsRivalOrders
         || boardOf(copy.group()).isEmpty()
-        || (seq > keptSeq && past.jumps.contains(seq))) {
+        || (seq > lastSeq && past.jumps.contains(seq))) {
       return;
     }
-    require(keptSeq == past.seq(), PROMISE, "%s began an era at seq %d", copy, keptSeq);
+    require(lastSeq == past.seq(), PROMISE, "%s began an era at seq %d", copy, lastSeq);
+    long keptSeq = Math.min(lastSeq, Math.max(view.certainProgress(), past.jumps.last()));
+    long renumbered = lastSeq - keptSeq;
+    long firstSeq = renumbered == 0 ? seq : seq - renumbered - 1;
+    requireFresh(copy, view, firstSeq);
     require(
-        past.highestEver < seq && seq < 1L << 53,
-        "no seq is given twice",
-        "%s goes on from seq %d, but the board has had %d",
-        copy,
-        seq,
-        past.highestEver);
-    require(
-        Math.min(view.certainProgress(), keptSeq) <= past.certainSeq,
+        keptSeq <= past.certainSeq,
         "no version means two things",
         "%s keeps the versions up to %d, but lost edits had those after %d",
         copy,
-        view.certainProgress(),
+        keptSeq,
         past.certainSeq);
     past.certainSeq = Long.MAX_VALUE;
-    NaivePlan kept = plan(boardOf(copy.group()).orElseThrow(), keptSeq);
-    past.planAfterJump.put(seq, kept.renewed(view.certainProgress(), seq));
-    past.highestEver = seq;
-    past.jumps.add(seq);
+    past.survivors = List.of();
+    past.gaps.put(keptSeq, firstSeq);
+    for (long i = 1; i <= renumbered; i++) {
+      past.appliedSeqs.put(firstSeq + i, keptSeq + i);
+    }
+    if (renumbered > 0) {
+      past.gaps.put(seq - 1, seq);
+    }
+    past.jumpTo(seq, plan(boardOf(copy.group()).orElseThrow(), lastSeq).renewed(keptSeq, seq));
     past.views.computeIfPresent(view.number(), (unused, was) -> new Installed(was.members(), seq));
+  }
+
+  /** Only a board that is beyond its era's range already may go on from another number. */
+  private void requireFresh(ReplicaId copy, View view, long firstSeq) {
+    Past past = past(copy.group());
+    require(
+        past.highestEver < firstSeq && firstSeq < 1L << 53,
+        FRESH,
+        "%s goes on from seq %d, but the board has had %d",
+        copy,
+        firstSeq,
+        past.highestEver);
+    Decree decree = view.roster().decree();
+    long range = view.roster().era() * (1L << 40);
+    long expected = range + (decree == null ? 0 : decree.offset());
+    require(
+        past.seq() >= range || firstSeq == expected,
+        FRESH,
+        "%s goes on from seq %d instead of %d",
+        copy,
+        firstSeq,
+        expected);
   }
 
   @Override
@@ -157,6 +220,8 @@ public final class ReferenceHistory implements Observer {
     past.lastPositions.forEach((tag, last) -> touched.add(last > position ? tag : Tag.NONE));
     past.steps.tailMap(seq, false).clear();
     past.jumps.tailSet(seq, false).clear();
+    past.gaps.values().removeIf(end -> end > seq);
+    past.uncertainSeqs.tailSet(seq, false).clear();
     past.seqByTag.values().removeIf(lost -> lost > seq);
     past.hashBySeq.keySet().removeIf(lost -> lost > seq);
     Map<Long, Long> lostViews = past.viewByPosition.tailMap(position, false);
@@ -185,6 +250,9 @@ public final class ReferenceHistory implements Observer {
     past.steps.put(seq, new Step(tag, edit, past.views.lastKey(), outcome));
     past.highestEver = Math.max(past.highestEver, seq);
     past.seqByTag.put(tag, seq);
+    if (past.survivors.contains(copy.server())) {
+      past.uncertainSeqs.add(seq);
+    }
   }
 
   @Override
@@ -231,17 +299,36 @@ public final class ReferenceHistory implements Observer {
     return steps(board, seq).stream().map(Step::tag).toList();
   }
 
-  /** Returns the {@code seq}s of the board's first edits after this one, up to the limit. */
-  List<Long> seqsAfter(String board, long seq, int limit) {
-    return past(board).steps.tailMap(seq, false).keySet().stream().limit(limit).toList();
+  /** Returns the number under which the board's next edit after this {@code seq} is now shown. */
+  long seqAfter(String board, long seq) {
+    Long end = past(board).gaps.get(seq);
+    return end == null ? seq + 1 : seqAfter(board, end);
   }
 
-  /** Whether the board has jumped from exactly this {@code seq}. */
-  boolean jumpsFrom(String board, long seq) {
-    Past past = past(board);
-    return past.jumps.higher(seq) != null
-        && !past.steps.containsKey(seq + 1)
-        && (past.steps.containsKey(seq) || past.jumps.contains(seq));
+  /** Returns the {@code seq} at which the board applied the edit that is shown under this one. */
+  long appliedSeq(String board, long shownSeq) {
+    return past(board).appliedSeqs.getOrDefault(shownSeq, shownSeq);
+  }
+
+  /** Returns the answer to an edit with each of its numbers replaced by {@link #appliedSeq}. */
+  Answer asApplied(Answer answer) {
+    if (answer instanceof Answer.Confirmed confirmed) {
+      var seqs = new TreeMap<>(confirmed.seqs());
+      seqs.replaceAll(this::appliedSeq);
+      return new Answer.Confirmed(seqs);
+    } else if (answer instanceof Answer.Rejected no) {
+      long seq = appliedSeq(no.board(), no.seq());
+      return new Answer.Rejected(no.board(), seq, no.reason(), no.message());
+    }
+    return answer;
+  }
+
+  /**
+   * Whether only the survivors of an accepted loss have applied an edit at this {@code seq}, before
+   * their era began. For all that they knew, the lost servers had given it to another edit.
+   */
+  boolean isUncertain(String board, long seq) {
+    return past(board).uncertainSeqs.contains(seq);
   }
 
   Step step(String board, long seq) {

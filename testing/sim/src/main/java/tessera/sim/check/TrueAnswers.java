@@ -47,7 +47,7 @@ final class TrueAnswers implements Observer {
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    if (answer instanceof Answer.Rejected rejected
+    if (reference.asApplied(answer) instanceof Answer.Rejected rejected
         && !FLEETING.contains(rejected.reason())
         && call.request() instanceof Request.Edit edit) {
       Set<String> objections =
@@ -131,7 +131,8 @@ final class TrueAnswers implements Observer {
   }
 
   private void checkEdit(Object client, String board, Event.Edit shown) {
-    ReferenceHistory.Step step = reference.step(board, shown.seq());
+    long seq = reference.appliedSeq(board, shown.seq());
+    ReferenceHistory.Step step = reference.step(board, seq);
     Request.Edit edit = step.edit();
     require(
         shown.subject().equals(edit.subject())
@@ -160,7 +161,7 @@ final class TrueAnswers implements Observer {
         shown.with(),
         others);
     if (!reference.isTampered(shown.hash())) {
-      checkHash(client, board, shown.seq(), shown.hash());
+      checkHash(client, board, seq, shown.hash());
     }
   }
 

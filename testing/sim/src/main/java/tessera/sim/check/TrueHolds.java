@@ -102,7 +102,8 @@ final class TrueHolds implements Observer {
   @Override
   public void onAnswered(Call call, Answer answer) {
     ReferenceHistory.snapshotsIn(answer).forEach(snapshot -> checkSnapshot(call, snapshot));
-    if (answer instanceof Answer.Rejected rejected && call.request() instanceof Request.Edit edit) {
+    if (reference.asApplied(answer) instanceof Answer.Rejected rejected
+        && call.request() instanceof Request.Edit edit) {
       checkRejection(call, edit, rejected);
     } else if (answer instanceof Answer.Refused refused
         && refused.reason() == Answer.Refused.Reason.IN_DOUBT) {

@@ -94,7 +94,7 @@ final class WholeMoves implements Observer {
     if (event instanceof Event.Snapshot snapshot) {
       shown.merge(event.board(), snapshot.seq(), Math::max);
     } else if (event instanceof Event.Edit edit) {
-      shown.merge(event.board(), edit.seq(), Math::max);
+      shown.merge(event.board(), reference.appliedSeq(event.board(), edit.seq()), Math::max);
     }
   }
 }

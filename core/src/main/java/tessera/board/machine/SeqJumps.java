@@ -1,35 +1,31 @@
-package tessera.board.history;
+package tessera.board.machine;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.group.api.Departure;
 
 /**
- * The gaps that accepted losses have left in a board's {@code seq}. A number within a gap may have
- * been given to an edit that is lost. The history stores its records without the gaps.
+ * The gaps in a board's {@code seq}: one before a first {@code seq} above 0, and those that
+ * accepted losses have left. A number within a gap may have been given to an edit that the board
+ * lacks. The history stores its records without the gaps.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
 public final class SeqJumps {
-  /**
-   * The board went from {@code keptSeq} to {@code nextSeq} without a change of its state.
-   *
-   * @param keptView the view before the jump, or 0 before disk format 10
-   */
-  private record Jump(long keptSeq, long nextSeq, long keptView) {}
+  /** The board went from {@code keptSeq} to {@code nextSeq} without an edit. */
+  private record Jump(long keptSeq, long nextSeq) {}
 
   /** Oldest first. */
   private final List<Jump> jumps = new ArrayList<>(0);
 
-  public void add(long keptSeq, long nextSeq, long keptView) {
-    jumps.add(new Jump(keptSeq, nextSeq, keptView));
+  void add(long keptSeq, long nextSeq) {
+    jumps.add(new Jump(keptSeq, nextSeq));
   }
 
-  public boolean isEmpty() {
-    return jumps.isEmpty();
+  /** Returns the {@code seq} at which the last gap ends, or 0. */
+  long lastEnd() {
+    return jumps.isEmpty() ? 0 : jumps.get(jumps.size() - 1).nextSeq();
   }
 
   /** Returns the number that an edit would have without the gaps. */
@@ -48,19 +44,6 @@ public final class SeqJumps {
 
   public boolean hasOneAfter(long seq) {
     return !jumps.isEmpty() && seq < jumps.get(jumps.size() - 1).nextSeq();
-  }
-
-  /** Whether an edit lies between two of the jumps that end after this {@code seq}. */
-  public boolean hasEditBetweenThoseAfter(long seq) {
-    return IntStream.range(1, jumps.size())
-        .filter(i -> jumps.get(i - 1).nextSeq() > seq)
-        .anyMatch(i -> jumps.get(i - 1).nextSeq() != jumps.get(i).keptSeq());
-  }
-
-  /** Returns the number that an edit has now, given the one at which it was applied here. */
-  public long renumbered(long seq) {
-    long kept = lastSeqUpTo(seq);
-    return kept == seq ? seq : seqOf(ordinalOf(kept) + seq - kept);
   }
 
   public boolean isInGap(long seq) {
@@ -94,16 +77,8 @@ public final class SeqJumps {
         .orElse(Long.MAX_VALUE);
   }
 
-  public Departure departureAfter(long seq) {
-    return jumps.stream()
-        .filter(jump -> jump.keptSeq() >= seq)
-        .map(jump -> new Departure(jump.keptSeq(), jump.keptView()))
-        .findFirst()
-        .orElse(Departure.UNKNOWN);
-  }
-
   /** Returns how many numbers the board has skipped up to this {@code seq}. */
-  long skippedUpTo(long seq) {
+  public long skippedUpTo(long seq) {
     long skipped = 0;
     for (int i = 0; i < jumps.size() && jumps.get(i).nextSeq() <= seq; i++) {
       skipped += jumps.get(i).nextSeq() - jumps.get(i).keptSeq();
@@ -111,18 +86,22 @@ public final class SeqJumps {
     return skipped;
   }
 
-  void write(Encoder out) {
-    out.list(
-        jumps,
-        (jump, to) -> to.number(jump.keptSeq()).number(jump.nextSeq()).number(jump.keptView()));
+  public void write(Encoder out) {
+    out.list(jumps, (jump, to) -> to.number(jump.keptSeq()).number(jump.nextSeq()));
   }
 
-  void restore(Decoder in, long format) {
+  public void restore(Decoder in, long format) {
     jumps.clear();
     if (format >= 8) {
-      jumps.addAll(
-          in.list(
-              from -> new Jump(from.number(), from.number(), format >= 10 ? from.number() : 0)));
+      jumps.addAll(in.list(from -> readJump(from, format)));
     }
+  }
+
+  private static Jump readJump(Decoder in, long format) {
+    var jump = new Jump(in.number(), in.number());
+    if (format == 10) {
+      in.number(); // The view before the jump.
+    }
+    return jump;
   }
 }
