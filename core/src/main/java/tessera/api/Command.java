@@ -44,7 +44,10 @@ public sealed interface Command extends Request {
    */
   record Vouch(ServerId server, String board, boolean isConfirmed) implements Command {}
 
-  /** The operator asserts that these servers' disks are lost, for boards that lack a majority. */
+  /**
+   * The operator asserts that these servers' disks are lost, for boards that lack a majority. With
+   * no servers, it applies only to boards whose last era has not begun.
+   */
   record AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) implements Command {}
 
   /**
@@ -141,16 +144,6 @@ public sealed interface Command extends Request {
 
   /** Asks for the page of {@link Report.Rosters} that follows the given name. */
   record ListRosters(String after) implements Inquiry {}
-
-  /**
-   * Asks for the {@link Report.SideChoice} of a board whose forced side has conceded.
-   *
-   * @param unlisted servers that may hold a side of which the directory no longer knows
-   */
-  record CompareSides(String board, List<ServerId> unlisted) implements Inquiry {}
-
-  /** Asks another server for the {@link Report.Sides} that its replicas of these groups are on. */
-  record ShowSides(List<Integer> groups) implements Command {}
 
   /** Tells another server to carry out a confirmed {@link Vouch} on its own replicas. */
   record Rescue(List<Rescue.Order> orders) implements Command {

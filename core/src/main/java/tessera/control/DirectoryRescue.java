@@ -88,8 +88,8 @@ public final class DirectoryRescue {
     Report.Rescue report =
         report(
             loss,
-            QuorumLossRecovery.LOSS_WARNING.formatted(loss.lost())
-                + QuorumLossRecovery.SURVIVORS.formatted(survivors, best.seq())
+            LossPlan.lossWarning(loss.lost())
+                + LossPlan.survivorsNote(survivors, best)
                 + STRANGERS);
     if (!loss.isConfirmed()) {
       answer.accept(report);

@@ -14,8 +14,8 @@ import tessera.base.ServerId;
  * @param isDown whether a neighbour has reported it down, and it has not refuted that since
  * @param isFull true if it has reported its disk full. It is otherwise left out, so that older data
  *     keeps its hash
- * @param removedMillis when an operator removed it. It is likewise left out if there is no such
- *     time
+ * @param removedMillis when it was removed, which only disk formats 8 to 10 recorded. It is
+ *     likewise left out if there is no such time
  */
 public record FleetPosition(
     ServerEntry server,

@@ -45,10 +45,16 @@ public final class AdminClient {
 
   /** Returns a success, or throws. */
   public Response send(String method, String path, String body) throws InterruptedException {
+    return send(method, path, body, Duration.ZERO);
+  }
+
+  /** Like the other form, but gives each attempt that much more time for its answer. */
+  Response send(String method, String path, String body, Duration extra)
+      throws InterruptedException {
     while (true) {
       String obstacle;
       try {
-        Response response = attempt(method, path, body);
+        Response response = attempt(method, path, body, extra);
         if (response.status() < 300) {
           return response;
         } else if (response.status() < 500) {
@@ -70,12 +76,13 @@ public final class AdminClient {
     }
   }
 
-  private Response attempt(String method, String path, String body) throws IOException {
+  private Response attempt(String method, String path, String body, Duration extra)
+      throws IOException {
     var http = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestMethod(method);
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setConnectTimeout(ATTEMPT_MILLIS);
-    http.setReadTimeout(ATTEMPT_MILLIS);
+    http.setReadTimeout(ATTEMPT_MILLIS + (int) extra.toMillis());
     if (!method.equals("GET")) {
       http.setDoOutput(true);
       http.getOutputStream().write(body.getBytes(UTF_8));

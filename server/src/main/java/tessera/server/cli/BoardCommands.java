@@ -1,5 +1,6 @@
 package tessera.server.cli;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ public final class BoardCommands {
   private static final String CONFIRM = "Does it. Without this, it only says what it would do.";
   private static final String ONLY = "Only this board, or .directory; otherwise all that wait.";
   private static final int MAX_BOARDS_NAMED = 20;
+
+  /** One command may recover the directory, and then wait for thousands of boards. */
+  private static final Duration RESCUE_TIMEOUT = Duration.ofSeconds(30);
 
   @Command(description = "Makes a board, unless it exists.", sortOptions = false)
   void create(
@@ -156,21 +160,21 @@ public final class BoardCommands {
       name = "accept-loss",
       description = {
         "Lets a board go on from its surviving copies, though it may lose confirmed edits.",
-        "For a board that has lost a majority of its disks for good."
+        "For a board that has lost a majority of its disks for good. It needs the directory.",
+        "Without a board's name, it first recovers the directory, if that is lost too."
       })
   int acceptLoss(
       @Parameters(paramLabel = "BOARD", arity = "0..1", description = ONLY) @Nullable String board,
       @Option(
               names = "--lost",
               paramLabel = "SERVER",
-              required = true,
               split = ",",
-              description = "Whose disks are gone.")
-          List<String> lost,
+              description = "Whose disks are gone. Leave it out only to repeat a recovery.")
+          @Nullable List<String> lost,
       @Option(names = "--yes", description = CONFIRM) boolean yes,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
-    return rescue("/v1/accept-loss", board, lost, yes, remote);
+    return rescue("/v1/accept-loss", board, lost == null ? List.of() : lost, yes, remote);
   }
 
   /**
@@ -181,7 +185,7 @@ public final class BoardCommands {
       String path, @Nullable String board, List<String> servers, boolean yes, RemoteOptions remote)
       throws InterruptedException {
     ObjectNode body = RemoteOptions.object().put("board", board).put("confirm", yes);
-    JsonNode answer = remote.send("POST", path, body.putPOJO("servers", servers));
+    JsonNode answer = remote.send("POST", path, body.putPOJO("servers", servers), RESCUE_TIMEOUT);
     List<String> boards = answer.path("boards").valueStream().map(JsonNode::asString).toList();
     int unnamed = Math.max(0, boards.size() - MAX_BOARDS_NAMED);
     String names =

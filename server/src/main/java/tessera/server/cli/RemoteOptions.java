@@ -98,6 +98,14 @@ final class RemoteOptions {
         .body();
   }
 
+  /** Sends a request that the server may take that long to answer. */
+  JsonNode send(String method, String path, JsonNode body, Duration timeout)
+      throws InterruptedException {
+    return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
+        .send(method, path + "?timeoutMs=" + timeout.toMillis(), body.toString(), timeout)
+        .body();
+  }
+
   void show(JsonNode answer, Consumer<JsonNode> forPeople) {
     if (json) {
       System.out.println(answer);

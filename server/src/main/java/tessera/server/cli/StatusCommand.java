@@ -116,14 +116,21 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void printAdvice(JsonNode trouble) {
     String board = trouble.path("board").asString();
-    if (!trouble.path("overruled").isEmpty()) {
+    if (trouble.path("eraPending").asBoolean()) {
       System.out.printf(
-          "Board %s has two sides. The one on %s was chosen earlier, and waits for the other.%n",
-          board, TextTable.text(trouble.path("overruled")));
+          "The era that `accept-loss` gave board %1$s has not begun. If that lasts, run `tessera"
+              + " board accept-loss %1$s --yes` again, with --lost for any server that is gone.%n",
+          board);
+    } else if (!trouble.path("overruled").isEmpty()) {
+      System.out.printf(
+          "Board %1$s is frozen on %2$s, because it went on without them after a loss. Bring back"
+              + " %3$s, and vouch for any that has restarted. If they are all gone, `tessera board"
+              + " accept-loss %1$s --lost %3$s` goes on from the frozen copies.%n",
+          board, TextTable.text(trouble.path("overruled")), TextTable.text(trouble.path("roster")));
     } else if (trouble.path("waitingFor").isEmpty()) {
       System.out.printf(
-          "Board %1$s lacks no server. It has restarted, or has met a later side that is now out of"
-              + " reach. If it keeps waiting, see `tessera board vouch %1$s --server %2$s`.%n",
+          "Board %1$s lacks no server, but has restarted. If it keeps waiting, see `tessera board"
+              + " vouch %1$s --server %2$s`.%n",
           board, trouble.path("roster").path(0).asString());
     }
     for (JsonNode decider : trouble.path("writtenOff")) {

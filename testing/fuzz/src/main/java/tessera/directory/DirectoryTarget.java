@@ -89,6 +89,10 @@ public final class DirectoryTarget implements Target {
                 List.of(new DirectoryChange.ReportRates.Rate(group, 2_000))),
             new DirectoryChange.Testify(new Member(ids.get(0), 1), true),
             new DirectoryChange.Review(List.of(group), new RebalanceScope(ids.subList(0, 1), true)),
+            new DirectoryChange.IssueEras(
+                List.of(
+                    new DirectoryChange.IssueEras.Issue(
+                        group, 0, 0, ids.subList(0, 2), ids.subList(2, 3), 1, 0))),
             new DirectoryChange.Delete("n", none),
             new DirectoryChange.Forget(group),
             new DirectoryChange.Assign(ids.get(3), FleetPosition.Duty.DRAINED, none)));

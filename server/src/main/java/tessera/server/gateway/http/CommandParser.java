@@ -52,8 +52,8 @@ public final class CommandParser {
   }
 
   public static Command acceptLoss(ClientRequest message) {
-    if (message.servers.isEmpty() || message.servers.size() > MAX_LOST_SERVERS) {
-      throw malformed("\"servers\" must name the servers whose disks are lost");
+    if (message.servers.size() > MAX_LOST_SERVERS) {
+      throw malformed("\"servers\" may name at most " + MAX_LOST_SERVERS + " lost servers");
     }
     List<ServerId> lost = message.servers.stream().distinct().map(CommandParser::server).toList();
     return new Command.AcceptLoss(lost, scope(message), message.confirm);
