@@ -22,6 +22,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
 import tessera.group.api.Configuration;
+import tessera.group.api.Decree;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -154,7 +155,9 @@ final class ScriptedReplica implements Group {
 
   /** The replica learns that an operator has accepted a loss. The new era's view is yet to come. */
   void decree() {
-    roster = roster.forcedTo(List.of(A, B), 0, 0, board.progress());
+    roster =
+        Roster.issued(
+            roster.era() + 1, List.of(A, B), new Decree(0, 0, 0, roster.era(), List.of()));
     board.onStatusChanged();
   }
 

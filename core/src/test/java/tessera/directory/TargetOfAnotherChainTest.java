@@ -7,9 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryChange.Report;
+import tessera.group.api.Mandate;
 import tessera.group.api.Roster;
 
-/** The directory plans a survivor's regrowth, and then learns that the working side has won. */
+/** In disk format 10, the directory plans a survivor's regrowth, and then the other side wins. */
 class TargetOfAnotherChainTest {
   private final ModelFleet fleet = new ModelFleet(1);
 
@@ -40,11 +41,16 @@ class TargetOfAnotherChainTest {
     BoardEntry board = fleet.make(new BoardSettings("app", 3, "", List.of(), ""));
     Roster working = board.roster();
     ServerId down = working.server(1);
-    Roster forced = working.forcedTo(List.of(working.server(2)), 1, 1_000, 0).ratified();
+    Roster forced = new Roster(3 << 20 | 1, List.of(working.server(2)), false, mandate(3, 1_000));
     fleet.kill(down);
     fleet.apply(new Report(List.of(new Report.Installed(board.group(), forced))));
     fleet.review(new RebalanceScope(List.of(), false));
     assertThat(fleet.board(board.name()).target()).isNotEmpty().doesNotContain(down);
-    return new Report.Installed(board.group(), working.overtaking(forced));
+    return new Report.Installed(
+        board.group(), new Roster(4 << 20, working.servers(), false, mandate(0, 0)));
+  }
+
+  private static Mandate mandate(int era, long forcedMillis) {
+    return new Mandate(era, forcedMillis, forcedMillis, List.of(), null, null, null);
   }
 }

@@ -270,8 +270,6 @@ class RepeatedLossTest extends TwoSidesScenario {
     List<ServerId> winners = north.on(D).replica().group().roster().servers();
     long era = north.on(D).replica().group().roster().era();
     fleet.network().heal();
-    fleet.runUntil(() -> chosen.rivalry() != null);
-    fleet.runUntil(() -> chosen.rivalry() == null);
     allBut(G).forEach(server -> fleet.network().hold(G, server));
     fleet.runUntil(() -> chosen.roster().era() > era);
 
@@ -284,7 +282,6 @@ class RepeatedLossTest extends TwoSidesScenario {
     rest.forEach(server -> fleet.network().repairOneWay(G, server));
     fleet.runUntil(
         () -> {
-          assertThat(others).allMatch(group -> group.rivalry() == null);
           return others.stream().allMatch(group -> group.roster().era() > era);
         });
     fleet.restart(sequencer);

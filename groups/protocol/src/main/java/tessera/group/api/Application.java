@@ -105,61 +105,6 @@ public interface Application {
     return 0;
   }
 
-  /**
-   * Whether {@link #progress} has jumped over that number when an era began, so that only a rival
-   * chain can have reached it.
-   */
-  default boolean hasSkipped(long progress) {
-    return false;
-  }
-
-  /**
-   * Whether nothing worth keeping has been delivered since the latest view that {@linkplain
-   * View#beginsEra began an era}. The group then gives way if the servers that it took for lost
-   * have worked on.
-   *
-   * <p>That keeps the other side's messages after a loss that was accepted by mistake. It is off by
-   * default, because only the application knows what is worth keeping. Override it if operators may
-   * accept losses. The gain was not measured. See
-   * journal/bug-lost-server-rolls-the-cluster-back.md.
-   */
-  default boolean isUnchangedInEra() {
-    return false;
-  }
-
-  /** Whether more than the beginning of eras has taken {@link #progress} beyond that number. */
-  default boolean hasChangedAfter(long progress) {
-    return progress() > progress;
-  }
-
-  /** Returns where the first era after that {@link #progress} began, if that is known. */
-  default Departure departureAfter(long progress) {
-    return Departure.UNKNOWN;
-  }
-
-  /** Returns the number of the view in which the last change was delivered, or a higher one. */
-  default long viewOfLastChange() {
-    return Long.MAX_VALUE;
-  }
-
-  /**
-   * Whether anything may have been delivered between the first era that began after that {@link
-   * #progress} and the latest. If not, a group that is {@linkplain #isUnchangedInEra unchanged}
-   * gives way even after several eras.
-   */
-  default boolean hasChangedBetweenErasAfter(long progress) {
-    return true;
-  }
-
-  /**
-   * Whether something that was delivered after that {@link #progress} must stand or fall with what
-   * other groups delivered. If either of two rival chains says so, the working one prevails over
-   * the forced one only when it is {@linkplain Rivalry#decide told to}.
-   */
-  default boolean involvesOthersAfter(long progress) {
-    return false;
-  }
-
   /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 
@@ -195,8 +140,9 @@ public interface Application {
 
   /**
    * Reports that the replica has abandoned its undelivered multicasts, because the group is making
-   * no progress and the server needs the memory. Every outstanding ticket becomes invalid, as after
-   * a restore. A message that was already sent may still be delivered, without a ticket.
+   * no progress and the server needs the memory, or because the replica has {@linkplain
+   * Group#isFrozen frozen}. Every outstanding ticket becomes invalid, as after a restore. A message
+   * that was already sent may still be delivered, without a ticket.
    */
   default void onGivenUp() {}
 
@@ -222,8 +168,8 @@ public interface Application {
   }
 
   /**
-   * Reports that the result of {@link Group#status}, {@link Group#roster} or {@link
-   * Group#isLeaving} may have changed, or that a {@link Rivalry} awaits its decision.
+   * Reports that the result of {@link Group#status}, {@link Group#roster}, {@link Group#isFrozen}
+   * or {@link Group#isLeaving} may have changed.
    */
   default void onStatusChanged() {}
 }

@@ -48,7 +48,7 @@ public record Configuration(Roster installed, @Nullable Roster next) {
    * roster replaces the configuration unless it is older than {@link #latest}.
    */
   public Configuration given(Roster known) {
-    return known.epoch() >= latest().epoch() ? of(known) : this;
+    return latest().isLaterThan(known) ? this : of(known);
   }
 
   /**

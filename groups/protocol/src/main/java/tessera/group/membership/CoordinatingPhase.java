@@ -158,7 +158,7 @@ final class CoordinatingPhase implements MembershipPhase {
 
   @Override
   public MembershipPhase step(Next next) {
-    if (peers.roster().epoch() != roster.epoch() || peers.roster().repeats(roster)) {
+    if (peers.roster().epoch() != roster.epoch()) {
       counters.coordinatorsOutdated.increment();
       return next.seek(); // The reports were being judged against an obsolete roster.
     }
@@ -314,7 +314,7 @@ final class CoordinatingPhase implements MembershipPhase {
 
   private Optional<LogEntry.ViewStart> viewOf(
       Configuration configuration, List<Member> present, Viewstamp after) {
-    boolean beginsEra = configuration.latest().era() > groupLog.logged().view().roster().era();
+    boolean beginsEra = configuration.latest().era() > groupLog.era();
     long eraBeganMillis = beginsEra ? Math.max(1, trigger.wallMillis()) : 0;
     long certainProgress = beginsEra ? progress.getAsLong() : 0;
     return configuration

@@ -92,7 +92,7 @@ final class ElectionPolicy {
         peers.alive(peer -> isVoter(peer) && peer.memberStatus().activity().isSeeking());
     List<GroupPeer> alive = peers.alive(peer -> isVoter(peer) || reconfiguration.isAwaited(peer));
     if (!seekers.contains(peers.self())
-        || reconfiguration.awaitsOperator()
+        || !reconfiguration.mayPropose()
         || seekers.size() < peers.roster().majority()
         || !peers.couldFormQuorum(alive, isFounding())) {
       withdraw();

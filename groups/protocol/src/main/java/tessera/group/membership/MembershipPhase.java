@@ -19,9 +19,11 @@ import tessera.group.peer.GroupPeer;
  *        from any phase,   from any phase,
  *        on failure        on a higher proposal
  * </pre>
+ *
+ * <p>Any phase gives way to Frozen when the replica hears of a later era.
  */
 sealed interface MembershipPhase
-    permits SeekingPhase, CoordinatingPhase, WedgedPhase, FlushingPhase, WorkingPhase {
+    permits SeekingPhase, CoordinatingPhase, WedgedPhase, FlushingPhase, WorkingPhase, FrozenPhase {
   /** Creates the phase that follows the current one. */
   interface Next {
     MembershipPhase seek();

@@ -71,6 +71,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
     if (message instanceof ViewChangeMessage.Propose proposal
         && from.isOnRoster()
+        && !hardState.isFrozen()
         && from.memberStatus().roster().era() == peers.roster().era()
         && message.number() > hardState.promise()) {
       hardState.adopt(proposal.admissions());
@@ -88,7 +89,11 @@ public final class MembershipProtocol implements MembershipPhase.Next {
       working.review();
     }
     long latest = peers.latestWorkingView();
-    if (latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
+    if (hardState.isFrozen()) {
+      if (!(phase instanceof FrozenPhase)) {
+        enter(new FrozenPhase(hardState));
+      }
+    } else if (latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
       // A quorum has promised that view, so this replica's current phase cannot succeed.
       hardState.observeView(latest);
       if (!(phase instanceof SeekingPhase)) {
@@ -160,7 +165,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   }
 
   private void enter(MembershipPhase next) {
-    if (next instanceof SeekingPhase) {
+    if (next instanceof SeekingPhase || next instanceof FrozenPhase) {
       reconfiguration.setWorkingView(View.NONE);
     }
     close();

@@ -71,7 +71,7 @@ public final class ReplicaAvailability {
     if (!hasCaughtUp) {
       return Group.Status.CATCHING_UP;
     }
-    if (reconfiguration.awaitsRival()) {
+    if (reconfiguration.isFrozen()) {
       return Group.Status.STALLED;
     }
     if (isHealthy) {

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
+import tessera.group.api.Roster;
 
 /**
  * A message between the replicas of one group. Between two incarnations, each message arrives once.
@@ -15,7 +16,7 @@ public sealed interface GroupMessage
     permits MemberStatus,
         MemberStatus.Query,
         MemberStatus.Update,
-        Stance,
+        EraMessage,
         ViewChangeMessage,
         OrderingMessage,
         StateTransferMessage {
@@ -41,7 +42,8 @@ public sealed interface GroupMessage
       case MemberStatus.TAG ->
           MemberStatus.read(in, tables != null ? tables : new MemberStatus.InternTables());
       case MemberStatus.Update.TAG -> MemberStatus.Update.read(in);
-      case Stance.TAG -> Stance.read(in);
+      case EraMessage.Frozen.TAG -> new EraMessage.Frozen(Roster.read(in));
+      case EraMessage.Release.TAG -> new EraMessage.Release(Roster.read(in));
       case MemberStatus.Query.TAG -> new MemberStatus.Query();
       case ViewChangeMessage.Propose.TAG ->
           new ViewChangeMessage.Propose(in.number(), Admissions.read(in));

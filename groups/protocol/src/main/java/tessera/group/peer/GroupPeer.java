@@ -168,7 +168,7 @@ public final class GroupPeer implements Links.Source {
   }
 
   /**
-   * Returns whether the peer goes by a rival chain of rosters. It then counts as failed, although
+   * Returns whether the peer goes by another chain of rosters. It then counts as failed, although
    * its server is alive. Otherwise it could keep the token for good, and never use it.
    */
   public boolean isEstranged() {

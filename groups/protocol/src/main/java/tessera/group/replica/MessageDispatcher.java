@@ -1,12 +1,12 @@
 package tessera.group.replica;
 
 import tessera.base.ServerId;
-import tessera.group.api.Roster;
 import tessera.group.membership.MembershipProtocol;
 import tessera.group.membership.ReplicaComponents;
+import tessera.group.membership.Supersession;
+import tessera.group.message.EraMessage;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
-import tessera.group.message.Stance;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
@@ -17,14 +17,13 @@ import tessera.group.state.StateTransferDonor;
 record MessageDispatcher(
     ReplicaComponents components,
     MembershipProtocol membership,
+    Supersession supersession,
     StateTransferDonor donor,
     ReplicaHost owner,
     GroupCounters counters) {
   void onMessage(ServerId sender, GroupMessage message) {
-    if (message instanceof Stance stance) {
-      components.reconfiguration().onStance(sender, stance);
-      // A fellow contester would answer in kind, and so on without a pause.
-      if (stance.kind() == Stance.Kind.CONTESTS && components.reconfiguration().rivalry() == null) {
+    if (message instanceof EraMessage news) {
+      if (supersession.onMessage(sender, news)) {
         owner.sendNotice(sender, components.id());
       }
       return;
@@ -32,8 +31,11 @@ record MessageDispatcher(
     boolean isUnaware =
         message instanceof MemberStatus.Query || message instanceof MemberStatus.Update;
     if (message instanceof MemberStatus memberStatus) {
-      components.reconfiguration().learnFrom(sender, memberStatus);
-      isUnaware = needsToKnow(memberStatus.roster(), components.peers().roster());
+      supersession.learnFrom(sender, memberStatus);
+      // Two frozen replicas would answer each other without a pause.
+      isUnaware =
+          !components.hardState().isFrozen()
+              && components.peers().roster().isLaterThan(memberStatus.roster());
     }
     GroupPeer from = components.peers().find(sender);
     if (from == null && isUnaware) {
@@ -46,12 +48,6 @@ record MessageDispatcher(
     } else {
       dispatch(from, message);
     }
-  }
-
-  /** Of two rival chains at one epoch, the one that prevails must hear of the other. */
-  private static boolean needsToKnow(Roster theirs, Roster own) {
-    return theirs.epoch() < own.epoch()
-        || (theirs.epoch() == own.epoch() && theirs.affirmedMillis() > own.affirmedMillis());
   }
 
   private void dispatch(GroupPeer from, GroupMessage message) {

@@ -99,6 +99,14 @@ final class StallEviction {
       return;
     }
     pauseNanos = isRepeated ? Math.min(2 * pauseNanos, MAX_PAUSE_NANOS) : NO_PROGRESS_NANOS;
+    abandon();
+  }
+
+  /** Abandons the application's messages, if it has any, so that it confirms none of them. */
+  void abandon() {
+    if (!pendingMulticasts.hasAnyFor(Multicast.Audience.APPLICATION)) {
+      return;
+    }
     abandonedNanos = trigger.nowNanos();
     abandonedAtPosition = groupLog.deliveredPosition();
     pendingMulticasts.abandonAndAnnounce();

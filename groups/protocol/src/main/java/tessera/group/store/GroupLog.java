@@ -95,6 +95,11 @@ public final class GroupLog extends RingBuffer<LogEntry> {
     return lastView;
   }
 
+  /** Returns the era of the last view. */
+  public int era() {
+    return logged().view().roster().era();
+  }
+
   /** Returns the index of the member that holds the token after the last entry. */
   public int sequencer() {
     return sequencer;

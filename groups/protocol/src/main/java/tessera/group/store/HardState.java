@@ -3,9 +3,9 @@ package tessera.group.store;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.base.ServerId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.group.message.Admissions;
@@ -40,7 +40,8 @@ public final class HardState {
   private long flushedView;
   private long flushedEpoch;
   private Admissions admissions = Admissions.NONE;
-  private boolean wasForcedHere;
+  private boolean isStarter;
+  private @Nullable Roster successor;
 
   /** Whether this log predates a forced roster that names this server, and has yet to report. */
   private boolean owesReport;
@@ -70,6 +71,10 @@ public final class HardState {
         flushedEpoch = in.number();
         admissions = Admissions.read(in);
       }
+      if (in.remaining() > 0) { // Disk format 11 adds these, between two eras.
+        owesReport = in.flag();
+        successor = in.flag() ? Roster.read(in) : null;
+      }
     }
     observeView(earlier.promise());
     if (state == null || ledger.wasDamaged()) {
@@ -88,26 +93,50 @@ public final class HardState {
   }
 
   /**
-   * Records an installed roster, and returns false if it is not newer than the known one. A forced
-   * reconfiguration needs all of its survivors, so each of them learns the forced roster itself. A
-   * replica that learns of another chain in any other way was not a survivor. Nor was one that sees
-   * the group get past the forced roster without its report: it is a survivor's old disk.
+   * Records an installed roster of this chain, and returns false if it is of another, or is not
+   * newer than the known one. An era begins with a report from each of its survivors, so a log that
+   * sees the group get past the first roster without its report is a survivor's old disk.
    *
    * @param contradictsLog whether the caller has other proof that the group went on without this
    *     log
    */
-  public boolean learn(Roster installed, ServerId self, boolean contradictsLog) {
-    if (installed.epoch() <= roster.epoch() && !installed.repeats(roster)) {
+  public boolean learn(Roster installed, boolean contradictsLog) {
+    if (installed.epoch() <= roster.epoch() || !installed.isOfSameChain(roster)) {
       return false;
     }
-    boolean isOfFormerChain =
-        owesReport || (!installed.isOfSameChain(roster) && ledger.lastIndex() > 0);
-    owesReport = isOfFormerChain && installed.isDecreed() && installed.contains(self);
-    isDeclaredLost |= isOfFormerChain && !owesReport;
-    isDeclaredLost |= contradictsLog;
+    isDeclaredLost |= owesReport || contradictsLog;
     roster = installed;
     save();
     return true;
+  }
+
+  /** Changes to another chain. A log that it does not go on from is declared lost. */
+  public void enter(Roster other, boolean keepsLog) {
+    boolean hasLog = ledger.lastIndex() > 0;
+    owesReport = hasLog && keepsLog;
+    isDeclaredLost |= hasLog && !keepsLog;
+    isStarter = false;
+    successor = null;
+    roster = other;
+    save();
+  }
+
+  /** The latest known roster of the chain that has superseded this one, if any. */
+  public @Nullable Roster successor() {
+    return successor;
+  }
+
+  public boolean isFrozen() {
+    return successor != null;
+  }
+
+  /**
+   * An issued era is logged, or replicas that restart out of its reach would confirm edits again. A
+   * chain without a decree supersedes only while it is listed, which a later process must be told.
+   */
+  public void setSuccessor(@Nullable Roster later) {
+    successor = later;
+    save();
   }
 
   /**
@@ -128,9 +157,13 @@ public final class HardState {
     isVouched = intact;
   }
 
-  /** Records that an operator has forced a reconfiguration through this incarnation. */
-  public void onForced() {
-    wasForcedHere = true;
+  /** Lets this process begin the roster's era. That is not logged, so no other process can. */
+  public void becomeStarter() {
+    isStarter = true;
+  }
+
+  public boolean isStarter() {
+    return isStarter;
   }
 
   /**
@@ -139,7 +172,7 @@ public final class HardState {
    * had meanwhile been forced to go on without it. Only an operator can rule that out.
    */
   public boolean awaitsOperator() {
-    return roster.size() == 1 && roster.era() > 0 && !proven && !wasForcedHere;
+    return roster.size() == 1 && roster.era() > 0 && !proven && !isStarter;
   }
 
   /** Returns the promise: this replica acknowledges nothing in a view with a lower number. */
@@ -211,6 +244,13 @@ public final class HardState {
     roster.write(out);
     out.number(promise).flag(intact).flag(isDeclaredLost);
     admissions.write(out.fixed64(copy).number(flushedView).number(flushedEpoch));
+    Roster issued = successor != null && successor.decree() != null ? successor : null;
+    if (owesReport || issued != null) {
+      out.flag(owesReport).flag(issued != null);
+      if (issued != null) {
+        issued.write(out);
+      }
+    }
     ledger.putState(out.toBytes());
   }
 }
