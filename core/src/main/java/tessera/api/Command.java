@@ -1,5 +1,6 @@
 package tessera.api;
 
+import tessera.base.ClusterId;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +94,15 @@ public sealed interface Command extends Request {
      */
     public record Subject(int group, long epoch) {}
 
-    /** The directory's era, and the servers that it is on, which a stale mirror may not know. */
-    public record RollCall(int era, List<ServerId> directory) {}
+    /**
+     * Calls the servers of a recovery.
+     *
+     * @param era the directory's era
+     * @param directory the servers that it is on, which a stale mirror may not know
+     * @param successor present before that era begins. The servers then report once they have
+     *     agreed to take this id
+     */
+    public record RollCall(int era, List<ServerId> directory, @Nullable ClusterId successor) {}
   }
 
   /** Asks another server for its own {@link Report.Copies}. */
@@ -160,8 +168,9 @@ public sealed interface Command extends Request {
    * Tells the server with the best copy of the directory to go on with these survivors.
    *
    * @param epoch the epoch of the roster that was found stalled
+   * @param cluster the id that the recovered directory takes
    */
-  record ForceDirectory(long epoch, List<ServerId> survivors) implements Command {}
+  record ForceDirectory(long epoch, List<ServerId> survivors, ClusterId cluster) implements Command {}
 
   /**
    * Asks whether another server objects to a rebuild of the directory. If it does not, it answers

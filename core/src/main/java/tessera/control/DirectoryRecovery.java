@@ -3,6 +3,8 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import tessera.discovery.Adoption;
+import java.util.function.Consumer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +31,7 @@ import tessera.group.api.Roster;
 import tessera.runtime.Clock;
 
 /**
- * Helps the directory recover after it has lost edits. This server offers it the entries from its
+ * Helps the directory recover after it has lost edits. Its members first record its new id. This server offers it the entries from its
  * former mirror and the boards that it holds, however late it learns of the loss. The directory's
  * sequencer ends the recovery once every server on record has done so, or has been removed.
  */
@@ -65,6 +67,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   private final Set<ServerId> strangers = new TreeSet<>();
 
   private final NamedStrangers named;
+  private final Adoption adoption;
 
   /** Whether some replica may yet turn out to hold an edit, once its group has formed a view. */
   private boolean hasUndecidedReplica;
@@ -83,7 +86,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       BoardTable boards,
       FleetSurvey fleetSurvey,
       NamedStrangers named,
+      Adoption adoption,
       Clock clock) {
+    this.adoption = adoption;
     this.named = named;
     this.mirror = mirror;
     this.directory = directory;
@@ -92,7 +97,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     this.timer = clock.timer(this::step);
     this.fleetSurvey = fleetSurvey;
     boards.addListener(this::onReplicaChanged);
-    fleetSurvey.answerForRecovery(this::hasOfferedAll);
+    fleetSurvey.answerRollCalls(this::answerRollCall);
   }
 
   /**
@@ -138,7 +143,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     noteChanged();
     Directory copy = mirror.directory();
     DirectoryChange.Adopt offer = lost.nextOffer(copy);
-    if (!isEmpty(offer)) {
+    if (mayRecordId()) {
+      call(new DirectoryChange.RecordId(adoption.cluster()), () -> {});
+    } else if (!isEmpty(offer)) {
       call(offer, () -> lost.remove(offer));
     } else if (!strangers.isEmpty()) {
       List<ServerId> told = List.copyOf(strangers);
@@ -160,6 +167,12 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     }
   }
 
+  private boolean mayRecordId() {
+    return mirror.directory().awaitsId()
+        && boards.get(DirectoryApp.GROUP) != null
+        && adoption.cluster().generation() == mirror.directory().eraNumber();
+  }
+
   /** No restore begins until the recovery is over, so this cannot be a later one. */
   private boolean owesRestoreEnd() {
     Directory copy = mirror.directory();
@@ -171,8 +184,16 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     return offer.servers().isEmpty() && offer.boards().isEmpty() && offer.graves().isEmpty();
   }
 
+  private void answerRollCall(RollCall rollCall, Consumer<Boolean> isDone) {
+    if (rollCall.successor() == null) {
+      isDone.accept(hasOfferedAll(rollCall));
+    } else {
+      adoption.promise(rollCall.successor(), () -> isDone.accept(true));
+    }
+  }
+
   private boolean hasOfferedAll(RollCall rollCall) {
-    if (mirror.directory().eraNumber() < rollCall.era()) {
+    if (mirror.directory().eraNumber() < rollCall.era() || mirror.isDisowned()) {
       directory.onMovedTo(rollCall.directory());
       return false;
     }
@@ -188,8 +209,8 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     List<ServerId> awaited = awaitedIn(copy);
     if (!awaited.isEmpty() && clock.nanos() >= nextRollCallNanos) {
       nextRollCallNanos = Clock.NEVER;
-      var rollCall = new RollCall(era, copy.roster().servers());
-      fleetSurvey.findRecovered(
+      var rollCall = new RollCall(era, copy.roster().servers(), null);
+      fleetSurvey.callRoll(
           awaited, rollCall, ROLL_CALL_MILLIS, found -> onRollCall(era, found));
     }
     if (clock.nanos() < endNanos) {

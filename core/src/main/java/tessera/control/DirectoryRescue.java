@@ -1,5 +1,17 @@
 package tessera.control;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import tessera.routing.TimeoutQueue;
+import tessera.group.api.Roster;
+import tessera.discovery.DirectoryClient;
+import tessera.discovery.Adoption;
+import tessera.base.Member;
+import tessera.base.ClusterId;
+import tessera.api.Command.Survey.RollCall;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,6 +26,11 @@ import tessera.directory.DirectoryMirror;
 /**
  * The part of {@code accept-loss} that recovers the directory. It forces the best surviving
  * replica, or rebuilds the directory from this server's mirror if no replica is left.
+ *
+ * <p>The recovered directory takes a new cluster id. Every server that answers first {@link
+ * Adoption#promise promises} on its disk to take that id. Then the server with the chosen copy
+ * takes it, and each of the others follows at its first contact with one that has. A crash before
+ * that step changes nothing, and after it the adoptions need no further order.
  */
 public final class DirectoryRescue {
   private static final String STRANGERS =
@@ -24,23 +41,38 @@ public final class DirectoryRescue {
           + " and from what the other servers remember. Make sure that those servers are not merely"
           + " cut off, and cannot come back with their disks.";
 
+  private static final long MAX_ROLL_CALL_MILLIS = 2_000;
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Member self;
   private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
   private final FleetSurvey fleetSurvey;
   private final OwnDirectoryReplica ownReplica;
   private final RebuildClaims claims;
   private final DirectoryRecovery recovery;
+  private final Adoption adoption;
+  private final TimeoutQueue deadlines;
 
   public DirectoryRescue(
+      Member self,
       DirectoryMirror mirror,
+      DirectoryClient directory,
       FleetSurvey fleetSurvey,
       OwnDirectoryReplica ownReplica,
       RebuildClaims claims,
-      DirectoryRecovery recovery) {
+      DirectoryRecovery recovery,
+      Adoption adoption,
+      TimeoutQueue deadlines) {
+    this.self = self;
     this.mirror = mirror;
+    this.directory = directory;
     this.fleetSurvey = fleetSurvey;
     this.ownReplica = ownReplica;
     this.claims = claims;
     this.recovery = recovery;
+    this.adoption = adoption;
+    this.deadlines = deadlines;
   }
 
   /** Serves the part of a recovery that another server has passed on. */
@@ -66,10 +98,12 @@ public final class DirectoryRescue {
     Optional<Report.Replica> best = stall.bestCopy();
     if (obstacle.isPresent()) {
       answer.accept(refusal(obstacle.get()));
+    } else if (eraAfter(stall) > Directory.LAST_ERA) {
+      answer.accept(refusal(" has been recovered too often: restore a backup into a new cluster"));
     } else if (best.isPresent()) {
-      force(loss, stall, best.get(), deadlineNanos, answer);
+      new Attempt(loss, survey, stall, deadlineNanos, answer).force(best.get());
     } else if (loss.board().equals(DirectoryApp.NAME) && loss.lost().containsAll(stall.roster())) {
-      rebuild(loss, survey, stall, deadlineNanos, answer);
+      new Attempt(loss, survey, stall, deadlineNanos, answer).rebuild();
     } else {
       answer.accept(
           refusal(
@@ -78,65 +112,9 @@ public final class DirectoryRescue {
     }
   }
 
-  private void force(
-      Command.AcceptLoss loss,
-      StalledBoard stall,
-      Report.Replica best,
-      long deadlineNanos,
-      Consumer<Answer> answer) {
-    List<ServerId> survivors = stall.survivors(loss.lost(), best);
-    Report.Rescue report =
-        report(
-            loss,
-            LossPlan.lossWarning(loss.lost())
-                + LossPlan.survivorsNote(survivors, best)
-                + STRANGERS);
-    if (!loss.isConfirmed()) {
-      answer.accept(report);
-      return;
-    }
-    recovery.expect(
-        strangersAmong(loss.lost()),
-        () ->
-            fleetSurvey.call(
-                List.of(best.server()),
-                new Command.ForceDirectory(stall.epoch(), survivors),
-                deadlineNanos,
-                given ->
-                    answer.accept(
-                        given instanceof Report
-                            ? report
-                            : new Answer.Unknown(
-                                "not every server took the order: look at the status"))));
-  }
-
-  /** Two commands that overlap would each make their own server a quorum, in the same era. */
-  private void rebuild(
-      Command.AcceptLoss loss,
-      SurveyAnalysis survey,
-      StalledBoard stall,
-      long deadlineNanos,
-      Consumer<Answer> answer) {
-    Report.Rescue report = report(loss, REBUILD_WARNING.formatted(loss.lost()));
-    if (!loss.isConfirmed()) {
-      answer.accept(report);
-      return;
-    }
-    List<ServerId> strangers = strangersAmong(loss.lost());
-    Runnable rebuild =
-        () -> ownReplica.rebuildDirectory(stall.epoch(), () -> answer.accept(report), answer);
-    ownReplica
-        .obstacleToRebuilding()
-        .ifPresentOrElse(
-            answer,
-            () ->
-                claims.claim(
-                    stall.epoch(),
-                    survey.answered(),
-                    loss.lost(),
-                    deadlineNanos,
-                    attempt -> recovery.expect(strangers, () -> attempt.use(rebuild)),
-                    answer));
+  /** An id whose era never began has used up its generation too. */
+  private int eraAfter(StalledBoard stall) {
+    return Math.max(Roster.eraOf(stall.epoch()), adoption.cluster().generation()) + 1;
   }
 
   /** The directory's lost edits may include the registrations of these servers. */
@@ -147,12 +125,163 @@ public final class DirectoryRescue {
         .toList();
   }
 
-  private static Report.Rescue report(Command.AcceptLoss loss, String warning) {
-    return new Report.Rescue(loss.isConfirmed(), List.of(DirectoryApp.NAME), warning);
-  }
-
   private static Answer refusal(String predicate) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.NOT_POSSIBLE, "board " + DirectoryApp.NAME + predicate);
+  }
+
+  /** One command's way from its survey to a directory that works under its new id. */
+  private final class Attempt {
+    private final Command.AcceptLoss loss;
+    private final SurveyAnalysis survey;
+    private final StalledBoard stall;
+    private final long deadlineNanos;
+    private final Consumer<Answer> answer;
+
+    Attempt(
+        Command.AcceptLoss loss,
+        SurveyAnalysis survey,
+        StalledBoard stall,
+        long deadlineNanos,
+        Consumer<Answer> answer) {
+      this.loss = loss;
+      this.survey = survey;
+      this.stall = stall;
+      this.deadlineNanos = deadlineNanos;
+      this.answer = answer;
+    }
+
+    void force(Report.Replica best) {
+      List<ServerId> survivors = stall.survivors(loss.lost(), best);
+      String warning =
+          LossPlan.lossWarning(loss.lost())
+              + LossPlan.survivorsNote(survivors, best)
+              + STRANGERS;
+      if (!loss.isConfirmed()) {
+        answer.accept(report(warning));
+        return;
+      }
+      ClusterId next = idFor(survey.incarnationOf(best.server()));
+      gatherPromises(
+          survey.answered(),
+          next,
+          survivors,
+          promised ->
+              fleetSurvey.call(
+                  List.of(best.server()),
+                  new Command.ForceDirectory(stall.epoch(), survivors, next),
+                  deadlineNanos,
+                  given -> {
+                    // Success ends the session, and so may look like no answer.
+                    if (given instanceof Answer.Invalid refused) {
+                      answer.accept(new Answer.Unknown(refused.message()));
+                    } else {
+                      awaitDirectory(next, survivors, promised, warning);
+                    }
+                  }));
+    }
+
+    /** Two commands that overlap would each make their own server a directory. */
+    void rebuild() {
+      String warning = REBUILD_WARNING.formatted(loss.lost());
+      if (!loss.isConfirmed()) {
+        answer.accept(report(warning));
+        return;
+      }
+      ClusterId next = idFor(self.incarnation());
+      List<ServerId> alone = List.of(self.server());
+      Consumer<List<ServerId>> rebuild =
+          promised ->
+              ownReplica
+                  .rebuild(next)
+                  .ifPresentOrElse(answer, () -> awaitDirectory(next, alone, promised, warning));
+      Consumer<RebuildClaims.Attempt> granted =
+          claim ->
+              gatherPromises(
+                  claim.reached(), next, alone, promised -> claim.use(() -> rebuild.accept(promised)));
+      ownReplica
+          .obstacleToRebuilding()
+          .ifPresentOrElse(
+              answer,
+              () ->
+                  claims.claim(
+                      stall.epoch(), survey.answered(), loss.lost(), deadlineNanos, granted, answer));
+    }
+
+    /**
+     * An incarnation is random, and two commands that overlap and choose the same copy must agree
+     * on the id.
+     */
+    private ClusterId idFor(long starter) {
+      return adoption.cluster().descendant(eraAfter(stall), starter + eraAfter(stall));
+    }
+
+    /** Any server but a survivor may fail to promise, and then joins as a late one does. */
+    private void gatherPromises(
+        Set<ServerId> servers,
+        ClusterId next,
+        List<ServerId> survivors,
+        Consumer<List<ServerId>> then) {
+      var rollCall = new RollCall(next.generation(), survivors, next);
+      Consumer<List<ServerId>> check =
+          promised -> {
+            if (promised.containsAll(survivors) && leftMillis() > 0) {
+              then.accept(promised);
+            } else {
+              answer.accept(new Answer.Unknown("not all of " + survivors + " took the order: ask again"));
+            }
+          };
+      recovery.expect(
+          strangersAmong(loss.lost()),
+          () -> fleetSurvey.callRoll(List.copyOf(servers), rollCall, rollCallMillis(), check));
+    }
+
+    private void awaitDirectory(
+        ClusterId next, List<ServerId> survivors, List<ServerId> promised, String warning) {
+      if (mirror.directory().clusterId().equals(next)) {
+        long endNanos = deadlines.nanos() + MILLISECONDS.toNanos(rollCallMillis());
+        awaitOffers(promised, endNanos, warning);
+      } else if (leftMillis() > 0) {
+        if (mirror.directory().eraNumber() < next.generation()) {
+          directory.onMovedTo(survivors);
+        }
+        deadlines.after(POLL_NANOS, () -> awaitDirectory(next, survivors, promised, warning));
+      } else {
+        answer.accept(new Answer.Unknown("the directory has not resumed: look at the status"));
+      }
+    }
+
+    /** The call adopts any server that has met no other, and its boards can be recovered next. */
+    private void awaitOffers(List<ServerId> servers, long endNanos, String warning) {
+      long millis = NANOSECONDS.toMillis(endNanos - deadlines.nanos());
+      if (servers.isEmpty() || millis <= 0) {
+        answer.accept(report(warning));
+        return;
+      }
+      Directory copy = mirror.directory();
+      fleetSurvey.callRoll(
+          servers,
+          new RollCall(copy.eraNumber(), copy.roster().servers(), null),
+          millis,
+          done -> {
+            var left = new LinkedHashSet<>(servers);
+            done.forEach(left::remove);
+            deadlines.after(
+                left.isEmpty() ? 0 : POLL_NANOS,
+                () -> awaitOffers(List.copyOf(left), endNanos, warning));
+          });
+    }
+
+    private long rollCallMillis() {
+      return Math.min(MAX_ROLL_CALL_MILLIS, leftMillis() / 3);
+    }
+
+    private long leftMillis() {
+      return NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
+    }
+
+    private Report.Rescue report(String warning) {
+      return new Report.Rescue(loss.isConfirmed(), List.of(DirectoryApp.NAME), warning);
+    }
   }
 }

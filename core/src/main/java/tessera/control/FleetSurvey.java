@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class FleetSurvey {
   private final Router router;
   private final AddressDistributor addresses;
   private final TimeoutQueue deadlines;
-  private Predicate<RollCall> hasOfferedAll = unused -> false;
+  private BiConsumer<RollCall, Consumer<Boolean>> answerer = (unused, reply) -> reply.accept(false);
 
   public FleetSurvey(
       ServerId self,
@@ -94,13 +95,13 @@ public final class FleetSurvey {
     patient.ask(servers);
   }
 
-  /** Sets the test by which this server answers {@link #findRecovered}. */
-  void answerForRecovery(Predicate<RollCall> hasOfferedAll) {
-    this.hasOfferedAll = hasOfferedAll;
+  /** Sets who says whether this server has done what a {@link #callRoll roll call} asks. */
+  void answerRollCalls(BiConsumer<RollCall, Consumer<Boolean>> answerer) {
+    this.answerer = answerer;
   }
 
-  /** Finds those servers that have offered the directory all that it has lost. */
-  void findRecovered(
+  /** Finds those servers that have done what the roll call asks. */
+  void callRoll(
       List<ServerId> servers,
       RollCall rollCall,
       long timeoutMillis,
@@ -234,8 +235,17 @@ public final class FleetSurvey {
         open++;
         delegate(others.subList(from, Math.min(others.size(), from + share)));
       }
-      if (others.size() < survey.servers().size()
-          && (survey.rollCall() == null || hasOfferedAll.test(survey.rollCall()))) {
+      if (others.size() == survey.servers().size()) {
+        endShare();
+      } else if (survey.rollCall() == null) {
+        endOwnShare(true);
+      } else {
+        answerer.accept(survey.rollCall(), this::endOwnShare);
+      }
+    }
+
+    private void endOwnShare(boolean reports) {
+      if (reports) {
         add(statusReporter.examine(survey.subjects()));
       }
       endShare();

@@ -2,6 +2,9 @@ package tessera.control;
 
 import static java.util.Objects.requireNonNull;
 
+import tessera.group.api.Roster;
+import tessera.base.ClusterId;
+import tessera.discovery.Adoption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,68 +21,73 @@ import tessera.directory.DirectoryMirror;
 import tessera.group.replica.ReplicaManager;
 
 /**
- * Forces or rebuilds this server's replica of the directory, on an operator's word. It answers only
- * after a sync, so that a crash cannot undo what was reported as done.
+ * Forces or rebuilds this server's replica of the directory, on an operator's word. The server takes
+ * the new cluster id first, so that no server of the old cluster ever hears of the new era.
  */
 public final class OwnDirectoryReplica {
   private static final Logger LOG = LoggerFactory.getLogger(OwnDirectoryReplica.class);
+  private static final String CHANGED = "the directory has changed since the survey: look at the status";
 
   private final ServerId self;
   private final DirectoryMirror mirror;
   private final ReplicaManager groups;
   private final BoardTable boards;
-  private final Consumer<Runnable> afterSync;
+  private final Adoption adoption;
 
   public OwnDirectoryReplica(
       ServerId self,
       DirectoryMirror mirror,
       ReplicaManager groups,
       BoardTable boards,
-      Consumer<Runnable> afterSync) {
+      Adoption adoption) {
     this.self = self;
     this.mirror = mirror;
     this.groups = groups;
     this.boards = boards;
-    this.afterSync = afterSync;
+    this.adoption = adoption;
   }
 
   /** A replica that has resumed work or changed its roster since the survey is left alone. */
   void force(Command.ForceDirectory order, Consumer<Answer> done) {
     Board replica = boards.get(DirectoryApp.GROUP);
-    if (replica == null
-        || LocalStatusReporter.isWorking(replica)
-        || replica.group().roster().epoch() > order.epoch()) {
-      done.accept(new Answer.Unknown("the directory has changed since the survey"));
-      return;
+    if (!adoption.cluster().equals(order.cluster())) {
+      if (replica == null
+          || LocalStatusReporter.isWorking(replica)
+          || replica.group().roster().epoch() > order.epoch()
+          || !order.cluster().descendsFrom(adoption.cluster())) {
+        done.accept(refusal(CHANGED));
+        return;
+      }
+      adoption.join(order.cluster());
+      beginEra(order.survivors());
+      LOG.info("{} goes on with the directory on {}", self, order.survivors());
     }
-    replica.group().acceptLoss(order.survivors(), order.epoch());
-    LOG.info("{} goes on with the directory on {}", self, order.survivors());
-    afterSync.accept(() -> done.accept(new Report.Accepted("done")));
+    done.accept(new Report.Accepted("done"));
   }
 
   /** Returns why this server cannot rebuild the directory, if there is a reason. */
   Optional<Answer> obstacleToRebuilding() {
     Board replica = boards.get(DirectoryApp.GROUP);
     return mirror.needsSnapshot() || (replica != null && replica.isCreated())
-        ? Optional.of(
-            new Answer.Invalid(
-                Answer.Invalid.Reason.NOT_POSSIBLE,
-                "the directory cannot be rebuilt from the copy on "
-                    + self
-                    + ": ask another server"))
+        ? Optional.of(refusal("the directory cannot be rebuilt from the copy on " + self + ": ask another server"))
         : Optional.empty();
   }
 
   /**
    * Makes this server the sole survivor of a directory that has no replica left, with its mirror as
    * the state. A mirror that was further on offers the rest, as after any loss.
+   *
+   * @return why that was not done, if it was not
    */
-  void rebuildDirectory(long knownEpoch, Runnable done, Consumer<Answer> failed) {
-    Optional<Answer> obstacle = obstacleToRebuilding();
+  Optional<Answer> rebuild(ClusterId cluster) {
+    Optional<Answer> obstacle =
+        cluster.descendsFrom(adoption.cluster())
+            ? obstacleToRebuilding()
+            : Optional.of(refusal(CHANGED));
     if (obstacle.isPresent()) {
-      failed.accept(obstacle.get());
-      return;
+      return obstacle;
     }
+    adoption.join(cluster);
     if (!mirror.isWhole()) {
       mirror.widenFor(self);
     }
@@ -88,9 +96,19 @@ public final class OwnDirectoryReplica {
         DirectoryApp.GROUP,
         mirror.directory().roster(),
         () -> ownDirectory().loadCopy(DirectoryApp.NAME, DirectoryApp.NAME, mirror.seq(), json));
-    ownDirectory().group().acceptLoss(List.of(self), knownEpoch);
+    beginEra(List.of(self));
     LOG.info("{} rebuilds the directory from its mirror, at seq {}", self, mirror.seq());
-    afterSync.accept(done);
+    return Optional.empty();
+  }
+
+  /** The directory's era is the generation of its id. */
+  private void beginEra(List<ServerId> survivors) {
+    long before = Roster.firstEpochOf(adoption.cluster().generation() - 1);
+    ownDirectory().group().acceptLoss(survivors, before);
+  }
+
+  private static Answer refusal(String why) {
+    return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why);
   }
 
   private Board ownDirectory() {

@@ -133,6 +133,7 @@ public final class RebuildClaims {
 
     private final Set<ServerId> asked = new TreeSet<>();
     private final Set<ServerId> rivals = new TreeSet<>();
+    private final Set<ServerId> reached = new TreeSet<>();
     private boolean isSearching = true;
     private int unanswered;
 
@@ -148,6 +149,11 @@ public final class RebuildClaims {
       this.granted = granted;
       this.refused = refused;
       this.searchEndNanos = deadlineNanos - (deadlineNanos - deadlines.nanos()) / 2;
+    }
+
+    /** Returns the servers that have answered, which an excerpt may not list. */
+    Set<ServerId> reached() {
+      return reached;
     }
 
     /** Ends the claim, and runs the rebuild in the same turn unless the claim had ended before. */
@@ -172,6 +178,7 @@ public final class RebuildClaims {
           mustAnswer ? deadlineNanos : searchEndNanos,
           answer -> {
             if (answer instanceof Report.Claimants found) {
+              reached.add(server);
               follow(found);
             } else if (answer instanceof Answer.Invalid) {
               fail(answer);

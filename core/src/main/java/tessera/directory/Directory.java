@@ -81,6 +81,9 @@ public final class Directory implements State, StreamedState, EraAware {
    */
   private static final int MAX_ORPHANS = 16_384;
 
+  /** With a later era, boards would reach {@code seq}s that JavaScript cannot represent. */
+  public static final int LAST_ERA = 127;
+
   private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();

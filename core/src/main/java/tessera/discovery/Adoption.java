@@ -1,5 +1,10 @@
 package tessera.discovery;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import tessera.group.api.Roster;
+import tessera.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +36,7 @@ import tessera.log.Log;
  */
 public final class Adoption {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
+  private static final long REVIEW_NANOS = SECONDS.toNanos(1);
 
   /** What an adoption does to one board. */
   public enum Effect {
@@ -47,26 +53,27 @@ public final class Adoption {
    * What a server knows of one board.
    *
    * @param board empty if the server does not know the name
-   * @param era the highest that its replica, its tombstone or its mirror has
+   * @param era that of its replica or its tombstone, or 0
+   * @param heardEra the highest that it knows of, from a peer or from its mirror
    */
-  public record Holding(GroupId group, String board, int era, boolean hasReplica) {
+  public record Holding(GroupId group, String board, int era, int heardEra, boolean hasReplica) {
     /**
      * Says what it does to this board if its server goes from one cluster to another.
      *
      * @param listedEra the group's era in the target's directory, or its own if it has no entry
      */
     public Effect effectOf(ClusterId own, ClusterId target, int listedEra) {
-      if (isForeign(own, target)) {
+      if (isForeign(era, own, target)) {
         return hasReplica ? Effect.SETS_ASIDE : Effect.NONE;
-      } else if (era > listedEra) {
+      } else if ((isForeign(heardEra, own, target) ? era : heardEra) > listedEra) {
         return Effect.SUPERSEDES;
       }
       return era < listedEra && hasReplica ? Effect.FREEZES : Effect.NONE;
     }
 
-    private boolean isForeign(ClusterId own, ClusterId target) {
+    private boolean isForeign(int someEra, ClusterId own, ClusterId target) {
       return !target.descendsFrom(own)
-          && Directory.issuerOf(group, era) >= own.generationsSharedWith(target);
+          && Directory.issuerOf(group, someEra) >= own.generationsSharedWith(target);
     }
   }
 
@@ -78,6 +85,8 @@ public final class Adoption {
   private final BoardTable boards;
   private final DeletedGroups deleted;
   private final Log log;
+  private final Clock clock;
+  private final Clock.Timer reviewer;
 
   public Adoption(
       ServerIdentity identity,
@@ -87,7 +96,8 @@ public final class Adoption {
       ReplicaManager groups,
       BoardTable boards,
       DeletedGroups deleted,
-      Log log) {
+      Log log,
+      Clock clock) {
     this.identity = identity;
     this.links = links;
     this.mirror = mirror;
@@ -96,6 +106,11 @@ public final class Adoption {
     this.boards = boards;
     this.deleted = deleted;
     this.log = log;
+    this.clock = clock;
+    this.reviewer = clock.timer(this::reviewPromise);
+    if (identity.promised().id() != 0) {
+      reviewer.setAfter(0);
+    }
     links.useForeignListener(this::onClusterMet);
   }
 
@@ -109,7 +124,7 @@ public final class Adoption {
     holdings.removeIf(holding -> holding.group().equals(DirectoryApp.GROUP));
     for (BoardEntry board : mirror.directory().boards()) {
       if (!board.isDirectory() && board.roster().era() > 0 && !groups.hasHeardOf(board.group())) {
-        holdings.add(new Holding(board.group(), board.name(), board.roster().era(), false));
+        holdings.add(new Holding(board.group(), board.name(), 0, board.roster().era(), false));
       }
     }
     return holdings;
@@ -127,8 +142,10 @@ public final class Adoption {
     ClusterId own = cluster();
     if (own.id() != target.id()) {
       for (Holding holding : held()) {
-        if (holding.isForeign(own, target) || setAside.contains(holding.group())) {
-          groups.dissolve(holding.group());
+        if (holding.isForeign(holding.era(), own, target) || setAside.contains(holding.group())) {
+          groups.disown(holding.group());
+        } else if (holding.isForeign(holding.heardEra(), own, target)) {
+          groups.thaw(holding.group());
         }
       }
       if (!target.descendsFrom(own)) {
@@ -148,6 +165,11 @@ public final class Adoption {
     log.afterSync(done);
   }
 
+  /** Adopts this server into a descendant. That sets nothing aside. */
+  public void join(ClusterId descendant) {
+    adopt(descendant, Set.of(), List.of(), () -> {});
+  }
+
   /**
    * Agrees to be adopted by a descendant as soon as any of its servers is met. A recovery has all
    * its servers agree first, because it can give them no order once it has changed its own id.
@@ -155,13 +177,33 @@ public final class Adoption {
   public void promise(ClusterId descendant, Runnable done) {
     if (descendant.descendsFrom(cluster())) {
       identity.promise(descendant);
+      reviewer.setAfter(REVIEW_NANOS);
     }
     log.afterSync(done);
   }
 
   private void onClusterMet(long id) {
     if (id == identity.promised().id()) {
-      adopt(identity.promised(), Set.of(), List.of(), () -> {});
+      join(identity.promised());
+    }
+  }
+
+  /**
+   * Withdraws the promise if the old directory works after all. The recovery has then failed, and a
+   * server that took its id before a crash must not draw a working fleet after it.
+   */
+  private void reviewPromise() {
+    ClusterId promised = identity.promised();
+    if (promised.id() != 0) {
+      directory.catchUp(
+          clock.nanos() + REVIEW_NANOS,
+          () -> {
+            if (identity.promised().equals(promised)) {
+              identity.promise(ClusterId.NONE);
+            }
+          },
+          unused -> {});
+      reviewer.setAfter(REVIEW_NANOS);
     }
   }
 
@@ -170,20 +212,21 @@ public final class Adoption {
     var held = new TreeMap<Integer, Holding>();
     for (GroupId group : groups.tombstones()) {
       int era = groups.rosterInTombstone(group).orElseThrow().era();
-      held.put(group.number(), holding(group, "", era, false));
+      held.put(group.number(), holding(group, "", era, era, false));
     }
     for (Board replica : boards.all()) {
       GroupId group = replica.group().id();
-      int era = replica.group().roster().era();
-      held.put(group.number(), holding(group, replica.name(), era, true));
+      Roster roster = replica.group().roster();
+      int heardEra = requireNonNullElse(replica.group().successor(), roster).era();
+      held.put(group.number(), holding(group, replica.name(), roster.era(), heardEra, true));
     }
     return List.copyOf(held.values());
   }
 
-  private Holding holding(GroupId group, String name, int era, boolean hasReplica) {
+  private Holding holding(GroupId group, String name, int era, int heardEra, boolean hasReplica) {
     BoardEntry listed = mirror.directory().boardOf(group);
     return listed == null
-        ? new Holding(group, name, era, hasReplica)
-        : new Holding(group, listed.name(), Math.max(era, listed.roster().era()), hasReplica);
+        ? new Holding(group, name, era, heardEra, hasReplica)
+        : new Holding(group, listed.name(), era, Math.max(heardEra, listed.roster().era()), hasReplica);
   }
 }

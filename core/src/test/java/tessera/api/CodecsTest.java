@@ -3,6 +3,7 @@ package tessera.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import tessera.base.ClusterId;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -117,7 +118,7 @@ class CodecsTest {
             new Command.ListServers(),
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2))),
-            new Command.ForceDirectory(2, SOME),
+            new Command.ForceDirectory(2, SOME, ClusterId.of(7).descendant(1, 9)),
             new Request.ReadCut(List.of("north", "south")),
             new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
             new MultiBoardStep.Fence("south", ID),

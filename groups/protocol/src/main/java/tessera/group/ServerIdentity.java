@@ -17,6 +17,7 @@ public final class ServerIdentity {
   private final ServerId owner;
   private ClusterId cluster = ClusterId.NONE;
   private ClusterId promised = ClusterId.NONE;
+  private boolean predatesAncestors;
   private boolean isDiskNew;
   private long seenSeeds;
 
@@ -38,8 +39,9 @@ public final class ServerIdentity {
     isDiskNew = in.remaining() > 0 && in.flag();
     seenSeeds = in.remaining() > 0 ? in.fixed64() : id == 0 ? 0 : SEEDS_UNRECORDED;
     // Disk format 10 ends here.
-    cluster = in.remaining() > 0 ? ClusterId.read(in) : ClusterId.of(id);
-    promised = in.remaining() > 0 ? ClusterId.read(in) : ClusterId.NONE;
+    predatesAncestors = in.remaining() == 0;
+    cluster = predatesAncestors ? ClusterId.of(id) : ClusterId.read(in);
+    promised = predatesAncestors ? ClusterId.NONE : ClusterId.read(in);
     if (ledger.wasDamaged()) {
       save();
     }
@@ -60,7 +62,13 @@ public final class ServerIdentity {
     return cluster;
   }
 
+  /** Whether the id was recorded before disk format 11, when a recovery did not change it. */
+  public boolean predatesAncestors() {
+    return predatesAncestors;
+  }
+
   public void join(ClusterId joined) {
+    predatesAncestors = false;
     cluster = joined;
     promised = ClusterId.NONE;
     save();
@@ -100,8 +108,10 @@ public final class ServerIdentity {
     var out = new Encoder().number(Formats.DISK_WRITTEN);
     owner.write(out);
     out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds);
-    cluster.write(out);
-    promised.write(out);
+    if (!predatesAncestors) {
+      cluster.write(out);
+      promised.write(out);
+    }
     ledger.putState(out.toBytes());
   }
 }

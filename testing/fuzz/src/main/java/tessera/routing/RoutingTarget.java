@@ -1,5 +1,6 @@
 package tessera.routing;
 
+import tessera.base.ClusterId;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -56,7 +57,7 @@ public final class RoutingTarget implements Target {
                 100,
                 List.of(new Report.Site(PEER, new Address("h", 1), "z"))),
             new Command.Rescue(List.of(new Command.Rescue.Order(1, 2))),
-            new Command.ForceDirectory(2, List.of(PEER)));
+            new Command.ForceDirectory(2, List.of(PEER), ClusterId.of(7).descendant(1, 9)));
     Stream<Answer> answers =
         Stream.of(
             new Answer.Confirmed(Map.of("b", 1L)),
