@@ -3,6 +3,9 @@ package tessera.discovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import tessera.link.Occupant;
+import tessera.link.Claim;
+import tessera.base.ClusterId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +117,7 @@ public final class ClusterCheck {
     if (hasJoined && identity.seenSeeds() == ServerIdentity.SEEDS_UNRECORDED) {
       identity.onSeedsSeen(seeds.digest());
     }
-    List<Address> foreign = seeds.foreign();
+    List<Address> foreign = seeds.foreign().stream().filter(seed -> !isKin(seed)).toList();
     if (seeds.areMost(foreign)) {
       onForeign(foreign);
       return;
@@ -128,6 +131,14 @@ public final class ClusterCheck {
         seeds.hurry(); // Keepers are few, and a wrong choice should end soon.
       }
     }
+  }
+
+  /** Whether only a recovery of the directory has given that seed another id. */
+  private boolean isKin(Address seed) {
+    Occupant occupant = links.occupantOf(seed);
+    return occupant != null
+        && occupant.claim() != Claim.SUPERSEDED
+        && ClusterId.lineageOf(occupant.cluster()) == ClusterId.lineageOf(identity.cluster());
   }
 
   private void onForeign(List<Address> foreign) {
