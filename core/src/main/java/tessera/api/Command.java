@@ -1,10 +1,10 @@
 package tessera.api;
 
-import tessera.base.ClusterId;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.ServerId;
 
 /**
@@ -170,7 +170,8 @@ public sealed interface Command extends Request {
    * @param epoch the epoch of the roster that was found stalled
    * @param cluster the id that the recovered directory takes
    */
-  record ForceDirectory(long epoch, List<ServerId> survivors, ClusterId cluster) implements Command {}
+  record ForceDirectory(long epoch, List<ServerId> survivors, ClusterId cluster)
+      implements Command {}
 
   /**
    * Asks whether another server objects to a rebuild of the directory. If it does not, it answers

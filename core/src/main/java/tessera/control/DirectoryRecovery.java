@@ -3,13 +3,12 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import tessera.discovery.Adoption;
-import java.util.function.Consumer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.api.Command.Survey.RollCall;
 import tessera.base.ServerId;
@@ -23,6 +22,7 @@ import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.directory.LostEntries;
+import tessera.discovery.Adoption;
 import tessera.discovery.DirectoryClient;
 import tessera.discovery.NamedStrangers;
 import tessera.group.api.Group;
@@ -31,9 +31,10 @@ import tessera.group.api.Roster;
 import tessera.runtime.Clock;
 
 /**
- * Helps the directory recover after it has lost edits. Its members first record its new id. This server offers it the entries from its
- * former mirror and the boards that it holds, however late it learns of the loss. The directory's
- * sequencer ends the recovery once every server on record has done so, or has been removed.
+ * Helps the directory recover after it has lost edits. Its members first record its new id. This
+ * server offers it the entries from its former mirror and the boards that it holds, however late it
+ * learns of the loss. The directory's sequencer ends the recovery once every server on record has
+ * done so, or has been removed.
  */
 public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /**
@@ -210,8 +211,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     if (!awaited.isEmpty() && clock.nanos() >= nextRollCallNanos) {
       nextRollCallNanos = Clock.NEVER;
       var rollCall = new RollCall(era, copy.roster().servers(), null);
-      fleetSurvey.callRoll(
-          awaited, rollCall, ROLL_CALL_MILLIS, found -> onRollCall(era, found));
+      fleetSurvey.callRoll(awaited, rollCall, ROLL_CALL_MILLIS, found -> onRollCall(era, found));
     }
     if (clock.nanos() < endNanos) {
       timer.setWithin(endNanos - clock.nanos());

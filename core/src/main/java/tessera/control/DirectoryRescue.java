@@ -3,25 +3,25 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import tessera.routing.TimeoutQueue;
-import tessera.group.api.Roster;
-import tessera.discovery.DirectoryClient;
-import tessera.discovery.Adoption;
-import tessera.base.Member;
-import tessera.base.ClusterId;
-import tessera.api.Command.Survey.RollCall;
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Command.Survey.RollCall;
 import tessera.api.Report;
+import tessera.base.ClusterId;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
+import tessera.discovery.Adoption;
+import tessera.discovery.DirectoryClient;
+import tessera.group.api.Roster;
+import tessera.routing.TimeoutQueue;
 
 /**
  * The part of {@code accept-loss} that recovers the directory. It forces the best surviving
@@ -154,9 +154,7 @@ public final class DirectoryRescue {
     void force(Report.Replica best) {
       List<ServerId> survivors = stall.survivors(loss.lost(), best);
       String warning =
-          LossPlan.lossWarning(loss.lost())
-              + LossPlan.survivorsNote(survivors, best)
-              + STRANGERS;
+          LossPlan.lossWarning(loss.lost()) + LossPlan.survivorsNote(survivors, best) + STRANGERS;
       if (!loss.isConfirmed()) {
         answer.accept(report(warning));
         return;
@@ -172,7 +170,7 @@ public final class DirectoryRescue {
                   new Command.ForceDirectory(stall.epoch(), survivors, next),
                   deadlineNanos,
                   given -> {
-                    // Success ends the session, and so may look like no answer.
+                    // The order may have been carried out although no answer came.
                     if (given instanceof Answer.Invalid refused) {
                       answer.accept(new Answer.Unknown(refused.message()));
                     } else {
@@ -198,14 +196,22 @@ public final class DirectoryRescue {
       Consumer<RebuildClaims.Attempt> granted =
           claim ->
               gatherPromises(
-                  claim.reached(), next, alone, promised -> claim.use(() -> rebuild.accept(promised)));
+                  claim.reached(),
+                  next,
+                  alone,
+                  promised -> claim.use(() -> rebuild.accept(promised)));
       ownReplica
           .obstacleToRebuilding()
           .ifPresentOrElse(
               answer,
               () ->
                   claims.claim(
-                      stall.epoch(), survey.answered(), loss.lost(), deadlineNanos, granted, answer));
+                      stall.epoch(),
+                      survey.answered(),
+                      loss.lost(),
+                      deadlineNanos,
+                      granted,
+                      answer));
     }
 
     /**
@@ -228,7 +234,8 @@ public final class DirectoryRescue {
             if (promised.containsAll(survivors) && leftMillis() > 0) {
               then.accept(promised);
             } else {
-              answer.accept(new Answer.Unknown("not all of " + survivors + " took the order: ask again"));
+              answer.accept(
+                  new Answer.Unknown("not all of " + survivors + " took the order: ask again"));
             }
           };
       recovery.expect(

@@ -2,9 +2,6 @@ package tessera.control;
 
 import static java.util.Objects.requireNonNull;
 
-import tessera.group.api.Roster;
-import tessera.base.ClusterId;
-import tessera.discovery.Adoption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -13,20 +10,24 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
+import tessera.discovery.Adoption;
+import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 
 /**
- * Forces or rebuilds this server's replica of the directory, on an operator's word. The server takes
- * the new cluster id first, so that no server of the old cluster ever hears of the new era.
+ * Forces or rebuilds this server's replica of the directory, on an operator's word. The server
+ * takes the new cluster id first, so that no server of the old cluster ever hears of the new era.
  */
 public final class OwnDirectoryReplica {
   private static final Logger LOG = LoggerFactory.getLogger(OwnDirectoryReplica.class);
-  private static final String CHANGED = "the directory has changed since the survey: look at the status";
+  private static final String CHANGED =
+      "the directory has changed since the survey: look at the status";
 
   private final ServerId self;
   private final DirectoryMirror mirror;
@@ -69,7 +70,11 @@ public final class OwnDirectoryReplica {
   Optional<Answer> obstacleToRebuilding() {
     Board replica = boards.get(DirectoryApp.GROUP);
     return mirror.needsSnapshot() || (replica != null && replica.isCreated())
-        ? Optional.of(refusal("the directory cannot be rebuilt from the copy on " + self + ": ask another server"))
+        ? Optional.of(
+            refusal(
+                "the directory cannot be rebuilt from the copy on "
+                    + self
+                    + ": ask another server"))
         : Optional.empty();
   }
 

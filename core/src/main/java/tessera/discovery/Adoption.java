@@ -3,8 +3,6 @@ package tessera.discovery;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import tessera.group.api.Roster;
-import tessera.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +19,11 @@ import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.group.ServerIdentity;
 import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 import tessera.link.DatagramLinks;
 import tessera.log.Log;
+import tessera.runtime.Clock;
 
 /**
  * Moves this server to another directory of its lineage, without a restart. This is the only place
@@ -148,14 +148,14 @@ public final class Adoption {
           groups.thaw(holding.group());
         }
       }
-      if (!target.descendsFrom(own)) {
+      if (target.descendsFrom(own) && setAside.isEmpty()) {
+        links.advanceCluster(target.id());
+      } else {
         deleted.forgetDirectory();
-      }
-      if (!target.descendsFrom(own) || !setAside.isEmpty()) {
         mirror.abandon();
+        links.setCluster(target.id());
       }
       identity.join(target);
-      links.setCluster(target.id());
       LOG.info("This server leaves cluster {}, and is adopted by {}", own, target);
     }
     if (!members.isEmpty()) {
@@ -227,6 +227,7 @@ public final class Adoption {
     BoardEntry listed = mirror.directory().boardOf(group);
     return listed == null
         ? new Holding(group, name, era, heardEra, hasReplica)
-        : new Holding(group, listed.name(), era, Math.max(heardEra, listed.roster().era()), hasReplica);
+        : new Holding(
+            group, listed.name(), era, Math.max(heardEra, listed.roster().era()), hasReplica);
   }
 }

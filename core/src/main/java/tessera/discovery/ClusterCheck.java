@@ -3,9 +3,6 @@ package tessera.discovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import tessera.link.Occupant;
-import tessera.link.Claim;
-import tessera.base.ClusterId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +12,14 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.group.ServerIdentity;
+import tessera.link.Claim;
 import tessera.link.DatagramLinks;
+import tessera.link.Occupant;
 import tessera.runtime.Clock;
 
 /**

@@ -3,7 +3,6 @@ package tessera.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tessera.base.ClusterId;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -15,6 +14,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import tessera.app.StateHash;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;

@@ -141,6 +141,8 @@ final class HandshakeProtocol {
     LinkSession session = link.session();
     if (session != null && endpoint.cluster() == 0 && session.peerCluster() != 0) {
       seeds.onCluster(session.peer().server(), session.peerCluster());
+    } else if (session != null && session.isForeign()) {
+      foreignListener.accept(session.peerCluster());
     }
     endIfForeign(link);
   }
@@ -158,7 +160,7 @@ final class HandshakeProtocol {
   /** Ends a session whose two ends have since learned that they belong to different clusters. */
   void endIfForeign(Link link) {
     LinkSession session = link.session();
-    if (session != null && session.isForeign()) {
+    if (session != null && endpoint.endsSessionWith(session.peerCluster())) {
       part(link, session);
     }
   }
@@ -332,7 +334,9 @@ final class HandshakeProtocol {
 
   private void onForeignHello(Hello hello, @Nullable Link link) {
     endpoint.metrics.count(DropReason.FOREIGN);
-    if (link != null && link.isInSessionWith(hello.alias())) {
+    if (link != null
+        && link.isInSessionWith(hello.alias())
+        && endpoint.endsSessionWith(hello.cluster())) {
       part(link, requireNonNull(link.session()));
     }
     if (answersUs(hello)) {

@@ -22,6 +22,7 @@ final class LocalEndpoint {
   private final byte[] sealed = new byte[Network.MAX_DATAGRAM_BYTES];
   private final Network network;
   private long cluster;
+  private long formerCluster;
 
   LocalEndpoint(Member self, Address advertised, Network network, LinkMetrics metrics) {
     this.self = self;
@@ -35,8 +36,14 @@ final class LocalEndpoint {
     return cluster;
   }
 
-  void setCluster(long cluster) {
+  void setCluster(long cluster, long formerCluster) {
     this.cluster = cluster;
+    this.formerCluster = formerCluster;
+  }
+
+  /** A peer in the cluster that this one has just succeeded may be about to follow. */
+  boolean endsSessionWith(long otherCluster) {
+    return isForeign(otherCluster) && otherCluster != formerCluster;
   }
 
   boolean isForeign(long otherCluster) {

@@ -1,6 +1,5 @@
 package tessera.routing;
 
-import tessera.base.ClusterId;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -16,6 +15,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
