@@ -3,7 +3,6 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -246,8 +245,10 @@ public final class DirectoryRescue {
     private void awaitDirectory(
         ClusterId next, List<ServerId> survivors, List<ServerId> promised, String warning) {
       if (mirror.directory().clusterId().equals(next)) {
-        long endNanos = deadlines.nanos() + MILLISECONDS.toNanos(rollCallMillis());
-        awaitOffers(promised, endNanos, warning);
+        // The call adopts any server that has met no other.
+        var rollCall = new RollCall(next.generation(), survivors, null);
+        fleetSurvey.callRoll(
+            promised, rollCall, rollCallMillis(), unused -> answer.accept(report(warning)));
       } else if (leftMillis() > 0) {
         if (mirror.directory().eraNumber() < next.generation()) {
           directory.onMovedTo(survivors);
@@ -256,27 +257,6 @@ public final class DirectoryRescue {
       } else {
         answer.accept(new Answer.Unknown("the directory has not resumed: look at the status"));
       }
-    }
-
-    /** The call adopts any server that has met no other, and its boards can be recovered next. */
-    private void awaitOffers(List<ServerId> servers, long endNanos, String warning) {
-      long millis = NANOSECONDS.toMillis(endNanos - deadlines.nanos());
-      if (servers.isEmpty() || millis <= 0) {
-        answer.accept(report(warning));
-        return;
-      }
-      Directory copy = mirror.directory();
-      fleetSurvey.callRoll(
-          servers,
-          new RollCall(copy.eraNumber(), copy.roster().servers(), null),
-          millis,
-          done -> {
-            var left = new LinkedHashSet<>(servers);
-            done.forEach(left::remove);
-            deadlines.after(
-                left.isEmpty() ? 0 : POLL_NANOS,
-                () -> awaitOffers(List.copyOf(left), endNanos, warning));
-          });
     }
 
     private long rollCallMillis() {

@@ -74,9 +74,9 @@ record FleetDiagnosis(
   /** Reports whether these servers have all offered a recovered directory what it has lost. */
   void checkOffers(List<ServerId> servers, Consumer<Boolean> areComplete) {
     Directory copy = mirror.directory();
-    fleetSurvey.findRecovered(
+    fleetSurvey.callRoll(
         servers,
-        new RollCall(copy.eraNumber(), copy.roster().servers()),
+        new RollCall(copy.eraNumber(), copy.roster().servers(), null),
         surveyMillis(1, 4),
         found -> areComplete.accept(found.containsAll(servers)));
   }
