@@ -199,15 +199,23 @@ public final class SimulatedFleet {
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
   public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
-    var request =
-        new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
-    var board =
-        SimulatedBoard.named(
-            this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));
+    Submission creation = planner("operator").send(creationOf(name, replicas, pinned), pinned.isEmpty() ? A : pinned.get(0));
+    var board = SimulatedBoard.named(this, name, creation);
     boards.add(board);
     boardsRequested++;
 
     return board;
+  }
+
+  /** Tries once to make a berth plan on these servers. It is not among the {@link #boards}. */
+  public SimulatedBoard attemptBoard(String name, List<ServerId> roster) {
+    SimulatedClient maker = planner("maker").withAttempts(1).withTimeout(COMMAND_TIMEOUT);
+    return SimulatedBoard.named(
+        this, name, maker.send(creationOf(name, roster.size(), roster), roster.get(0)));
+  }
+
+  private static Request creationOf(String name, int replicas, List<ServerId> pinned) {
+    return new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
   }
 
   /**

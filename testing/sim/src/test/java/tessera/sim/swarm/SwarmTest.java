@@ -36,33 +36,12 @@ final class SwarmTest {
   }
 
   @Test
-  void severalMistakenLossesCostNoEditIfNobodyUsesTheSurvivors()
+  void rivalSidesBecomeOneAndEveryConfirmedEditStaysReadable()
       throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
-    long first = SeedRun.FIRST_WITH_REPEATED_LOSSES;
+    long first = SeedRun.FIRST_WITH_RIVAL_SIDES;
 
-    runner.run(first, first + SEEDS / 100, Runtime.getRuntime().availableProcessors());
-
-    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
-  }
-
-  @Test
-  void aMistakenLossCostsNoEditIfNobodyUsesTheSurvivors()
-      throws InterruptedException, ExecutionException {
-    var runner = new SeedRunner(3, failed -> {});
-    long first = SeedRun.FIRST_WITH_IDLE_SURVIVORS;
-
-    runner.run(first, first + SEEDS / 15, Runtime.getRuntime().availableProcessors());
-
-    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
-  }
-
-  @Test
-  void rivalSidesMeetWithMovesAndWrongClocks() throws InterruptedException, ExecutionException {
-    var runner = new SeedRunner(3, failed -> {});
-    long first = SeedRun.FIRST_WITH_RIVAL_EXTRAS;
-
-    runner.run(first, first + SEEDS / 30, Runtime.getRuntime().availableProcessors());
+    runner.run(first, first + SEEDS / 9, Runtime.getRuntime().availableProcessors());
 
     assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
   }

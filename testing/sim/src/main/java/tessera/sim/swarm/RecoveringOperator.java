@@ -1,0 +1,126 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.check.Violation.require;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedServer;
+import tessera.sim.fleet.Submission;
+
+/**
+ * Follows {@code docs/fleet.md} until a fleet works again, and knows only what the status says. It
+ * tries the mildest command first: adopting, then vouching, and only then accepting a loss.
+ */
+final class RecoveringOperator {
+  private static final String PROMISE = "the documented commands make one working fleet";
+  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration BETWEEN_COMMANDS = Duration.ofSeconds(3);
+
+  private final SimulatedFleet fleet;
+
+  RecoveringOperator(SimulatedFleet fleet) {
+    this.fleet = fleet;
+  }
+
+  Answer order(Command command, ServerId via) {
+    Submission order = fleet.order(command, via, 1);
+    fleet.runUntil(order::isAnswered);
+    fleet.world().note("the answer: " + order.lastAnswer());
+    return order.lastAnswer();
+  }
+
+  void vouchFor(List<ServerId> servers, ServerId via) {
+    servers.forEach(id -> order(new Command.Vouch(id, Command.ALL_BOARDS, true), via));
+  }
+
+  /** Makes every board work on one side, whose other servers are out of reach. */
+  void restoreService(ServerId via, List<ServerId> away) {
+    repeatUntilNo(() -> troubleAt(via), () -> treat(via, away));
+  }
+
+  /** Brings all servers under the directory of the first candidate that has one. */
+  void reunite(List<ServerId> candidates) {
+    ServerId via =
+        candidates.stream().filter(this::hasDirectory).findFirst().orElse(candidates.get(0));
+    repeatUntilNo(this::complaint, () -> treat(via, List.of()));
+  }
+
+  private void repeatUntilNo(Supplier<Optional<String>> complaint, Runnable treatment) {
+    long limitNanos = fleet.world().nanos() + PATIENCE.toNanos();
+    for (var said = complaint.get(); said.isPresent(); said = complaint.get()) {
+      require(fleet.world().nanos() < limitNanos, PROMISE, "%s", said.get());
+      treatment.run();
+      fleet.runFor(BETWEEN_COMMANDS);
+    }
+  }
+
+  private void treat(ServerId via, List<ServerId> away) {
+    if (!(fleet.ask(new Command.Status(), via) instanceof Report.Fleet status)) {
+      return;
+    }
+    List<ServerId> foreign = status.unadopted().stream().map(Report.Foreigner::name).toList();
+    if (!foreign.isEmpty() && away.isEmpty() && hasDirectory(via)) {
+      if (order(new Command.AdoptServers(foreign, false, true), via) instanceof Answer.Invalid) {
+        order(new Command.AdoptServers(foreign, true, true), via);
+      }
+    } else if (lacksMajority(status)) {
+      List<ServerId> lost = Stream.concat(away.stream(), foreign.stream()).distinct().toList();
+      vouchFor(fleet.serverIds().stream().filter(id -> !lost.contains(id)).toList(), via);
+      fleet.runFor(BETWEEN_COMMANDS);
+      order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), via);
+    } else if (away.isEmpty()) {
+      fleet.serverIds().stream()
+          .filter(id -> !fleet.server(id).service().isReady())
+          .forEach(id -> order(new Command.Undrain(id), via));
+    }
+  }
+
+  private boolean hasDirectory(ServerId via) {
+    return fleet.ask(new Command.Status(), via) instanceof Report.Fleet status
+        && status.troubles().stream().noneMatch(each -> each.board().equals(DirectoryApp.NAME));
+  }
+
+  private static boolean lacksMajority(Report.Fleet status) {
+    return status.troubles().stream().anyMatch(each -> !each.problem().equals("in_doubt"));
+  }
+
+  private Optional<String> troubleAt(ServerId via) {
+    if (!(fleet.ask(new Command.Status(), via) instanceof Report.Fleet status)) {
+      return Optional.of(via + " gives no status");
+    }
+    return lacksMajority(status)
+        ? Optional.of(via + " reports " + status.troubles())
+        : Optional.empty();
+  }
+
+  private Optional<String> complaint() {
+    for (SimulatedServer server : fleet.servers()) {
+      if (!(fleet.ask(new Command.Status(), server.id()) instanceof Report.Fleet status)) {
+        return Optional.of(server.id() + " gives no status" + server.lastWords().orElse(""));
+      }
+      List<List<?>> findings =
+          List.of(
+              status.troubles(),
+              status.changes(),
+              status.silent(),
+              status.frozen(),
+              status.fenced(),
+              status.unadopted());
+      if (!findings.stream().allMatch(List::isEmpty)) {
+        return Optional.of(server.id() + " reports " + findings);
+      } else if (status.boards() < fleet.boards().size() || !server.service().isReady()) {
+        return Optional.of(server.id() + " is not ready, or lists " + status.boards() + " boards");
+      }
+    }
+    return Optional.empty();
+  }
+}
