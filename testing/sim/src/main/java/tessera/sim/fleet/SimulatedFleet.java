@@ -199,7 +199,9 @@ public final class SimulatedFleet {
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
   public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
-    Submission creation = planner("operator").send(creationOf(name, replicas, pinned), pinned.isEmpty() ? A : pinned.get(0));
+    Submission creation =
+        planner("operator")
+            .send(creationOf(name, replicas, pinned), pinned.isEmpty() ? A : pinned.get(0));
     var board = SimulatedBoard.named(this, name, creation);
     boards.add(board);
     boardsRequested++;
@@ -215,7 +217,8 @@ public final class SimulatedFleet {
   }
 
   private static Request creationOf(String name, int replicas, List<ServerId> pinned) {
-    return new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
+    return new Request.CreateBoard(
+        name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
   }
 
   /**

@@ -13,8 +13,8 @@ import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.SimulatedFleet;
-import tessera.sim.world.SimulatedServer;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedServer;
 
 /**
  * Follows {@code docs/fleet.md} until a fleet works again, and knows only what the status says. It
@@ -34,7 +34,7 @@ final class RecoveringOperator {
   Answer order(Command command, ServerId via) {
     Submission order = fleet.order(command, via, 1);
     fleet.runUntil(order::isAnswered);
-    fleet.world().note("the answer: " + order.lastAnswer());
+    fleet.world().fault("the answer: " + order.lastAnswer());
     return order.lastAnswer();
   }
 
