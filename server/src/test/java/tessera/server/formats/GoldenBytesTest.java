@@ -2,19 +2,29 @@ package tessera.server.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tessera.app.App;
 import tessera.app.State;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.berthplan.BerthPlanApp;
+import tessera.board.machine.BoardMessage;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+import tessera.group.message.Admissions;
+import tessera.group.message.LogEntry;
 import tessera.jsondoc.JsonApp;
 
 /** Holds the formats to those of the latest release, by the rules of {@code docs/formats.md}. */
@@ -43,16 +53,48 @@ final class GoldenBytesTest {
 
   @Test
   void noFormatHasChangedWithoutItsVersion() throws Exception {
-    if (Files.exists(GOLDEN)) {
-      assertThat(complaints(Files.readAllLines(GOLDEN), NOW)).as("see docs/formats.md").isEmpty();
-    }
+    assertThat(complaints(Files.readAllLines(GOLDEN), NOW)).as("see docs/formats.md").isEmpty();
     // Recording fixes the formats that later builds are compared with. It is off because it would
     // move that baseline in every build. Only release/name turns it on. The gain was not measured.
     // See journal/format-versions.md.
     if ("record".equals(System.getProperty("tessera.golden"))) {
       Files.write(GOLDEN, NOW);
     }
-    assumeTrue(Files.exists(GOLDEN), "formats are free until release/name has named a release");
+  }
+
+  /** Whatever the versions, since a log may hold such a record for years. */
+  @Test
+  void whatTheReleaseLoggedIsReadAndWrittenBackUnchanged() throws IOException {
+    assertRoundTrips("group.message.LogEntry$", LogEntry::read, LogEntry::write);
+    assertRoundTrips("group.message.Admissions ", Admissions::read, Admissions::write);
+    assertRoundTrips("group.api.Roster ", Roster::read, Roster::write);
+    assertRoundTrips("group.api.View ", View::read, View::write);
+    // The specimens of the two other kinds have a made-up number for their format.
+    for (String kind : List.of("Create", "Edit", "Decide", "Seal", "Rebase", "Imported")) {
+      assertRoundTrips(
+          "board.machine.BoardMessage$" + kind,
+          in -> BoardMessage.read(in.bytes()),
+          (message, out) -> out.bytes(message.toBytes()));
+    }
+  }
+
+  /** Clients compute these hashes too, so no version may change them unnoticed. */
+  @Test
+  void theAppsHashTheirStatesAsTheReleaseDid() throws IOException {
+    assertThat(Files.readAllLines(GOLDEN)).containsAll(NOW.subList(NOW.size() - 2, NOW.size()));
+  }
+
+  private static <T> void assertRoundTrips(
+      String name, Function<Decoder, T> reader, BiConsumer<T, Encoder> writer) throws IOException {
+    List<String> lines =
+        Files.readAllLines(GOLDEN).stream().filter(it -> it.startsWith("both " + name)).toList();
+    assertThat(lines).as(name).isNotEmpty();
+    for (String line : lines) {
+      byte[] logged = HexFormat.of().parseHex(Sample.parse(line).content().substring(2));
+      var out = new Encoder();
+      writer.accept(reader.apply(new Decoder(logged)), out);
+      assertThat(out.toBytes()).as(line).isEqualTo(logged);
+    }
   }
 
   @Test
