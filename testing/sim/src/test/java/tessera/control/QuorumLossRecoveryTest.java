@@ -361,8 +361,10 @@ class QuorumLossRecoveryTest extends FleetScenario {
     fleet.crash(F);
     fleet.network().cut(D, E);
     fleet.runFor(Duration.ofSeconds(3));
-    order(new Command.AcceptLoss(List.of(F), "north", true), A);
-    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(ask(new Command.AcceptLoss(List.of(F), "north", true), A))
+        .isInstanceOfSatisfying(
+            Answer.Unknown.class, it -> assertThat(it.message()).contains("has not begun"));
+    assertThat(status(A).troubles()).singleElement().matches(Report.Trouble::eraPending);
 
     var events = new ArrayList<Event>();
     fleet

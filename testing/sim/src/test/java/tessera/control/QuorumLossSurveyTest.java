@@ -136,6 +136,48 @@ class QuorumLossSurveyTest extends FleetScenario {
     confirm(board, D);
   }
 
+  /** The directory's servers have only just gone, so A's own replica of it still seems to work. */
+  @Test
+  void anEraIsNotAskedForBehindAPartitionAndIssuedAfterTheHeal() {
+    begin(4, 6);
+    var board = fleet.createBoard("north", A, D, E);
+    confirm(board, D);
+    fleet.settle();
+    cutFromA(D, E, F);
+    List.of(B, C).forEach(seed -> List.of(D, E).forEach(id -> fleet.network().cut(seed, id)));
+    fleet.runFor(NOTICED);
+    long barriers = fleet.server(A).metric("directory_requests_total");
+
+    Submission order = sendThroughA(loss("north", D, E));
+    fleet.runUntil(() -> fleet.server(A).metric("directory_requests_total") > barriers);
+    cutFromA(B, C);
+    fleet.runUntil(order::isAnswered);
+    fleet.heal();
+    fleet.runFor(NOTICED);
+
+    assertRefused(order, board, "majority of the directory");
+    assertThat(board.epoch()).isZero();
+  }
+
+  @Test
+  void aDryRunWithoutTheDirectorySaysWhatWouldBeDoneAndWhatMustComeFirst() {
+    begin(4, 3);
+    confirm(fleet.createBoard("north", A, B, C), A);
+    fleet.settle();
+    fleet.crash(B, C);
+    fleet.runFor(NOTICED);
+
+    var named = (Report.Rescue) ask(new Command.AcceptLoss(List.of(B, C), "north", false), A);
+    var all =
+        (Report.Rescue) ask(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, false), A);
+
+    assertThat(named.boards()).containsExactly("north");
+    assertThat(named.warning()).contains("would be refused", "recover the directory first");
+    assertThat(all.boards()).containsExactly(".directory", "north");
+    assertThat(all.warning()).doesNotContain("refused");
+    assertTurnedDown(loss("north", B, C), A, NOT_POSSIBLE, "recover the directory first");
+  }
+
   @Test
   void aReplacementServerThatCannotRegisterYetDoesNotKeepASoleSurvivorFromGoingOn() {
     begin(4, 3);
@@ -146,7 +188,7 @@ class QuorumLossSurveyTest extends FleetScenario {
     fleet.addServer();
     fleet.runFor(NOTICED);
 
-    order(loss("north", B, C), A);
+    order(loss(Command.ALL_BOARDS, B, C), A);
 
     confirm(board, A);
   }
@@ -162,7 +204,7 @@ class QuorumLossSurveyTest extends FleetScenario {
     fleet.runFor(NOTICED);
     fleet.crash(newcomer.id());
 
-    order(loss("north", B, C), A);
+    order(loss(Command.ALL_BOARDS, B, C), A);
 
     confirm(board, A);
   }

@@ -4,46 +4,74 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedDisk;
 
-/** Tests which side goes on if a board has had more than one accepted loss. */
+/**
+ * Tests boards that have had more than one accepted loss, mostly mistaken. The era that was issued
+ * last goes on, and every other confirmed edit stays readable in a kept copy.
+ */
 class RepeatedLossTest extends TwoSidesScenario {
   private static final GroupId NORTH = new GroupId(1);
+  private static final List<ServerId> DIRECTORY = List.of(A, B, C);
+
+  /** How many eras "north" has been given. */
+  private int eras;
+
+  @Test
+  void aSideWithoutTheDirectoryIsRefusedAndNothingChangesAfterTheHeal() {
+    SimulatedBoard north = beginWithNorthOn(6, D, E, F);
+    cutOff(F);
+    long epoch = north.epoch();
+
+    assertTurnedDown(
+        new Command.AcceptLoss(allBut(F), "north", true), F, NOT_POSSIBLE, "of the directory");
+    confirm("working", D);
+    heal();
+
+    assertNorthGoesOnWith("before", "working");
+    assertThat(north.epoch()).isEqualTo(epoch);
+    assertThat(status(A).keptCopies()).isEmpty();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBoardDefendsItsEditsAgainstAServerThatItOnceLost(boolean isEditedBetween) {
+  void aServerThatWasOnceLostCanBeTheSurvivorOfTheNextLoss(boolean isEditedBetween) {
     SimulatedBoard north = beginWithNorthOn(6, D, E, F);
     fleet.wipe(E);
     fleet.wipe(F);
     fleet.runFor(NOTICED);
-    force(D, E, F);
     fleet.restart(E, F);
-    await(() -> north.on(D).replica().group().roster().size() == 3);
+    force(D, E, F);
+    await(() -> north.roster().size() == 3 && north.roster().containsAll(List.of(D, E, F)));
     if (isEditedBetween) {
       confirm("between", D);
     }
@@ -54,11 +82,12 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith(
+        isEditedBetween ? new String[] {"before", "between"} : new String[] {"before"});
   }
 
   @Test
-  void survivorsThatWereForcedTwiceGiveWay() {
+  void survivorsThatWereForcedTwiceGoOnUnedited() {
     beginWithNorthOn(8, D, E, F, G, H);
     cutOff(G, H);
     goOnWith(G, H);
@@ -70,7 +99,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.restart(H);
     heal();
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -87,17 +116,14 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.restart(H);
     heal();
 
-    assertEveryServerShows("before", "chosen");
+    assertNorthGoesOnWith("before", "chosen");
   }
 
-  /** The ranks decide whether the later choice has the higher era, the same or a lower one. */
+  /** Neither the ranks nor the order in which the sides meet make a difference. */
   @ParameterizedTest
   @CsvSource({"0,4,0", "4,0,0", "3,4,0", "0,4,5", "4,0,5", "3,4,5", "0,4,30", "4,0,30", "3,4,30"})
-  void twoSurvivorsThatWereForcedApartGiveWayInTurn(int rankOfG, int rankOfH, int pauseSeconds) {
-    var roster = new ArrayList<>(List.of(D, E, F));
-    roster.add(Math.min(rankOfG, rankOfH), rankOfG < rankOfH ? G : H);
-    roster.add(Math.max(rankOfG, rankOfH), rankOfG < rankOfH ? H : G);
-    beginWithNorthOn(8, roster.toArray(ServerId[]::new));
+  void theLaterOfTwoSurvivorsThatWereForcedApartGoesOn(int rankOfG, int rankOfH, int pauseSeconds) {
+    beginWithNorthOn(8, ranked(rankOfG, rankOfH));
     cutOff(G);
     cutOff(H);
     goOnWith(G);
@@ -108,39 +134,33 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(Duration.ofSeconds(pauseSeconds));
     heal();
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
-  void survivorsThatHaveRestartedAndCannotReachEachOtherGiveWay() {
+  void survivorsThatHaveRestartedAndCannotReachEachOtherFreezeTheOthers() {
     beginWithNorthOn(8, D, E, F, G, H);
     cutOff(G, H);
     goOnWith(G, H);
     confirm("working", D);
-    fleet.network().cut(G, H);
-    fleet.restart(G, H);
-    fleet.runFor(NOTICED);
 
-    for (ServerId survivor : List.of(G, H)) {
-      List.of(D, E, F).forEach(server -> fleet.network().repair(server, survivor));
-    }
-    fleet.runFor(AGES);
+    restartGAndHApartAndLetThemMeetTheOthers();
     heal();
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
-  void aWorkingSideThatWasForcedTooGoesOn() {
+  void aWorkingSideThatWasForcedEarlierIsSetAside() {
     beginWithNorthOn(7, D, E, F, G);
     cutOff(F, G);
-    force(D, F, G);
+    goOnWith(D, E);
     goOnWith(F, G);
     confirm("working", D);
 
     heal();
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -155,23 +175,23 @@ class RepeatedLossTest extends TwoSidesScenario {
     cutOff(F);
     goOnWith(F);
 
+    fleet.restart(G, H);
     heal();
 
-    assertThat(stateVia(D)).contains("before", "missed");
+    assertNorthGoesOnWith("before", "missed");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody can tell that the disk is from before its side grew",
-      withExceptions = AssertionError.class)
-  void anOldDiskOfASoleSurvivorDoesNotConcedeForItsSide() {
+  void anOldDiskOfASoleSurvivorDoesNotSpeakForItsSide() {
     SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
     fleet.wipe(H);
     cutOff(D, E, G);
-    force(F, D, E, G, H);
+    goOnWith(F);
     SimulatedDisk.Image alone = fleet.server(F).disk().image();
     fleet.restart(H);
-    await(() -> north.on(F).replica().group().roster().size() == 2);
+    DIRECTORY.forEach(server -> fleet.network().repair(server, F));
+    DIRECTORY.forEach(server -> fleet.network().repair(server, H));
+    await(() -> north.on(F).replica().group().roster().size() >= 2);
     confirm("chosen", F);
     confirm("working", D);
 
@@ -182,11 +202,11 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.restart(H);
     fleet.runFor(AGES);
 
-    assertThat(stateVia(D)).contains("chosen");
+    assertNorthGoesOnWith("before", "chosen");
   }
 
   @Test
-  void aWorkingSideThatWasForcedAfterARestartGoesOn() {
+  void aWorkingSideThatWasForcedAfterARestartIsSetAside() {
     beginWithNorthOn(6, D, E, F);
     confirm("logged", D);
     fleet.runFor(NOTICED);
@@ -200,28 +220,22 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertEveryServerShows("before", "logged", "working");
+    assertNorthGoesOnWith("before", "logged");
   }
 
   @Test
-  void anEditedSideOutlastsAContestBetweenTwoUneditedOnes() {
+  void anEditedSideIsKeptBesideTwoUneditedOnes() {
     beginWithNorthOn(8, D, E, F, G, H);
-    cutOff(H);
-    confirm("missed", D);
-    fleet.runFor(NOTICED);
-    cutOff(G);
-    goOnWith(G);
-    confirm("chosen", G);
-    goOnWith(H);
+    forceGAndThenH();
 
     List.of(D, E, F).forEach(server -> fleet.network().repair(server, H));
     fleet.runFor(AGES);
     heal();
 
-    assertEveryServerShows("before", "missed", "chosen");
+    assertNorthGoesOnWith("before");
   }
 
-  /** E alone has logged an edit, and applies it at the {@code seq} that F's last edit has. */
+  /** E alone has logged an edit, and applies it in the place that F's last edit has. */
   @Test
   void aSurvivorKeepsAnEditInWhosePlaceAnEarlierSideHasLoggedAnother() {
     beginWithNorthOn(6, E, D, F);
@@ -237,195 +251,156 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertEveryServerShows("before", "missed");
+    assertNorthGoesOnWith("before", "missed");
   }
 
-  /** The ranks decide whether the winner's era is above that of the edited side. */
   @ParameterizedTest
   @CsvSource({"0,4", "4,0", "1,0", "4,3"})
-  void anEditedSideOutlastsAWinnerThatHasReplacedIt(int rankOfG, int rankOfH) {
-    var roster = new ArrayList<>(List.of(D, E, F));
-    roster.add(Math.min(rankOfG, rankOfH), rankOfG < rankOfH ? G : H);
-    roster.add(Math.max(rankOfG, rankOfH), rankOfG < rankOfH ? H : G);
-    SimulatedBoard north = beginWithNorthOn(8, roster.toArray(ServerId[]::new));
-    letAnUneditedSideWinBesideG();
+  void anEditedSideIsKeptThoughItsServerIsDrainedMeanwhile(int rankOfG, int rankOfH) {
+    beginWithNorthOn(8, ranked(rankOfG, rankOfH));
+    forceGAndThenH();
+    bringBackH();
     order(new Command.Drain(G), D);
-    await(() -> !north.on(D).replica().group().roster().contains(G));
 
     heal();
 
-    assertEveryServerShows("missed", "chosen");
+    assertNorthGoesOnWith("before");
   }
 
-  /** A replica that is between views cannot tell that its side has no edit. */
   @ParameterizedTest
   @ValueSource(ints = {700, 1600})
-  void aWinnerThatHasConcededNeitherOverrulesNorContestsDuringAViewChange(int waitMillis) {
+  void anEarlierEraThatReturnsDuringAViewChangeIsSetAside(int waitMillis) {
     SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
-    letAnUneditedSideWinBesideG();
+    forceGAndThenH();
+    bringBackH();
     order(new Command.Drain(G), D);
-    await(() -> !north.on(D).replica().group().roster().contains(G));
     fleet.runFor(NOTICED);
-    Group chosen = north.on(G).replica().group();
-    List<ServerId> winners = north.on(D).replica().group().roster().servers();
-    long era = north.on(D).replica().group().roster().era();
-    fleet.network().heal();
-    allBut(G).forEach(server -> fleet.network().hold(G, server));
-    fleet.runUntil(() -> chosen.roster().era() > era);
+    Group latest = north.on(H).replica().group();
+    int era = latest.roster().era();
 
-    ServerId sequencer = requireNonNull(north.on(D).replica().group().sequencer());
-    List<ServerId> rest = winners.stream().filter(id -> !id.equals(sequencer)).toList();
+    ServerId sequencer = requireNonNull(latest.sequencer());
+    List<ServerId> rest =
+        latest.roster().servers().stream().filter(id -> !id.equals(sequencer)).toList();
     rest.forEach(from -> rest.forEach(to -> fleet.network().delay(from, to, 200 * MILLIS)));
     fleet.crash(sequencer);
-    List<Group> others = rest.stream().map(id -> north.on(id).replica().group()).toList();
     fleet.runFor(Duration.ofMillis(waitMillis));
-    rest.forEach(server -> fleet.network().repairOneWay(G, server));
-    fleet.runUntil(
-        () -> {
-          return others.stream().allMatch(group -> group.roster().era() > era);
-        });
+    rest.forEach(server -> fleet.network().repair(G, server));
+    fleet.runFor(NOTICED);
     fleet.restart(sequencer);
     heal();
 
-    assertEveryServerShows("missed", "chosen");
+    assertNorthGoesOnWith("before");
+    assertThat(north.replicas()).allMatch(replica -> replica.group().roster().era() == era);
   }
 
   @Test
-  void aMoveOfAnEditedSideOutlastsAContestBetweenTwoUneditedOnes() {
+  void aMoveOfAnEditedSideIsKeptBesideTwoUneditedOnes() {
     SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
     SimulatedBoard east = fleet.createBoard("east", D, E, F, G, H);
-    fleet.runFor(NOTICED);
-    cutOff(H);
-    move("missed", D, north, east);
-    cutOff(G);
-    order(new Command.AcceptLoss(allBut(G), "north", true), G);
-    order(new Command.AcceptLoss(allBut(G), "east", true), G);
-    fleet.runFor(NOTICED);
-    move("chosen", G, north, east);
-    order(new Command.AcceptLoss(allBut(H), "north", true), H);
-    order(new Command.AcceptLoss(allBut(H), "east", true), H);
-    bringBackH();
+    forceGAndThenHAmidMoves(north, east);
 
     fleet.network().heal();
     fleet.runFor(NOTICED.multipliedBy(3));
 
-    assertEveryServerShows("missed", "chosen");
-    assertThat(stateOf("east", D)).contains("missed", "chosen");
+    assertNorthGoesOnWith("before");
+    assertThat(stateOf("east", D)).doesNotContain("missed", "chosen");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMoveStaysWholeIfAServerOfOneOfItsBoardsIsSilent(boolean isEastEditedSince) {
-    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
-    SimulatedBoard east = fleet.createBoard("east", D, E, C, G, H);
-    letUneditedSidesWinBesideAMove(north, east);
+    SimulatedBoard north = beginWithNorthOn(9, D, E, F, G, H);
+    SimulatedBoard east = fleet.createBoard("east", D, E, I, G, H);
+    forceGAndThenHAmidMoves(north, east);
     if (isEastEditedSince) {
-      editEast(east);
+      editEast();
     }
-    fleet.crash(C);
+    fleet.crash(I);
 
     heal();
-    fleet.runFor(AGES);
 
-    assertThat(stateVia(D).contains("chosen")).isEqualTo(stateOf("east", D).contains("chosen"));
+    assertNoMoveIsOnEitherBoard(isEastEditedSince);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aMoveStaysWholeIfTheWinnersHaveReplacedItsSide(boolean isEastEditedSince) {
+  void aMoveStaysWholeIfItsSideIsDrainedMeanwhile(boolean isEastEditedSince) {
     SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
     SimulatedBoard east = fleet.createBoard("east", D, E, F, G, H);
-    letUneditedSidesWinBesideAMove(north, east);
+    forceGAndThenHAmidMoves(north, east);
     order(new Command.Drain(G), D);
-    await(() -> !north.on(D).replica().group().roster().contains(G));
-    await(() -> !east.on(D).replica().group().roster().contains(G));
     if (isEastEditedSince) {
-      editEast(east);
+      editEast();
     }
 
     heal();
-    fleet.runFor(AGES);
 
-    assertThat(stateVia(D).contains("chosen")).isEqualTo(!isEastEditedSince);
-    assertThat(stateOf("east", D).contains("chosen")).isEqualTo(!isEastEditedSince);
+    assertNoMoveIsOnEitherBoard(isEastEditedSince);
   }
 
   @Test
-  void theWinnerOfAContestKeepsAnEditThatItHasConfirmedSince() {
+  void theLastEraKeepsAnEditThatItHasConfirmedSince() {
     beginWithNorthOn(8, D, E, F, G, H);
-    letAnUneditedSideWinBesideG();
+    forceGAndThenH();
+    bringBackH();
     confirm("working", D);
 
     heal();
 
-    assertEveryServerShows("before", "missed", "working");
+    assertNorthGoesOnWith("before", "working");
   }
 
   @Test
-  void theWinnerOfAContestGoesOnIfAnOperatorHasChosenItSince() {
-    SimulatedBoard north = beginWithNorthOn(8, D, E, F, G, H);
-    letAnUneditedSideWinBesideG();
+  void anEditedSideIsKeptThoughItsServerIsRemovedMeanwhile() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    forceGAndThenH();
+    bringBackH();
     order(new Command.Remove(G), D);
-    await(() -> !north.on(D).replica().group().roster().contains(G));
 
     heal();
 
-    assertThat(stateVia(D)).contains("missed").doesNotContain("chosen");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a side that is at work can contest",
-      withExceptions = AssertionError.class)
-  void anEditedSideThatHasRestartedOutlastsAContestBetweenTwoUneditedOnes() {
+  void anEditedSideThatHasRestartedIsKeptAndCannotBeVouchedFor() {
     beginWithNorthOn(8, D, E, F, G, H);
-    letAnUneditedSideWinBesideG();
+    forceGAndThenH();
+    bringBackH();
     fleet.restart(G);
 
     heal();
-    ask(new Command.Vouch(G, "north", true), G);
+    assertTurnedDown(new Command.Vouch(G, "north", true), G, NOT_POSSIBLE, "has a majority");
     fleet.runFor(AGES);
 
-    assertEveryServerShows("before", "missed", "chosen");
+    assertNorthGoesOnWith("before");
   }
 
-  /** The edit is rejected, since the berth exists. Nobody can tell that without delivering it. */
+  /** The edit is rejected, since the berth exists. */
   @Test
-  @ExpectedToFail(
-      value = "a survivor with a message that it cannot deliver does not answer",
-      withExceptions = AssertionError.class)
-  void survivorsThatHaveRestartedWithAnUndeliveredMessageGiveWay() {
+  void survivorsThatHaveRestartedWithAnUndeliveredMessageFreezeTheOthers() {
     beginWithNorthOn(8, D, E, F, G, H);
     cutOff(G, H);
     goOnWith(G, H);
     assertThat(add("before", G)).isInstanceOf(Answer.Rejected.class);
     confirm("working", D);
-    fleet.network().cut(G, H);
-    fleet.restart(G, H);
-    fleet.runFor(NOTICED);
 
-    for (ServerId survivor : List.of(G, H)) {
-      List.of(D, E, F).forEach(server -> fleet.network().repair(server, survivor));
-    }
-    fleet.runFor(AGES);
+    restartGAndHApartAndLetThemMeetTheOthers();
     heal();
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
-  /** The survey no longer chooses such a survivor, but an earlier version may have forced it. */
   @Test
-  void aSurvivorThatWasCutOffWhileTheBoardWasMadeGivesWay() {
+  void aSurvivorThatWasCutOffWhileTheBoardWasMadeIsNotChosen() {
     ObservedReplica survivor = acceptLossOnCBeforeItHasTheBoard();
-    survivor.group().acceptLoss(List.of(C), survivor.group().roster().epoch());
-    fleet.runFor(NOTICED);
-    assertThat(survivor.group().roster().servers()).containsExactly(C);
+    assertThat(survivor.group().roster().era()).isZero();
     assertThat(survivor.seq()).isZero();
     confirm("working", D);
 
     heal();
 
-    assertEveryServerShows("working");
+    assertNorthGoesOnWith("working");
   }
 
   @Test
@@ -452,7 +427,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertEveryServerShows("working");
+    assertNorthGoesOnWith("working");
   }
 
   @Test
@@ -472,13 +447,17 @@ class RepeatedLossTest extends TwoSidesScenario {
     confirm("later", C);
   }
 
-  /** C has the board's first view, and not its first message, so its {@code seq} never jumps. */
+  /** C has the board's first view, and not its first message, so the command leaves it out. */
   private ObservedReplica acceptLossOnCBeforeItHasTheBoard() {
     beginWithNorthOnItsWayToC();
     List.of(D, E).forEach(server -> fleet.network().cut(server, C));
     fleet.runFor(NOTICED);
-    cutOff(C);
-    order(new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C);
+    cutOff(D, E, F);
+    assertTurnedDown(
+        new Command.AcceptLoss(List.of(D, E, F), Command.ALL_BOARDS, true),
+        C,
+        NOT_POSSIBLE,
+        "has no copy left");
     fleet.runFor(NOTICED);
     return fleet.server(C).replica(NORTH).orElseThrow();
   }
@@ -495,8 +474,15 @@ class RepeatedLossTest extends TwoSidesScenario {
                 .isPresent());
   }
 
-  /** G has every edit of D, E and F, and one more. They overtake H, which was chosen after G. */
-  private void letAnUneditedSideWinBesideG() {
+  private static ServerId[] ranked(int rankOfG, int rankOfH) {
+    var roster = new ArrayList<>(List.of(D, E, F));
+    roster.add(Math.min(rankOfG, rankOfH), rankOfG < rankOfH ? G : H);
+    roster.add(Math.max(rankOfG, rankOfH), rankOfG < rankOfH ? H : G);
+    return roster.toArray(ServerId[]::new);
+  }
+
+  /** G has every edit of D, E and F, and one more. H, which is chosen after G, has neither. */
+  private void forceGAndThenH() {
     cutOff(H);
     confirm("missed", D);
     fleet.runFor(NOTICED);
@@ -504,28 +490,43 @@ class RepeatedLossTest extends TwoSidesScenario {
     goOnWith(G);
     confirm("chosen", G);
     goOnWith(H);
-    bringBackH();
   }
 
-  private void letUneditedSidesWinBesideAMove(SimulatedBoard north, SimulatedBoard east) {
+  private void forceGAndThenHAmidMoves(SimulatedBoard north, SimulatedBoard east) {
     fleet.runFor(NOTICED);
     cutOff(H);
     move("missed", D, north, east);
     cutOff(G);
-    order(new Command.AcceptLoss(allBut(G), "north", true), G);
-    order(new Command.AcceptLoss(allBut(G), "east", true), G);
-    fleet.runFor(NOTICED);
+    goOnWith(G);
     move("chosen", G, north, east);
-    order(new Command.AcceptLoss(allBut(H), "north", true), H);
-    order(new Command.AcceptLoss(allBut(H), "east", true), H);
+    goOnWith(H);
     bringBackH();
   }
 
+  /** Heals the network for all but G. */
   private void bringBackH() {
-    fleet.serverIds().stream()
-        .filter(server -> !server.equals(G))
-        .forEach(server -> fleet.network().repair(server, H));
+    fleet.network().heal();
+    fleet.network().partition(List.of(G));
     fleet.runFor(AGES);
+  }
+
+  /** No server of the board reaches the directory, so only G and H can tell the others. */
+  private void restartGAndHApartAndLetThemMeetTheOthers() {
+    fleet.network().cut(G, H);
+    fleet.restart(G, H);
+    fleet.runFor(NOTICED);
+    for (ServerId survivor : List.of(G, H)) {
+      List.of(D, E, F).forEach(server -> fleet.network().repair(server, survivor));
+    }
+    fleet.runFor(AGES);
+    assertThat(add("late", D)).isInstanceOf(Answer.Refused.class);
+  }
+
+  private void assertNoMoveIsOnEitherBoard(boolean isEastEditedSince) {
+    assertThat(stateVia(D)).contains("before").doesNotContain("missed", "chosen");
+    assertThat(stateOf("east", D)).doesNotContain("missed", "chosen");
+    assertThat(stateOf("east", D).contains("working")).isEqualTo(isEastEditedSince);
+    assertConfirmedEditsAreKept(D);
   }
 
   private SimulatedBoard beginWithNorthOn(int servers, ServerId... roster) {
@@ -541,8 +542,31 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
   }
 
+  /**
+   * Lends the directory to this side alone, for one {@code accept-loss} of all its boards. The
+   * directory's servers are cut off from all others as soon as they hear that the eras have begun,
+   * so that the boards do not grow onto them.
+   */
   private void goOnWith(ServerId... side) {
-    force(side[0], allBut(side).toArray(ServerId[]::new));
+    fleet.network().partition(DIRECTORY);
+    DIRECTORY.forEach(seed -> List.of(side).forEach(id -> fleet.network().repair(seed, id)));
+    fleet.runFor(NOTICED);
+    List<ServerId> lost = allBut(side).stream().filter(id -> !DIRECTORY.contains(id)).toList();
+    int era = ++eras;
+    Submission order = fleet.order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), A, 1);
+    fleet.runUntil(() -> order.isAnswered() || knowsEra(era, side));
+    long issuedSeq = fleet.directory().seq();
+    fleet.runUntil(() -> order.isAnswered() || fleet.directory().seq() > issuedSeq);
+    fleet.network().partition(DIRECTORY);
+    fleet.runUntil(order::isAnswered);
+    assertThat(order.lastAnswer()).isInstanceOf(Report.Rescue.class);
+    fleet.runFor(NOTICED);
+  }
+
+  private boolean knowsEra(int era, ServerId... side) {
+    return Stream.of(side)
+        .flatMap(id -> fleet.server(id).replica(NORTH).stream())
+        .anyMatch(replica -> replica.group().roster().era() == era);
   }
 
   private List<ServerId> allBut(ServerId... side) {
@@ -551,6 +575,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
   private void force(ServerId via, ServerId... lost) {
     order(new Command.AcceptLoss(List.of(lost), "north", true), via);
+    eras++;
     fleet.runFor(NOTICED);
   }
 
@@ -560,13 +585,14 @@ class RepeatedLossTest extends TwoSidesScenario {
 
   private void move(String berth, ServerId via, SimulatedBoard from, SimulatedBoard to) {
     String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
-    fleet.runUntil(fleet.planner("p").via(via).submit(from.part(op), to.part(op))::isConfirmed);
+    Submission move = fleet.planner("p").via(via).submit(from.part(op), to.part(op));
+    fleet.runUntil(move::isConfirmed);
+    noteAddition(berth, move.lastAnswer());
     fleet.runFor(NOTICED);
   }
 
-  private void editEast(SimulatedBoard east) {
-    String op = "{\"op\":\"equip\",\"addBerths\":[\"working\"]}";
-    fleet.runUntil(fleet.planner("p").via(D).submit(east.part(op))::isConfirmed);
+  private void editEast() {
+    assertThat(addTo("east", "working", D)).isInstanceOf(Answer.Confirmed.class);
   }
 
   private void heal() {
