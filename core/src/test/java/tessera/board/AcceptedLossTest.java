@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.DedupWatermarks;
@@ -65,16 +64,145 @@ final class AcceptedLossTest {
     assertThat(resumed).containsExactly("snapshot " + (ERA + 1));
   }
 
-  /** P32 as it is written. */
   @Test
-  @ExpectedToFail(
-      value = "the next number may be that of a lost edit",
-      withExceptions = AssertionError.class)
-  void seqGrowsByOneAcrossALoss() {
+  void seqJumpsToTheErasRangeAtItsOffsetAndThenGrowsByOne() {
     north.applyEdits(2, "1");
     acceptLoss();
+    assertThat(brief(north.ask(north.edit(1, "1")))).isEqualTo("confirmed " + (ERA + 1));
 
-    assertThat(brief(north.ask(north.edit(1, "1")))).isEqualTo("confirmed 3");
+    north.leap(Duration.ofDays(-365));
+    north.decree(65, 1_000);
+    north.installView();
+    assertThat(brief(north.ask(north.edit(2, "1")))).isEqualTo("confirmed " + (65 * ERA + 1_001));
+  }
+
+  @Test
+  void theLastEraLeavesRoomBelowWhatJavaScriptRepresents() {
+    north.decree(8_191, ERA / 2 - 1);
+    north.installView();
+    assertThat(north.board.seq()).isEqualTo((1L << 53) - ERA / 2 - 1);
+
+    for (int losses = 0; losses < 100; losses++) {
+      long before = north.board.seq();
+      acceptLoss();
+      assertThat(north.board.seq()).isStrictlyBetween(before + 1_000_000, 1L << 53);
+    }
+  }
+
+  @Test
+  void aBoardThatAnOldReleaseHasMovedToTheTimeDoesNotGoBack() {
+    restore();
+    north.pass(Duration.ofMinutes(1));
+    north.decreeInFormat10();
+    north.installView();
+    north.pass(Duration.ofMinutes(1));
+
+    north.decree(65, 1_000);
+    north.installView();
+
+    assertThat(north.board.seq()).isEqualTo(Restore.seqAt(north.clock.wallMillis()));
+  }
+
+  @Test
+  void aSurvivorsLastEditsGetTheErasFirstNumbersInEveryAnswer() {
+    north.applyEdits(2, "1");
+    List<Request.Edit> tail = List.of(north.edit(1, "1"), north.edit(2, "-9"), north.edit(3, "1"));
+    tail.forEach(north::submit);
+
+    north.decree();
+    north.deliverAll();
+    north.beginEra(2);
+
+    assertThat(tail.stream().map(north::ask).map(Answers::brief))
+        .containsExactly(
+            "confirmed " + (ERA + 1), "negative at " + (ERA + 1), "confirmed " + (ERA + 2));
+    assertThat(north.tally()).isEqualTo(4);
+    assertThat(brief(north.ask(north.edit(4, "1")))).isEqualTo("confirmed " + (ERA + 4));
+    assertThat(history(0)).isEqualTo("edits 1 to 2");
+    assertThat(history(2)).isEqualTo("edits " + (ERA + 1) + " to " + (ERA + 2));
+    assertThat(history(ERA + 2)).isEqualTo("edits " + (ERA + 4) + " to " + (ERA + 4));
+    assertThat(history(3)).isEqualTo("gone");
+  }
+
+  /** The hash that replicas compare covers the outcomes, and a snapshot's is computed anew. */
+  @Test
+  void aSnapshotAfterARenumberingHasTheSameDigestAndOutcomes() {
+    Request.Edit certain = north.edit(1, "1");
+    Request.Edit uncertain = north.edit(2, "1");
+    north.ask(certain);
+    north.ask(uncertain);
+    north.decree();
+    north.beginEra(1);
+
+    byte[] checkpoint = north.board.snapshot();
+    assertThat(north.board.digestOf(checkpoint)).isEqualTo(north.board.digest());
+    north.restart();
+    north.board.restore(checkpoint);
+    assertThat(brief(north.ask(certain))).isEqualTo("confirmed 1");
+    assertThat(brief(north.ask(uncertain))).isEqualTo("confirmed " + (ERA + 1));
+  }
+
+  @Test
+  void editsAfterAnUndeliveredEraAreRenumberedAndThoseBeforeItAreNotAgain() {
+    Request.Edit first = north.edit(1, "1");
+    Request.Edit second = north.edit(2, "1");
+    north.ask(first);
+    north.decree();
+    north.beginEra(0);
+    north.ask(second);
+
+    north.decree();
+    north.beginEra(0);
+
+    assertThat(brief(north.ask(first))).isEqualTo("confirmed " + (ERA + 1));
+    assertThat(brief(north.ask(second))).isEqualTo("confirmed " + (2 * ERA + 1));
+    assertThat(history(0)).isEqualTo("edits " + (ERA + 1) + " to " + (ERA + 1));
+    assertThat(history(ERA + 1)).isEqualTo("edits " + (2 * ERA + 1) + " to " + (2 * ERA + 1));
+  }
+
+  @Test
+  void aRestoredBoardRenumbersItsEditsThoughTheRestoreWasUndelivered() {
+    restore();
+    Request.Edit edit = north.edit(1, "1");
+    north.ask(edit);
+    north.pass(Duration.ofMinutes(1));
+    long nowMicros = Restore.seqAt(north.clock.wallMillis());
+
+    north.decree();
+    north.beginEra(0);
+
+    assertThat(north.board.seq()).isStrictlyBetween(nowMicros, nowMicros + 2_000_000);
+    assertThat(brief(north.ask(edit))).isEqualTo("confirmed " + (north.board.seq() - 1));
+  }
+
+  @Test
+  void aLossOfDiskFormat10IsReplayedWithoutRenumbering() {
+    Request.Edit edit = north.edit(1, "1");
+    north.ask(edit);
+
+    north.decreeInFormat10();
+    north.beginEra(0);
+
+    assertThat(north.board.seq()).isEqualTo(ERA);
+    assertThat(brief(north.ask(edit))).isEqualTo("confirmed 1");
+  }
+
+  @Test
+  void aBoardThatStartsAboveZeroHasItsWholeHistoryAndNoLoss() {
+    north = new ScriptedReplica();
+    north.installView();
+    north.board.create("north", "tally", "0".getBytes(UTF_8), 64 * ERA + 5);
+    north.deliverAll();
+    assertThat(north.board.hasAppliedEdits()).isFalse();
+    List<String> knewAnotherBoard = north.watch(OptionalLong.of(7));
+    north.settle();
+
+    north.applyEdits(20, "1");
+
+    assertThat(north.board.hasHadLoss()).isFalse();
+    assertThat(history(0)).isEqualTo("edits " + (64 * ERA + 6) + " to " + (64 * ERA + 25));
+    assertThat(history(7)).isEqualTo("gone");
+    assertThat(knewAnotherBoard).startsWith("snapshot " + (64 * ERA + 5), "edit " + (64 * ERA + 6));
   }
 
   @Test

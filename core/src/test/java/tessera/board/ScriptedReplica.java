@@ -155,10 +155,23 @@ final class ScriptedReplica implements Group {
 
   /** The replica learns that an operator has accepted a loss. The new era's view is yet to come. */
   void decree() {
-    roster =
-        Roster.issued(
-            roster.era() + 1, List.of(A, B), new Decree(0, 0, 0, roster.era(), List.of()));
+    decree(roster.era() + 1, 0);
+  }
+
+  void decree(int era, long offset) {
+    roster = Roster.issued(era, List.of(A, B), new Decree(0, offset, 0, roster.era(), List.of()));
     board.onStatusChanged();
+  }
+
+  /** As {@link #decree()}, with a roster such as the logs before disk format 11 have. */
+  void decreeInFormat10() {
+    decree();
+    roster = new Roster(roster.epoch(), roster.servers(), true);
+  }
+
+  /** Delivers the first view of an era, whose coordinator had delivered up to that {@code seq}. */
+  void beginEra(long certainSeq) {
+    installView(clock.wallMillis(), certainSeq);
   }
 
   void installView() {
@@ -166,13 +179,17 @@ final class ScriptedReplica implements Group {
   }
 
   void installView(long eraBeganMillis) {
+    installView(eraBeganMillis, eraBeganMillis == 0 ? 0 : board.progress());
+  }
+
+  private void installView(long eraBeganMillis, long certainSeq) {
     view =
         new View(
             view.number() + 1,
             List.of(new Member(A, 1), new Member(B, 1)),
             Configuration.of(roster()),
             eraBeganMillis,
-            eraBeganMillis == 0 ? 0 : board.progress(),
+            certainSeq,
             false);
     board.onView(++position, view);
   }

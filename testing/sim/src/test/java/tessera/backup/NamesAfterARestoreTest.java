@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -81,9 +81,6 @@ class NamesAfterARestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the backup cannot know the board, and every new board starts at 0",
-      withExceptions = AssertionError.class)
   void aBoardThatIsNewerThanTheBackupDoesNotUseItsNumbersAgain() {
     BackupArchive archive = backUp(old);
     SimulatedBoard lost = old.createBoard("north", A, B, C);
@@ -95,6 +92,49 @@ class NamesAfterARestoreTest {
     fresh.runUntil(fresh.planner("omar").submit(again, Ops.book("c", "B1", 5, 6))::isConfirmed);
 
     assertThat(again.seq()).isGreaterThan(lost.seq());
+    assertThat(again.seq()).isLessThan(Restore.seqAt(fresh.server(A).wallMillis()));
+    assertThat(ask(new Request.History("north", lost.seq(), 1))).isEqualTo(Answer.Invalid.inGap(0));
+  }
+
+  @Test
+  void oneWrongClockDoesNotDecideWhereANewBoardStarts() {
+    restore(backUp(old));
+    ask(new Request.FoundCluster(END_RESTORE, 0));
+    long before = Restore.seqAt(fresh.server(B).wallMillis());
+    fresh.server(A).setClock(Duration.ofDays(365).toMillis());
+    fresh.runFor(Duration.ofSeconds(3));
+
+    SimulatedBoard north = fresh.createBoard("north", A, B, C);
+
+    assertThat(north.seq()).isBetween(before, Restore.seqAt(fresh.server(B).wallMillis()));
+  }
+
+  /** The history of such a board is read from its start. */
+  @Test
+  void boardsThatAreMadeDuringEachRoundOfABackupDoNotKeepItFromEnding() {
+    old.runUntil(old.requestDeletion(old.boards().get(0), A)::isFinal);
+    restore(backUp(old));
+    ask(new Request.FoundCluster(END_RESTORE, 0));
+    var operator = new SimulatedOperator(fresh, 1);
+    var made = new ArrayList<SimulatedBoard>();
+    ClusterClient makingBoards =
+        (request, answer) -> {
+          if (request.equals(new BackupRequest.ListBoards(""))) {
+            SimulatedBoard board = fresh.requestBoard("b" + made.size(), 3, List.of());
+            made.add(board);
+            Runnable list = () -> operator.ask(request, answer);
+            board.creation().whenOver(it -> fresh.planner("omar").submit(board).whenOver(edit -> list.run()));
+          } else {
+            operator.ask(request, answer);
+          }
+        };
+    var taken = new ArrayList<BackupArchive>();
+
+    operator.backUp(makingBoards, 2, taken::add);
+    fresh.runUntil(() -> !taken.isEmpty());
+
+    var images = SimulatedOperator.imagesIn(taken.get(0));
+    assertThat(made).hasSize(2).allMatch(board -> images.get(board.name()).seq() == board.seq());
   }
 
   private static Request creationOf(String board) {

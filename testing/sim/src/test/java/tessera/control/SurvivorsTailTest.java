@@ -10,13 +10,19 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Event;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.GroupSettings;
@@ -25,10 +31,11 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
-/** Tests what a version that a client saw before an accepted loss matches afterwards. */
+/** Tests what a {@code seq} or a version that a client saw before an accepted loss means afterwards. */
 @SuppressWarnings("NullAway.Init")
 class SurvivorsTailTest extends FleetScenario {
   private static final Duration NOTICED = Duration.ofSeconds(3);
+  private static final long ERA = 1L << 40;
 
   private SimulatedBoard board;
   private SimulatedBoard decider;
@@ -53,17 +60,83 @@ class SurvivorsTailTest extends FleetScenario {
         .isTrue();
   }
 
-  /** P23 as it is written. The test above demands the opposite for the same request. */
   @Test
-  @ExpectedToFail(
-      value = "a lost edit may have had the same seq",
-      withExceptions = AssertionError.class)
-  void aCallThatOnlyTheSurvivorHadWrittenKeepsTheSeqOfThatEditAsItsVersion() {
+  void aCallThatOnlyTheSurvivorHadWrittenGetsTheNumberAfterItsLastEditsAsItsVersion() {
     cutOffTheSequencer();
     fleet.planner("omar").via(D).withAttempts(1).submit(board, annotate("aurora", 1));
-    long seq = loseAnEdit();
+    loseAnEdit();
 
-    assertThat(finish(D, ifVersion(seq, annotate("aurora", 3))).isConfirmed()).isTrue();
+    assertThat(finish(D, ifVersion(ERA + 2, annotate("aurora", 3))).seq()).isEqualTo(ERA + 3);
+  }
+
+  @Test
+  void editsThatOnlyTheSurvivorHadLoggedAreAnsweredAndListedUnderNewNumbers() {
+    cutOffTheSequencer();
+    var omar = fleet.planner("omar").via(D).withAttempts(1);
+    Submission booking = omar.submit(board, book("borealis", "B1", 20, 30));
+    fleet.runFor(Duration.ofMillis(10));
+    Submission clash = omar.submit(board, book("cassini", "B1", 25, 35));
+    long lostSeq = loseAnEdit();
+    awaitRoster(board, 3);
+    fleet.runFor(NOTICED);
+
+    for (ServerId server : board.roster()) {
+      assertThat(ask(booking.request(), server)).isEqualTo(confirmedOnNorthAt(ERA + 1));
+      assertThat(ask(clash.request(), server))
+          .isInstanceOfSatisfying(
+              Answer.Rejected.class, no -> assertThat(no.seq()).isEqualTo(ERA + 1));
+      assertThat(seqsAfter(lostSeq - 1, server)).containsExactly(ERA + 1);
+    }
+  }
+
+  /** D takes the edits and learns first that they are safe. E and F have only logged them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"D", "E"})
+  void survivorsThatHadDeliveredDifferentAmountsAgree(String sender) {
+    begin(1, 8);
+    board = fleet.createBoard("north", D, E, F, G, H);
+    finish(D, book("aurora", "B1", 0, 10));
+    fleet.runFor(NOTICED);
+    var via = new ServerId(sender);
+    Submission first = finish(via, annotate("aurora", 1));
+    Submission second = finish(via, ifVersion(first.seq(), annotate("aurora", 2)));
+    fleet.network().partition(List.of(via));
+    fleet.wipe(F, G, H);
+    fleet.restart(via.equals(D) ? E : D);
+    fleet.runFor(NOTICED);
+    assertThat(board.on(D).seq()).isNotEqualTo(board.on(E).seq());
+    fleet.network().heal();
+
+    order(new Command.AcceptLoss(List.of(F, G, H), "north", true), A);
+    fleet.restart(F, G, H);
+    awaitRoster(board, 5);
+
+    assertThat(board.appliedEdits()).endsWith(first.id(), second.id());
+    assertThat(board.roster().stream().map(server -> ask(second.request(), server)).distinct())
+        .singleElement()
+        .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** The decider remembers the voter's former number, and is not told of the loss. */
+  @Test
+  void aConfirmedMoveIsRepeatedWithTheVotersNewNumber() {
+    makeBoardsWithTheDeciderOn(A, B, C);
+    Submission move = fleet.planner("pia").via(A).submit(decider.part(), board.part());
+    fleet.runUntil(() -> board.on(D).seq() == 2 || board.on(E).seq() == 2 || board.on(F).seq() == 2);
+    ServerId survivor = board.on(F).seq() == 2 ? E : F;
+    List<ServerId> lost = Stream.of(D, E, F).filter(server -> !server.equals(survivor)).toList();
+    fleet.runUntil(move::isConfirmed);
+    fleet.network().partition(List.of(survivor));
+    fleet.runFor(NOTICED);
+    fleet.wipe(lost.toArray(ServerId[]::new));
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(lost, "north", true), A);
+    fleet.runFor(NOTICED);
+
+    assertThat(move.seqOn(board)).isEqualTo(2);
+    assertThat(ask(move.request(), A))
+        .isEqualTo(new Answer.Confirmed(Map.of("east", 1L, "north", ERA + 1)));
   }
 
   /** The survivor wakes with the edit in its socket, before it notices that it is cut off. */
@@ -126,12 +199,12 @@ class SurvivorsTailTest extends FleetScenario {
    */
   @Test
   void aHeldPartThatNamesARenewedVersionIsStillHeld() {
-    makeBoardsWithTheDeciderOn(E, A, B);
+    makeBoardsWithTheDeciderOn(E, G, H);
     fleet.network().hold(E, D);
     var part = board.part(ifVersion(2, annotate("aurora", 4)));
     fleet.planner("pia").via(E).withAttempts(1).submit(decider.part(), part);
     fleet.runFor(Duration.ofMillis(100));
-    fleet.crash(A, B);
+    fleet.crash(G, H);
     fleet.network().partition(List.of(D), true, false);
     fleet.planner("omar").via(D).withAttempts(1).submit(board, annotate("aurora", 1));
     fleet.runFor(Duration.ofMillis(10));
@@ -141,7 +214,7 @@ class SurvivorsTailTest extends FleetScenario {
     loseAnEditWhileTheDeciderIsDown();
 
     assertThat(finish(D, ifVersion(2, annotate("aurora", 3))).isRejectedAs("held")).isTrue();
-    fleet.restart(A, B, E);
+    fleet.restart(G, H, E);
     awaitRoster(board, 3);
     fleet.runFor(NOTICED);
 
@@ -182,12 +255,12 @@ class SurvivorsTailTest extends FleetScenario {
   }
 
   private void cutOffTheSequencer() {
-    makeBoardsWithTheDeciderOn(D, A, B);
+    makeBoardsWithTheDeciderOn(D, G, H);
     fleet.network().partition(List.of(D));
   }
 
   private void makeBoardsWithTheDeciderOn(ServerId... roster) {
-    begin(1, 6);
+    begin(1, 8);
     decider = fleet.createBoard("east", roster);
     board = fleet.createBoard("north", D, E, F);
     finish(D, book("aurora", "B1", 0, 10));
@@ -198,10 +271,10 @@ class SurvivorsTailTest extends FleetScenario {
     fleet.runFor(NOTICED);
     finish(F, annotate("aurora", 2));
     fleet.wipe(E, F);
-    fleet.crash(A, B);
+    fleet.crash(G, H);
     fleet.network().heal();
     fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(A, B, E, F), "north", true), C);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), C);
     fleet.runFor(NOTICED);
   }
 
@@ -213,6 +286,15 @@ class SurvivorsTailTest extends FleetScenario {
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
     return seq;
+  }
+
+  private static Answer confirmedOnNorthAt(long seq) {
+    return new Answer.Confirmed(Map.of("north", seq));
+  }
+
+  private List<Long> seqsAfter(long seq, ServerId via) {
+    var page = (Answer.Edits) ask(new Request.History("north", seq, 10), via);
+    return page.events().stream().map(Event.Edit::seq).toList();
   }
 
   private Submission finish(ServerId via, String op) {
