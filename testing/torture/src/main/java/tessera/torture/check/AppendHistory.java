@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -31,7 +32,10 @@ final class AppendHistory {
     }
   }
 
-  /** At an accepted loss {@code seq} jumps at least this far, and the list does not. */
+  /**
+   * At an accepted loss {@code seq} jumps at least this far, and the list does not. A survivor's last
+   * edits get the first numbers after the jump, and if there are any, the next number is left out.
+   */
   private static final long FIRST_SEQ_AFTER_LOSS = 1L << 40;
 
   private final Promise promise;
@@ -199,15 +203,22 @@ final class AppendHistory {
             .orElse(Long.MAX_VALUE);
     long skipped = Json.number(lastRead.answer(), "seq") - listOf(lastRead).size();
     var lost = new TreeMap<Long, Edit>();
+    var editBySeq = new HashMap<Long, Long>();
     for (var edit : edits.values()) {
       for (var outcome : edit.outcomes()) {
         long seq = Json.number(outcome.answer().path("seqs"), board);
         if (seq == Json.ABSENT || outcome.got() > lastRead.sent()) {
           continue;
         }
-        seq -= seq >= FIRST_SEQ_AFTER_LOSS ? skipped : 0;
+        long first = editBySeq.computeIfAbsent(seq, unused -> edit.n);
+        findings.require(
+            promise, first == edit.n, "seq %s of %s is also edit %s: %s", seq, board, first, edit);
         boolean before = outcome.sent() < lostAt;
         long finalSeq = seqs.getOrDefault(edit.n, Json.ABSENT);
+        if (seq >= FIRST_SEQ_AFTER_LOSS) {
+          boolean isRenumbered = finalSeq == seq - skipped + 1 && finalSeq < firstNewSeq;
+          seq -= isRenumbered && !losses.isEmpty() ? skipped - 1 : skipped;
+        }
         boolean isInSurvivorsTail = finalSeq != seq && finalSeq > heldSeq && finalSeq < firstNewSeq;
         if (before && (finalSeq == Json.ABSENT || isInSurvivorsTail)) {
           lost.put(seq, edit);
@@ -237,17 +248,30 @@ final class AppendHistory {
   }
 
   private void checkEdit(Edit edit) {
-    var outcomes =
-        edit.outcomes().stream()
-            .map(outcome -> List.of(outcome.reason(), outcome.answer().path("seqs")))
-            .distinct();
-    findings.require(promise, outcomes.count() <= 1, "two outcomes: %s", edit);
+    for (var one : edit.outcomes()) {
+      boolean agree = edit.outcomes().stream().allMatch(other -> mayBeOneOutcome(one, other));
+      findings.require(promise, agree, "two outcomes: %s", edit);
+    }
     var presence =
         edit.boards.stream()
             .filter(board -> applied.containsKey(board) && !mayBeHalfApplied(edit, board))
             .map(board -> applied.getOrDefault(board, Map.of()).containsKey(edit.n))
             .distinct();
     findings.require(promise, presence.count() <= 1, "applied on only some boards: %s", edit);
+  }
+
+  /** A loss may renumber an edit. {@link #checkSurvival} compares each number with the list. */
+  private static boolean mayBeOneOutcome(Exchange one, Exchange other) {
+    var seqs = one.answer().path("seqs");
+    var otherSeqs = other.answer().path("seqs");
+    return one.reason().equals(other.reason())
+        && Set.copyOf(seqs.propertyNames()).equals(Set.copyOf(otherSeqs.propertyNames()))
+        && seqs.propertyNames().stream()
+            .allMatch(board -> mayBeOnePlace(Json.number(seqs, board), Json.number(otherSeqs, board)));
+  }
+
+  private static boolean mayBeOnePlace(long seq, long other) {
+    return seq == other || (seq >= FIRST_SEQ_AFTER_LOSS) != (other >= FIRST_SEQ_AFTER_LOSS);
   }
 
   /** An {@code accept-loss} that erases a board may interrupt a multi-board edit for good. */

@@ -23,6 +23,9 @@ import tools.jackson.databind.node.ObjectNode;
 class DoctoredExperimentsTest extends DoctoredRecordFixture {
   private Experiment experiment = new Experiment(Experiment.Kind.LONG_PAUSE, 0);
 
+  /** How far a loss has put {@code seq} ahead of the list. */
+  private long skipped;
+
   @Test
   void anHonestLossPasses() {
     loseAfter(1);
@@ -107,6 +110,35 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
     readBack("a", "a", "[1,3,4]");
     var checker = new Checker(s.write(folder), true);
     assertThat(checker.passed()).as(checker.report()).isTrue();
+  }
+
+  @Test
+  void anEditOfTheSurvivorThatIsConfirmedAgainUnderItsNewNumberPasses() {
+    loseAfter(1);
+    confirm(2, 2);
+    skipped++;
+    confirm(4, 3);
+    readBack("a", "a", "[1,2,4]");
+    var checker = new Checker(s.write(folder), true);
+    assertThat(checker.passed()).as(checker.report()).isTrue();
+  }
+
+  @Test
+  void aNewEditThatIsConfirmedOneTooLow() {
+    loseAfter(1);
+    confirm(4, 2);
+    skipped++;
+    readBack("a", "a", "[1,4]");
+    caught(BOARD_LOSS, "lacks a confirmed edit at 1");
+  }
+
+  @Test
+  void anEditThatIsConfirmedAtTheSeqOfALostOne() {
+    loseAfter(1);
+    skipped = 0;
+    confirm(4, 2);
+    readBack("a", "a", "[1,4]");
+    caught(BOARD_LOSS, "seq 2 of a is also edit 2");
   }
 
   @Test
@@ -352,10 +384,11 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
       killedAt = n == lastSentToSurvivor ? ++s.now : killedAt;
     }
     s.run.add(new Entry.Loss(experiment, "a", keptSeq, killedAt, ++s.now));
+    skipped = 1L << 40;
   }
 
-  private void confirm(int n, int seq) {
-    send(n, 200, json("{'status':'confirmed','seqs':{'a':%d}}".formatted(seq)), "a");
+  private void confirm(int n, int place) {
+    send(n, 200, json("{'status':'confirmed','seqs':{'a':%d}}".formatted(skipped + place)), "a");
   }
 
   private void send(int n, int http, ObjectNode answer, String... boards) {
@@ -380,6 +413,7 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
 
   private void readBack(String board, String name, String list) {
     var read = json("{'state':{'name':'%s','list':%s}}".formatted(name, list));
+    read.put("seq", skipped + read.path("state").path("list").size());
     s.run.add(
         new Entry.Step(
             experiment, Action.LAST_READ, board, json("{}"), s.exchange("s1", 200, read)));
