@@ -46,7 +46,9 @@ class WatchTest {
     assertThat(seen).containsExactly("snapshot 2", "edit 3");
   }
 
-  /** Its client may have known another board of this name, so no edit could be applied to its copy. */
+  /**
+   * Its client may have known another board of this name, so no edit could be applied to its copy.
+   */
   @Test
   void aWatcherFromBeyondTheBoardIsShownNothingBeforeThat() {
     var seen = replica.watch(OptionalLong.of(2));

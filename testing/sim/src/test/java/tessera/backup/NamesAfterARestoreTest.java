@@ -123,7 +123,9 @@ class NamesAfterARestoreTest {
             SimulatedBoard board = fresh.requestBoard("b" + made.size(), 3, List.of());
             made.add(board);
             Runnable list = () -> operator.ask(request, answer);
-            board.creation().whenOver(it -> fresh.planner("omar").submit(board).whenOver(edit -> list.run()));
+            board
+                .creation()
+                .whenOver(it -> fresh.planner("omar").submit(board).whenOver(edit -> list.run()));
           } else {
             operator.ask(request, answer);
           }

@@ -31,7 +31,9 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
-/** Tests what a {@code seq} or a version that a client saw before an accepted loss means afterwards. */
+/**
+ * Tests what a {@code seq} or a version that a client saw before an accepted loss means afterwards.
+ */
 @SuppressWarnings("NullAway.Init")
 class SurvivorsTailTest extends FleetScenario {
   private static final Duration NOTICED = Duration.ofSeconds(3);
@@ -122,7 +124,8 @@ class SurvivorsTailTest extends FleetScenario {
   void aConfirmedMoveIsRepeatedWithTheVotersNewNumber() {
     makeBoardsWithTheDeciderOn(A, B, C);
     Submission move = fleet.planner("pia").via(A).submit(decider.part(), board.part());
-    fleet.runUntil(() -> board.on(D).seq() == 2 || board.on(E).seq() == 2 || board.on(F).seq() == 2);
+    fleet.runUntil(
+        () -> board.on(D).seq() == 2 || board.on(E).seq() == 2 || board.on(F).seq() == 2);
     ServerId survivor = board.on(F).seq() == 2 ? E : F;
     List<ServerId> lost = Stream.of(D, E, F).filter(server -> !server.equals(survivor)).toList();
     fleet.runUntil(move::isConfirmed);

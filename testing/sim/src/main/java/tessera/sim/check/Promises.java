@@ -26,7 +26,6 @@ public final class Promises {
         new ConfirmedEditsAreDurable(),
         new CatchUpFirst(),
         new MinorityRefuses(reference, nanos, errors::mayBeStale),
-        new OneEditPerSeq(reference),
         new ExactlyOnce(reference),
         new AllOrNone(reference),
         new NoCycle(reference),
@@ -35,6 +34,7 @@ public final class Promises {
         new TrueHolds(reference),
         new TrueAnswers(reference),
         new GaplessWatches(reference),
+        new OneEditPerSeq(reference),
         errors,
         new TimelyAnswers(nanos));
   }

@@ -33,8 +33,9 @@ final class AppendHistory {
   }
 
   /**
-   * At an accepted loss {@code seq} jumps at least this far, and the list does not. A survivor's last
-   * edits get the first numbers after the jump, and if there are any, the next number is left out.
+   * At an accepted loss {@code seq} jumps at least this far, and the list does not. A survivor's
+   * last edits get the first numbers after the jump, and if there are any, the next number is left
+   * out.
    */
   private static final long FIRST_SEQ_AFTER_LOSS = 1L << 40;
 
@@ -267,7 +268,8 @@ final class AppendHistory {
     return one.reason().equals(other.reason())
         && Set.copyOf(seqs.propertyNames()).equals(Set.copyOf(otherSeqs.propertyNames()))
         && seqs.propertyNames().stream()
-            .allMatch(board -> mayBeOnePlace(Json.number(seqs, board), Json.number(otherSeqs, board)));
+            .allMatch(
+                board -> mayBeOnePlace(Json.number(seqs, board), Json.number(otherSeqs, board)));
   }
 
   private static boolean mayBeOnePlace(long seq, long other) {
