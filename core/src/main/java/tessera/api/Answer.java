@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
@@ -105,17 +106,25 @@ public sealed interface Answer
   /** A consistent cut of several boards, in the order requested. */
   record Cut(List<Event.Snapshot> boards) implements Answer {}
 
-  /** A board's yes vote on a {@link MultiBoardStep.Ask} or a {@link MultiBoardStep.Fence}. */
-  record Voted(long timestamp) implements Answer {}
-
-  /** What a decider tells a voter: to commit at a timestamp, or one of the two constants. */
-  record Verdict(long timestamp) implements Answer {
-    public static final Verdict RELEASE = new Verdict(0);
-    public static final Verdict WAIT = new Verdict(-1);
-
-    public static Verdict commitAt(long timestamp) {
-      return new Verdict(timestamp);
+  /**
+   * A board's yes vote on a {@link MultiBoardStep.Ask} or a {@link MultiBoardStep.Fence}.
+   *
+   * @param era the {@linkplain Eras tag} of the era that made the hold
+   */
+  record Voted(long timestamp, long era) implements Answer {
+    public Voted(long timestamp) {
+      this(timestamp, 0);
     }
+  }
+
+  /**
+   * What a decider tells a voter: to commit at a timestamp, or one of the two constants.
+   *
+   * @param eras as in {@link MultiBoardStep.Commit}
+   */
+  record Verdict(long timestamp, @Nullable Eras eras) implements Answer {
+    public static final Verdict RELEASE = new Verdict(0, null);
+    public static final Verdict WAIT = new Verdict(-1, null);
   }
 
   /** The answer to a barrier: no edit beyond {@code seq} was confirmed before the request. */

@@ -62,9 +62,9 @@ public final class AnswerCodec {
     } else if (answer instanceof Report report) {
       out.choice(Kind.REPORT).bytes(FleetJson.write(report));
     } else if (answer instanceof Answer.Voted voted) {
-      out.choice(Kind.VOTED).number(voted.timestamp());
+      out.choice(Kind.VOTED).number(voted.timestamp()).number(voted.era());
     } else if (answer instanceof Answer.Verdict verdict) {
-      out.choice(Kind.VERDICT).number(verdict.timestamp());
+      Eras.writeOptional(verdict.eras(), out.choice(Kind.VERDICT).number(verdict.timestamp()));
     } else if (answer instanceof Answer.Marked marked) {
       EventCodec.writeHash(marked.hash(), out.choice(Kind.MARKED).number(marked.seq()));
       marked.judged().write(out);
@@ -110,8 +110,8 @@ public final class AnswerCodec {
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));
-      case VOTED -> new Answer.Voted(in.number());
-      case VERDICT -> new Answer.Verdict(in.number());
+      case VOTED -> new Answer.Voted(in.number(), in.number());
+      case VERDICT -> new Answer.Verdict(in.number(), Eras.readOptional(in));
       case MARKED ->
           new Answer.Marked(in.number(), EventCodec.readHash(in), DedupWatermarks.read(in));
       case LISTING ->

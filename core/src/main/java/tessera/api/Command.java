@@ -144,6 +144,9 @@ public sealed interface Command extends Request {
    */
   record Recall(MultiBoardStep.Remind reminder) implements Inquiry {}
 
+  /** Asks which era of a board the directory lists now. The answer has it as its {@code seq}. */
+  record FindEra(String board) implements Inquiry {}
+
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 

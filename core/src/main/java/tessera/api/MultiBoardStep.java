@@ -11,7 +11,9 @@ import tessera.base.MalformedException;
  * never send these. Any of them may be lost, delayed or duplicated.
  *
  * <p>A <em>vote</em> is a timestamp from the voting board's logical clock. After an accepted loss a
- * board may issue the same one again, so a hold is identified by its vote and its edit together.
+ * board may issue the same one again, and two eras of a decider may end one edit differently. So a
+ * hold is identified by its vote, its edit, and the {@link Eras} of its voter and its decider. Logs
+ * of disk format 10 and earlier name no eras.
  */
 public sealed interface MultiBoardStep extends Request {
   /**
@@ -22,24 +24,30 @@ public sealed interface MultiBoardStep extends Request {
   /** Returns the board that receives the request. */
   String board();
 
+  /** Returns the eras of the hold that the request is about, if it is about one. */
+  default @Nullable Eras eras() {
+    return null;
+  }
+
   void write(Encoder out);
 
   static MultiBoardStep read(Decoder in) {
     int kind = in.int31();
     String board = in.string();
     return switch (kind) {
-      case 0 ->
+      case 0, 9 ->
           new Ask(
               board,
               EditId.read(in),
               in.number(),
               in.list(Decoder::string),
               in.number(),
-              in.bytes());
+              in.bytes(),
+              kind == 9 ? Eras.read(in) : null);
       case 1 -> new Fence(board, EditId.read(in));
       case 2 -> new Commit(board, in.number(), in.number());
       case 3 -> new Release(board, in.number());
-      case 4 ->
+      case 4, 12 ->
           new Remind(
               board,
               EditId.read(in),
@@ -47,9 +55,19 @@ public sealed interface MultiBoardStep extends Request {
               in.string(),
               in.number(),
               in.number(),
-              in.number());
-      case 5 -> new Commit(board, EditId.read(in), in.number(), in.number());
-      case 6 -> new Release(board, EditId.read(in), in.number(), in.number());
+              in.number(),
+              kind == 12 ? Eras.read(in) : Eras.FIRST);
+      case 5, 10 ->
+          new Commit(
+              board, EditId.read(in), in.number(), in.number(), kind == 10 ? Eras.read(in) : null);
+      case 6, 11 ->
+          new Release(
+              board,
+              EditId.read(in),
+              in.number(),
+              in.number(),
+              kind == 11 ? Eras.read(in) : Eras.FIRST);
+      case 13 -> new Tally(board, in.string());
       case 7 -> new Inquire(board, EditId.read(in));
       case 8 -> new Verify(board, EditId.read(in), in.number());
       default -> throw new MalformedException("unknown step " + kind);
@@ -61,17 +79,37 @@ public sealed interface MultiBoardStep extends Request {
    *
    * @param boards all of the edit's boards, the decider first
    * @param deciderView the decider's view when it asked
+   * @param eras has the decider's. It is null only in a log of disk format 10 or earlier
    */
   record Ask(
-      String board, EditId id, long atMillis, List<String> boards, long deciderView, byte[] opsJson)
+      String board,
+      EditId id,
+      long atMillis,
+      List<String> boards,
+      long deciderView,
+      byte[] opsJson,
+      @Nullable Eras eras)
       implements MultiBoardStep {
+    public Ask(
+        String board,
+        EditId id,
+        long atMillis,
+        List<String> boards,
+        long deciderView,
+        byte[] opsJson) {
+      this(board, id, atMillis, boards, deciderView, opsJson, null);
+    }
+
     @Override
     public void write(Encoder out) {
-      id.write(out.number(0).string(board));
+      id.write(out.number(eras == null ? 0 : 9).string(board));
       out.number(atMillis)
           .list(boards, (name, to) -> to.string(name))
           .number(deciderView)
           .bytes(opsJson);
+      if (eras != null) {
+        eras.write(out);
+      }
     }
   }
 
@@ -89,20 +127,29 @@ public sealed interface MultiBoardStep extends Request {
    * a fence. If the board has neither the hold nor its {@code seq}, it gives {@link #NO_SEQ}.
    *
    * @param id null only in a log of disk format 7 or earlier
+   * @param eras those of all the edit's boards. It is null for a fence, for a ratification, and for
+   *     a decision of disk format 10 or earlier
    */
-  record Commit(String board, @Nullable EditId id, long vote, long timestamp)
+  record Commit(String board, @Nullable EditId id, long vote, long timestamp, @Nullable Eras eras)
       implements MultiBoardStep {
+    public Commit(String board, @Nullable EditId id, long vote, long timestamp) {
+      this(board, id, vote, timestamp, null);
+    }
+
     public Commit(String board, long vote, long timestamp) {
       this(board, null, vote, timestamp);
     }
 
     @Override
     public void write(Encoder out) {
-      out.number(id == null ? 2 : 5).string(board);
+      out.number(id == null ? 2 : eras == null ? 5 : 10).string(board);
       if (id != null) {
         id.write(out);
       }
       out.number(vote).number(timestamp);
+      if (eras != null) {
+        eras.write(out);
+      }
     }
   }
 
@@ -112,8 +159,12 @@ public sealed interface MultiBoardStep extends Request {
    * @param id null only in a log of disk format 7 or earlier
    * @param settled what the edit's client has settled, or 0 if that is not known
    */
-  record Release(String board, @Nullable EditId id, long vote, long settled)
+  record Release(String board, @Nullable EditId id, long vote, long settled, Eras eras)
       implements MultiBoardStep {
+    public Release(String board, @Nullable EditId id, long vote, long settled) {
+      this(board, id, vote, settled, Eras.FIRST);
+    }
+
     public Release(String board, long vote) {
       this(board, null, vote, 0);
     }
@@ -122,9 +173,12 @@ public sealed interface MultiBoardStep extends Request {
     public void write(Encoder out) {
       if (id == null) {
         out.number(3).string(board).number(vote);
-      } else {
+      } else if (eras.equals(Eras.FIRST)) {
         id.write(out.number(6).string(board));
         out.number(vote).number(settled);
+      } else {
+        id.write(out.number(11).string(board));
+        eras.write(out.number(vote).number(settled));
       }
     }
   }
@@ -155,6 +209,20 @@ public sealed interface MultiBoardStep extends Request {
   }
 
   /**
+   * Asks what a board has applied together with another, for the list of {@link HalfMove}s. The
+   * answer is a {@link Report.Tally}. It changes nothing, and is never logged.
+   */
+  record Tally(String board, String partner) implements MultiBoardStep {
+    /** Asks for the partners' names instead. */
+    public static final String ALL = "";
+
+    @Override
+    public void write(Encoder out) {
+      out.number(13).string(board).string(partner);
+    }
+  }
+
+  /**
    * Resends a vote, or the resulting {@code seq}, to the decider. The answer is an {@link
    * Answer.Verdict}.
    *
@@ -163,12 +231,34 @@ public sealed interface MultiBoardStep extends Request {
    *     0 if it cannot wait
    */
   record Remind(
-      String board, EditId id, long atMillis, String voter, long vote, long seq, long patientInView)
+      String board,
+      EditId id,
+      long atMillis,
+      String voter,
+      long vote,
+      long seq,
+      long patientInView,
+      Eras eras)
       implements MultiBoardStep {
+    public Remind(
+        String board,
+        EditId id,
+        long atMillis,
+        String voter,
+        long vote,
+        long seq,
+        long patientInView) {
+      this(board, id, atMillis, voter, vote, seq, patientInView, Eras.FIRST);
+    }
+
     @Override
     public void write(Encoder out) {
-      id.write(out.number(4).string(board));
+      boolean namesEras = !eras.equals(Eras.FIRST);
+      id.write(out.number(namesEras ? 12 : 4).string(board));
       out.number(atMillis).string(voter).number(vote).number(seq).number(patientInView);
+      if (namesEras) {
+        eras.write(out);
+      }
     }
   }
 }

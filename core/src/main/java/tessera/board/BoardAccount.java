@@ -133,7 +133,9 @@ final class BoardAccount {
     long bytes =
         machine == null
             ? uploadBytes
-            : bytesOf(machine.content().state(), machine.dedupTable()) + openBytes(machine);
+            : bytesOf(machine.content().state(), machine.dedupTable())
+                + openBytes(machine)
+                + machine.tally().bytes();
     if (bytes != countedBytes) {
       memory.states().add(bytes - countedBytes);
       countedBytes = bytes;

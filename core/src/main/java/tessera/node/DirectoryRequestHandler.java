@@ -1,16 +1,17 @@
 package tessera.node;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.MultiBoardStep;
-import tessera.api.OwedCommit;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BackupRequestHandler;
 import tessera.control.CommandHandler;
 import tessera.control.CreateBoardHandler;
+import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.AddressDistributor;
@@ -33,6 +34,7 @@ record DirectoryRequestHandler(
     DirectoryForwarder directoryForwarder,
     CreateBoardHandler creations,
     CommandHandler commands,
+    BoardDescriber describer,
     BackupRequestHandler backupHandler,
     BoardResolver resolver,
     ClusterInspector inspector,
@@ -63,6 +65,10 @@ record DirectoryRequestHandler(
       backupHandler.retire(retire, deadlineNanos, answer);
     } else if (request instanceof Command.Recall recall) {
       recall(recall.reminder(), deadlineNanos, answer);
+    } else if (request instanceof Command.FindEra find) {
+      findEra(find.board(), deadlineNanos, answer);
+    } else if (request instanceof Command.Describe describe) {
+      describer.submit(describe, deadlineNanos, answer);
     } else if (request instanceof Command command) {
       commands.submit(command, deadlineNanos, answer);
     } else {
@@ -115,7 +121,6 @@ record DirectoryRequestHandler(
 
   /** The board is resolved again, because this server's mirror may not have the deletion yet. */
   private void recall(MultiBoardStep.Remind reminder, long deadlineNanos, Consumer<Answer> answer) {
-    long hold = OwedCommit.holdOf(reminder.voter(), reminder.id(), reminder.vote());
     resolver.resolve(
         reminder.board(),
         deadlineNanos,
@@ -123,10 +128,24 @@ record DirectoryRequestHandler(
         failure ->
             answer.accept(
                 mirror.directory().owedBy(reminder.board()).stream()
-                    .filter(owed -> owed.hold() == hold)
-                    .<Answer>map(owed -> Answer.Verdict.commitAt(owed.timestamp()))
+                    .<Answer>map(owed -> owed.verdictOn(reminder))
+                    .filter(Objects::nonNull)
                     .findAny()
                     .orElse(failure)));
+  }
+
+  private void findEra(String name, long deadlineNanos, Consumer<Answer> answer) {
+    Answer unsure = RoutingRefusals.catchingUp("the directory cannot tell the era of " + name);
+    resolver.catchUp(
+        deadlineNanos,
+        () -> {
+          BoardEntry board = mirror.directory().board(name);
+          answer.accept(
+              board == null || mirror.directory().isRecovering()
+                  ? unsure
+                  : new Answer.Reached(board.roster().era()));
+        },
+        () -> answer.accept(unsure));
   }
 
   private Report.Location locationOf(Route route) {

@@ -24,6 +24,7 @@ class CodecsTest {
   private static final byte[] JSON = "{\"vessel\":\"Ægir\"}".getBytes(UTF_8);
   private static final StateHash HASH = new StateHash(-1, 2);
   private static final List<ServerId> SERVERS = List.of(new ServerId("s2"), new ServerId("s1"));
+  private static final Eras ERAS = new Eras(Map.of("north", 1L, "south", Eras.tagOf(65, 77)));
   private static final EditId ID = new EditId("ines", "9f2c", 12);
   private static final List<Event.Held> HELD = List.of(new Event.Held(ID, JSON));
   private static final Event.Snapshot SNAPSHOT =
@@ -121,6 +122,12 @@ class CodecsTest {
             new Command.ForceDirectory(2, SOME, ClusterId.of(7).descendant(1, 9)),
             new Request.ReadCut(List.of("north", "south")),
             new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
+            new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON, ERAS),
+            new MultiBoardStep.Commit("south", ID, 5, 8, Eras.FIRST),
+            new MultiBoardStep.Release("south", ID, 5, 2, ERAS),
+            new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 7, 4, ERAS),
+            new MultiBoardStep.Tally("south", "north"),
+            new Command.FindEra("north"),
             new MultiBoardStep.Fence("south", ID),
             new MultiBoardStep.Inquire("south", ID),
             new MultiBoardStep.Verify("south", ID, 7),
@@ -159,7 +166,16 @@ class CodecsTest {
                 List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json"), 7, true),
             new Answer.Cut(List.of(SNAPSHOT)),
             new Answer.Batch(List.of(new Answer.Reached(9), new Answer.Unknown("lost"))),
-            new Answer.Voted(5),
+            new Answer.Voted(5, 2),
+            new Answer.Verdict(8, ERAS),
+            new Report.Tally(
+                9,
+                List.of("east"),
+                List.of(new Report.Tally.Run(0, 2, 3, -4, List.of(new Report.Tally.Span(5, 8)))),
+                List.of(ID),
+                false,
+                true,
+                false),
             new Report.Accepted("done"),
             new Report.Adoption(
                 true, SOME, List.of(new Report.Adoption.Effect(S1, "north", "frozen"))),

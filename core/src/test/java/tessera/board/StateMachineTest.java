@@ -53,7 +53,7 @@ final class StateMachineTest {
 
     // The attempt is told of the earlier commit, and so releases its vote. A twin shares that vote.
     assertThat(deliver(decide(1, fastMillis, new Vote("south", 6))))
-        .isEqualTo(Answer.Verdict.commitAt(5));
+        .isEqualTo(new Answer.Verdict(5, null));
     deliver(remind(1, nowMillis, 5, 1));
     north.pass(Duration.ofMinutes(20));
     north.applyEdits(1, "0");
@@ -211,7 +211,7 @@ final class StateMachineTest {
     passTicksOn(restored);
     assertThat(restored.tally()).isEqualTo(1);
     assertThat(restored.board.machine().deliver(remind(1, nowMillis, 5, 0), 0))
-        .isEqualTo(Answer.Verdict.commitAt(5));
+        .isEqualTo(new Answer.Verdict(5, null));
   }
 
   @Test
@@ -247,7 +247,7 @@ final class StateMachineTest {
 
   private BoardMessage decideInFormat10(long n) {
     BoardMessage.Decide former = decide(n, nowMillis, new Vote("south", 5));
-    return new BoardMessage.Decide(former.own(), former.votes(), null, north.board.seq());
+    return new BoardMessage.Decide(former.own(), former.votes(), null, north.board.seq(), null);
   }
 
   private void voteAndApply(long n, long settled) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -286,12 +287,18 @@ class DirectoryTest {
 
   @Test
   void allThatADeletedBoardMayOweFitsOneMessage() {
-    var largest = new OwedCommit(Long.MIN_VALUE, Long.MAX_VALUE / 1_000);
-    var forget =
-        new DirectoryChange.Forget(
-            new GroupId(9), Collections.nCopies(OwedCommit.MAX_PER_BOARD, largest));
+    var usual = new OwedCommit(Long.MIN_VALUE, 999_999, Map.of());
+    var large =
+        new OwedCommit(Long.MIN_VALUE, Long.MAX_VALUE, Map.of("e".repeat(64), Long.MAX_VALUE));
 
-    assertThat(forget.toJson()).hasSizeLessThan(500 << 10);
+    for (OwedCommit owed : List.of(usual, large)) {
+      List<OwedCommit> all =
+          Collections.nCopies(OwedCommit.MAX_BYTES_PER_BOARD / owed.bytes(), owed);
+      assertThat(new DirectoryChange.Forget(new GroupId(9), all).toJson())
+          .hasSizeLessThan(500 << 10);
+    }
+    // No decider has more commits open than this.
+    assertThat(8_192 * usual.bytes()).isLessThan(OwedCommit.MAX_BYTES_PER_BOARD);
   }
 
   private void delete(String name) {

@@ -6,6 +6,7 @@ import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.BackupRequest;
 import tessera.api.EditId;
+import tessera.api.Eras;
 import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -187,14 +188,20 @@ public sealed interface BoardMessage {
    * @param objection the no vote with the highest priority, or null if every other board voted yes
    * @param beganAtSeq this board's {@code seq} before the votes were asked for, or {@link
    *     #OF_FORMAT_9}
+   * @param eras those in which the boards voted. Logs of disk format 10 and earlier lack them
    */
-  record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection, long beganAtSeq)
+  record Decide(
+      Edit own,
+      List<Vote> votes,
+      Answer.@Nullable Rejected objection,
+      long beganAtSeq,
+      @Nullable Eras eras)
       implements BoardMessage {
     /** Marks a message of disk format 9 or earlier, whose commit needs no ratification. */
     static final long OF_FORMAT_9 = -1;
 
     public Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection) {
-      this(own, votes, objection, OF_FORMAT_9);
+      this(own, votes, objection, OF_FORMAT_9, null);
     }
 
     static Decide read(Decoder in) {
@@ -203,7 +210,11 @@ public sealed interface BoardMessage {
       Answer.Rejected objection =
           in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
       return new Decide(
-          own.withLastFlag(in), votes, objection, in.remaining() > 0 ? in.number() : OF_FORMAT_9);
+          own.withLastFlag(in),
+          votes,
+          objection,
+          in.remaining() > 0 ? in.number() : OF_FORMAT_9,
+          in.remaining() > 0 ? Eras.read(in) : null);
     }
 
     boolean isOfFormat9() {
@@ -217,7 +228,7 @@ public sealed interface BoardMessage {
 
     @Override
     public Decide asFinal() {
-      return new Decide(own.asFinal(), votes, objection, beganAtSeq);
+      return new Decide(own.asFinal(), votes, objection, beganAtSeq, eras);
     }
 
     @Override
@@ -226,9 +237,14 @@ public sealed interface BoardMessage {
       if (objection != null) {
         AnswerCodec.write(objection, out);
       }
-      return isOfFormat9()
-          ? own.endWithFlag(out)
-          : out.flag(own.isTentative()).number(beganAtSeq).toBytes();
+      if (isOfFormat9()) {
+        return own.endWithFlag(out);
+      }
+      out.flag(own.isTentative()).number(beganAtSeq);
+      if (eras != null) {
+        eras.write(out);
+      }
+      return out.toBytes();
     }
   }
 

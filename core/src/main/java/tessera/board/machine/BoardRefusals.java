@@ -107,6 +107,11 @@ public final class BoardRefusals {
     return new Answer.Unknown("its first board has lost edits while it was under way");
   }
 
+  /** The answer to a step that names a later era of this board than the replica is in. */
+  public static Answer earlierEra() {
+    return catchingUp("is in an earlier era than the one that took part in the edit", LATER_MILLIS);
+  }
+
   public static Answer sealed() {
     return catchingUp("is being deleted", LATER_MILLIS);
   }

@@ -2,7 +2,11 @@ package tessera.board.machine;
 
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Eras;
+import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -12,10 +16,16 @@ import tessera.base.Encoder;
  *
  * @param atMillis the latest {@code at} of any attempt at the edit
  * @param votes every board's vote, the decider's own first
+ * @param eras those in which the boards voted, or null for a decision of disk format 10 or earlier
  * @param seqs the sequence numbers reported so far
  */
 public record CommitRecord(
-    EditId id, long atMillis, long settled, List<Vote> votes, TreeMap<String, Long> seqs) {
+    EditId id,
+    long atMillis,
+    long settled,
+    List<Vote> votes,
+    @Nullable Eras eras,
+    TreeMap<String, Long> seqs) {
   public long timestamp() {
     long highest = 0;
     for (Vote vote : votes) {
@@ -28,11 +38,38 @@ public record CommitRecord(
     return votes.get(0).timestamp();
   }
 
+  /** Whether this commit rests on that hold. */
+  public boolean names(Vote vote, Eras ofHold) {
+    return votes.contains(vote) && Eras.orFirst(eras).agreesWith(ofHold, vote.board(), decider());
+  }
+
+  public boolean names(MultiBoardStep.Remind remind) {
+    return names(new Vote(remind.voter(), remind.vote()), remind.eras());
+  }
+
+  private String decider() {
+    return votes.get(0).board();
+  }
+
+  public Answer.Verdict verdict() {
+    return new Answer.Verdict(timestamp(), eras);
+  }
+
+  public MultiBoardStep.Commit commitOf(Vote vote) {
+    return new MultiBoardStep.Commit(vote.board(), id, vote.timestamp(), timestamp(), eras);
+  }
+
+  /** Returns the step by which the decider records a voter's {@code seq}. */
+  public MultiBoardStep.Remind receiptOf(Vote vote, long seq) {
+    return new MultiBoardStep.Remind(
+        decider(), id, atMillis, vote.board(), vote.timestamp(), seq, 0, Eras.orFirst(eras));
+  }
+
   /** Returns a hash of what was decided. */
   long digest() {
     var stream = Digests.streamOf(id);
     votes.forEach(vote -> stream.putString(vote.board()).putLong(vote.timestamp()));
-    return stream.getAsLong();
+    return stream.getAsLong() + Digests.of(Eras.orFirst(eras));
   }
 
   boolean isComplete() {
@@ -40,13 +77,18 @@ public record CommitRecord(
   }
 
   CommitRecord withAtLeast(long attemptMillis) {
-    return new CommitRecord(id, Math.max(atMillis, attemptMillis), settled, votes, seqs);
+    return new CommitRecord(id, Math.max(atMillis, attemptMillis), settled, votes, eras, seqs);
   }
 
-  static CommitRecord read(Decoder in) {
+  static CommitRecord read(Decoder in, long format) {
     var commitRecord =
         new CommitRecord(
-            EditId.read(in), in.number(), in.number(), in.list(Vote::read), new TreeMap<>());
+            EditId.read(in),
+            in.number(),
+            in.number(),
+            in.list(Vote::read),
+            format >= 11 ? Eras.readOptional(in) : null,
+            new TreeMap<>());
     for (int left = in.int31(); left > 0; left--) {
       commitRecord.seqs.put(in.string(), in.number());
     }
@@ -56,6 +98,7 @@ public record CommitRecord(
   void write(Encoder out) {
     id.write(out);
     out.number(atMillis).number(settled).list(votes, Vote::write);
+    Eras.writeOptional(eras, out);
     out.list(seqs.entrySet(), (seq, to) -> to.string(seq.getKey()).number(seq.getValue()));
   }
 }

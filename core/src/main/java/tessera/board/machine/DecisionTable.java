@@ -92,7 +92,7 @@ public final class DecisionTable {
     }
     Answer own =
         open.size() < TimestampQueue.MAX_OPEN
-            ? timestampQueue.prepare(EditPart.of(decide, position), null)
+            ? timestampQueue.prepare(EditPart.of(decide, position), null, null)
             : BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
     Answer.Rejected objection = decide.objection();
     if (own instanceof Answer.Voted voted) {
@@ -119,7 +119,7 @@ public final class DecisionTable {
 
   /**
    * Tells a voter what to do with its hold. A hold that the commit does not name was made by a late
-   * duplicate of the ask, and applying it would apply the edit twice.
+   * duplicate of the ask or for another era, and applying it could apply the edit twice.
    */
   Answer.Verdict onRemind(MultiBoardStep.Remind remind) {
     CommitRecord commitRecord = recall(remind.id(), remind.atMillis());
@@ -127,9 +127,9 @@ public final class DecisionTable {
       abortUnlessDecided(remind);
     } else if (!isRatified(commitRecord)) {
       return Answer.Verdict.WAIT;
-    } else if (commitRecord.votes().contains(new Vote(remind.voter(), remind.vote()))) {
+    } else if (commitRecord.names(remind)) {
       if (remind.seq() == 0) {
-        return Answer.Verdict.commitAt(commitRecord.timestamp());
+        return commitRecord.verdict();
       }
       record(commitRecord, remind.voter(), remind.seq());
     }
@@ -146,7 +146,7 @@ public final class DecisionTable {
       remove(commitRecord);
       timestampQueue.release(own.vote());
     } else {
-      timestampQueue.commit(own.vote(), commitRecord.timestamp());
+      timestampQueue.commit(own.vote(), commitRecord.timestamp(), commitRecord.eras());
     }
   }
 
@@ -163,8 +163,8 @@ public final class DecisionTable {
     out.list(open.values(), CommitRecord::write);
   }
 
-  void read(Decoder in) {
-    in.list(CommitRecord::read).forEach(this::add);
+  void read(Decoder in, long format) {
+    in.list(from -> CommitRecord.read(from, format)).forEach(this::add);
   }
 
   private void add(CommitRecord commitRecord) {
@@ -182,12 +182,13 @@ public final class DecisionTable {
     var votes = new ArrayList<>(decide.votes());
     votes.add(0, new Vote(content.name(), ownVote));
     var commitRecord =
-        new CommitRecord(edit.id(), edit.atMillis(), edit.settled(), votes, new TreeMap<>());
+        new CommitRecord(
+            edit.id(), edit.atMillis(), edit.settled(), votes, decide.eras(), new TreeMap<>());
     add(commitRecord);
     if (decide.isOfFormat9()) {
-      timestampQueue.commit(ownVote, commitRecord.timestamp());
+      timestampQueue.commit(ownVote, commitRecord.timestamp(), null);
     }
-    return Answer.Verdict.commitAt(commitRecord.timestamp());
+    return commitRecord.verdict();
   }
 
   /**

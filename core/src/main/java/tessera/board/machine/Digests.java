@@ -3,6 +3,7 @@ package tessera.board.machine;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import tessera.api.EditId;
+import tessera.api.Eras;
 
 /**
  * Hashes the items of a board's tables. Each table keeps the sum of its items' hashes, and replicas
@@ -17,6 +18,15 @@ final class Digests {
 
   static HashStream64 streamOf(EditId id) {
     return stream().putString(id.subject()).putString(id.client()).putLong(id.n());
+  }
+
+  /** It is 0 for first eras, so an item of disk format 10 or earlier keeps its hash. */
+  static long of(Eras eras) {
+    long sum = 0;
+    for (var tag : eras.tags().entrySet()) {
+      sum += stream().putString(tag.getKey()).putLong(tag.getValue()).getAsLong();
+    }
+    return sum;
   }
 
   static long of(long first, long second, long third) {

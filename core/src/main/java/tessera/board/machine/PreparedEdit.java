@@ -6,8 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
+import tessera.api.Eras;
 import tessera.api.Event;
-import tessera.api.SharedEdit;
+import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -38,14 +39,28 @@ public final class PreparedEdit {
   private final EditPart part;
   private final @Nullable Decider decider;
   private @Nullable Hold hold;
+
+  /**
+   * The eras of this board and of the decider when the hold was made, and those of all the edit's
+   * boards once it is committed. It is null for a fence, and as long as only steps of disk format
+   * 10 or earlier have named the edit.
+   */
+  private @Nullable Eras eras;
+
   private long timestamp;
   private long seq;
 
   /** An entry without a hold is the fence of a read. */
-  PreparedEdit(long vote, EditPart part, @Nullable Decider decider, @Nullable Hold hold) {
+  PreparedEdit(
+      long vote,
+      EditPart part,
+      @Nullable Decider decider,
+      @Nullable Eras eras,
+      @Nullable Hold hold) {
     this.vote = vote;
     this.part = part;
     this.decider = decider;
+    this.eras = eras;
     this.hold = hold;
   }
 
@@ -63,6 +78,24 @@ public final class PreparedEdit {
 
   public @Nullable Decider decider() {
     return decider;
+  }
+
+  public Eras eras() {
+    return Eras.orFirst(eras);
+  }
+
+  /** Whether its decision named eras. All of the edit's boards then count it. */
+  boolean isCounted() {
+    return eras != null;
+  }
+
+  /**
+   * Whether a commit or a release with this entry's vote is meant for it, and not for another
+   * era's.
+   */
+  public boolean isMeantBy(MultiBoardStep step) {
+    return decider == null
+        || eras().agreesWith(Eras.orFirst(step.eras()), step.board(), decider.board());
   }
 
   public boolean isFence() {
@@ -86,20 +119,6 @@ public final class PreparedEdit {
     return timestamp;
   }
 
-  List<SharedEdit> asPendingShare(boolean isFromBeforeJump) {
-    String asker = isFromBeforeJump || decider == null ? null : decider.board();
-    return part.with().stream()
-        .map(
-            other ->
-                isCommitted()
-                    ? new SharedEdit(other, timestamp, Long.MAX_VALUE)
-                    : new SharedEdit(
-                        other,
-                        Long.MAX_VALUE,
-                        other.equals(asker) ? SharedEdit.ASKED_SINCE_JUMP : 0))
-        .toList();
-  }
-
   /** The {@code seq} at which it was applied, or 0. */
   public long seq() {
     return seq;
@@ -111,12 +130,14 @@ public final class PreparedEdit {
 
   long digest() {
     return Digests.of(
-        vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong());
+            vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong())
+        + Digests.of(eras());
   }
 
-  void commit(long finalTimestamp) {
+  void commit(long finalTimestamp, @Nullable Eras ofAllBoards) {
     invariant(finalTimestamp >= vote, "an edit's timestamp is the highest of its votes");
     timestamp = finalTimestamp;
+    eras = ofAllBoards;
   }
 
   /**
@@ -156,6 +177,7 @@ public final class PreparedEdit {
     if (decider != null) {
       out.string(decider.board()).number(decider.view()).number(decider.atMillis());
     }
+    Eras.writeOptional(eras, out);
     out.number(timestamp).number(seq);
   }
 
@@ -163,12 +185,13 @@ public final class PreparedEdit {
    * Reads an entry and re-acquires its hold. Holds are not in the application's snapshot, since an
    * app must grant the same holds again.
    */
-  static PreparedEdit read(Decoder in, BoardContent content) {
+  static PreparedEdit read(Decoder in, long format, BoardContent content) {
     var prepared =
         new PreparedEdit(
             in.number(),
             EditPart.read(in),
             in.flag() ? new Decider(in.string(), in.number(), in.number()) : null,
+            format >= 11 ? Eras.readOptional(in) : null,
             null);
     prepared.timestamp = in.number();
     prepared.seq = in.number();

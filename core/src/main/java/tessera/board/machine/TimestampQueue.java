@@ -1,10 +1,8 @@
 package tessera.board.machine;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -13,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Eras;
 import tessera.api.MultiBoardStep;
-import tessera.api.SharedEdit;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -46,10 +44,8 @@ public final class TimestampQueue {
   private final TreeMap<Long, PreparedEdit> byVote = new TreeMap<>();
   private final Map<EditId, PreparedEdit> byId = new HashMap<>();
   private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
-  private final SharedEdits applied = new SharedEdits();
   private long clock;
   private long clockAtJump;
-  private long carriedCount;
   private int openBytes;
   private long entriesDigest;
   private boolean isSealed;
@@ -117,7 +113,6 @@ public final class TimestampQueue {
 
   void renumber(Renumbering renumbering) {
     byVote.values().forEach(prepared -> prepared.renumber(renumbering));
-    applied.renumber(renumbering);
   }
 
   boolean isCommitted(EditId id) {
@@ -130,39 +125,13 @@ public final class TimestampQueue {
     return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
   }
 
-  /**
-   * Returns the latest edit that was applied with each other board, and those that still hold
-   * something. One that is committed comes after any {@code seq}. One that is undecided may get any
-   * timestamp, and has no {@code seq} since it may yet be aborted.
-   */
-  public List<SharedEdit> sharedEdits() {
-    var shared = new ArrayList<>(applied.all());
-    pending()
-        .forEach(prepared -> shared.addAll(prepared.asPendingShare(isFromBeforeJump(prepared))));
-    return shared.stream().distinct().toList();
-  }
-
   void onJump() {
     clockAtJump = clock;
-    carriedCount = 0;
   }
 
   /** Whether the entry was made before {@code seq} last jumped. */
   boolean isFromBeforeJump(PreparedEdit prepared) {
     return prepared.vote() <= clockAtJump;
-  }
-
-  /**
-   * Counts the parts that were held when {@code seq} last jumped, and have been applied since. They
-   * were under way before the loss, so they do not show that anybody uses this side of the board.
-   * As with {@link SharedEdits}, no outcome depends on it.
-   */
-  public long carriedCount() {
-    return carriedCount;
-  }
-
-  public boolean hasSharedEditAfter(long seq) {
-    return sharedEdits().stream().anyMatch(edit -> edit.seq() > seq);
   }
 
   /** The parts that this board has voted for, and whose outcome it has not heard, newest first. */
@@ -180,30 +149,35 @@ public final class TimestampQueue {
         && undecided().findAny().isPresent();
   }
 
-  Answer onAsk(MultiBoardStep.Ask ask, long position) {
+  Answer onAsk(MultiBoardStep.Ask ask, long position, long era) {
     EditPart part = EditPart.of(ask, position);
     PreparedEdit earlier = byId.get(ask.id());
     if (earlier != null && isSameAsk(earlier, part, ask)) {
-      return new Answer.Voted(earlier.vote());
+      return voteOf(earlier);
     }
+    Eras asker = ask.eras();
     return prepare(
-        part, new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis()));
+        part,
+        new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis()),
+        asker == null ? null : asker.with(ask.board(), era));
   }
 
   /**
    * Compares {@code at} too, because an attempt with a different one may outlive the outcome that
-   * releases this hold.
+   * releases this hold. A later era of the decider must not take the hold over, since the earlier
+   * one may have committed it at another timestamp.
    */
   private static boolean isSameAsk(PreparedEdit prepared, EditPart part, MultiBoardStep.Ask ask) {
     PreparedEdit.Decider decider = prepared.decider();
     return decider != null
         && decider.atMillis() == ask.atMillis()
+        && prepared.eras().of(decider.board()) == Eras.orFirst(ask.eras()).of(decider.board())
         && prepared.part().with().equals(part.with())
         && Arrays.equals(prepared.part().opsJson(), part.opsJson());
   }
 
   /** Holds a part and votes yes, or returns a rejection. */
-  Answer prepare(EditPart part, PreparedEdit.@Nullable Decider decider) {
+  Answer prepare(EditPart part, PreparedEdit.@Nullable Decider decider, @Nullable Eras eras) {
     if (byId.containsKey(part.id())) {
       return content.toAnswer(
           new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
@@ -216,33 +190,33 @@ public final class TimestampQueue {
     }
     HoldAttempt attempt = content.hold(part);
     return attempt instanceof Hold hold
-        ? vote(new PreparedEdit(++clock, part, decider, hold))
+        ? vote(new PreparedEdit(++clock, part, decider, eras, hold))
         : content.toAnswer((Rejection) attempt);
   }
 
   Answer onFence(EditId id) {
     PreparedEdit earlier = byId.get(id);
     if (earlier != null) {
-      return new Answer.Voted(earlier.vote());
+      return voteOf(earlier);
     }
     if (isSealed) {
       return BoardRefusals.sealed();
     }
     return byVote.size() >= MAX_OPEN
         ? BoardRefusals.overloaded("too many multi-board edits and reads are under way")
-        : vote(new PreparedEdit(++clock, PreparedEdit.fencePart(id), null, null));
+        : vote(new PreparedEdit(++clock, PreparedEdit.fencePart(id), null, null, null));
   }
 
   /**
    * Sets an entry's final timestamp. Advancing the clock orders every later vote, and so every
    * later edit, after this one.
    */
-  void commit(long vote, long timestamp) {
+  void commit(long vote, long timestamp, @Nullable Eras eras) {
     PreparedEdit prepared = byVote.get(vote);
     if (prepared != null && !prepared.isCommitted()) {
       waiting.remove(prepared);
       entriesDigest -= prepared.digest();
-      prepared.commit(timestamp);
+      prepared.commit(timestamp, eras);
       entriesDigest += prepared.digest();
       waiting.add(prepared);
       clock = Math.max(clock, timestamp);
@@ -266,23 +240,38 @@ public final class TimestampQueue {
 
   void write(Encoder out) {
     out.number(clock).flag(isSealed).list(byVote.values(), PreparedEdit::write);
-    applied.write(out.number(clockAtJump).number(carriedCount));
+    out.number(clockAtJump);
   }
 
   void read(Decoder in, long format) {
     clock = in.number();
     isSealed = in.flag();
-    in.list(from -> PreparedEdit.read(from, content)).forEach(this::add);
+    in.list(from -> PreparedEdit.read(from, format, content)).forEach(this::add);
     if (format >= 9) {
       clockAtJump = in.number();
-      carriedCount = in.number();
     }
-    applied.read(in, format, clock, content.seq());
+    if (format == 9 || format == 10) {
+      skipSharedEdits(in);
+    }
+  }
+
+  /** Passes over what once served the choice between a board's sides. No hash covers it. */
+  private static void skipSharedEdits(Decoder in) {
+    in.number();
+    for (int left = in.int31(); left > 0; left--) {
+      in.string();
+      in.number();
+      in.number();
+    }
   }
 
   private Answer vote(PreparedEdit prepared) {
     add(prepared);
-    return new Answer.Voted(prepared.vote());
+    return voteOf(prepared);
+  }
+
+  private Answer voteOf(PreparedEdit prepared) {
+    return new Answer.Voted(prepared.vote(), prepared.eras().of(content.name()));
   }
 
   private void add(PreparedEdit prepared) {
@@ -319,10 +308,6 @@ public final class TimestampQueue {
         return;
       }
       waiting.remove(prepared);
-      applied.onApplied(prepared.part().with(), prepared.timestamp(), prepared.seq());
-      if (!prepared.isFence() && isFromBeforeJump(prepared)) {
-        carriedCount++;
-      }
       // Any other entry stays, to resend its seq until the decider has recorded it.
       if (prepared.decider() == null) {
         forget(prepared);

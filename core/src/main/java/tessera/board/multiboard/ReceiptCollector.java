@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Eras;
 import tessera.api.MultiBoardStep;
 import tessera.api.OwedCommit;
 import tessera.board.machine.BoardMessage;
@@ -40,8 +41,11 @@ public final class ReceiptCollector {
 
   private record Missing(CommitRecord commit, Vote vote) {
     OwedCommit toOwed() {
+      Eras eras = commit.eras();
       return new OwedCommit(
-          OwedCommit.holdOf(vote.board(), commit.id(), vote.timestamp()), commit.timestamp());
+          OwedCommit.holdOf(vote.board(), commit.id(), vote.timestamp()),
+          commit.timestamp(),
+          eras == null ? null : eras.tags());
     }
   }
 
@@ -79,7 +83,7 @@ public final class ReceiptCollector {
   /** Whether all open commits lack only voters that are written off, and fit the directory. */
   public boolean awaitsOnlyWrittenOffVoters() {
     return missing().allMatch(each -> writtenOff.contains(each.vote().board()))
-        && missing().count() <= OwedCommit.MAX_PER_BOARD;
+        && owed().stream().mapToInt(OwedCommit::bytes).sum() <= OwedCommit.MAX_BYTES_PER_BOARD;
   }
 
   /** Returns the open commits, once for each voter whose {@code seq} is missing. */
@@ -124,9 +128,8 @@ public final class ReceiptCollector {
       return;
     }
     CommitRecord commit = next.commit();
-    long vote = next.vote().timestamp();
     stepSender.send(
-        new MultiBoardStep.Commit(voter, commit.id(), vote, commit.timestamp()),
+        commit.commitOf(next.vote()),
         PERIOD_NANOS,
         given -> {
           long seq = seqIn(given, voter);
@@ -134,10 +137,9 @@ public final class ReceiptCollector {
             votersBeingAsked.remove(voter);
             return;
           }
-          var receipt =
-              new MultiBoardStep.Remind(
-                  board.name(), commit.id(), commit.atMillis(), voter, vote, seq, 0);
-          participant.multicast(new BoardMessage.Asked(receipt), unused -> askNext(voter, missing));
+          participant.multicast(
+              new BoardMessage.Asked(commit.receiptOf(next.vote(), seq)),
+              unused -> askNext(voter, missing));
         });
   }
 

@@ -12,4 +12,9 @@ public interface StepSender {
    * seconds more, since giving up would only cause the same work again.
    */
   void send(MultiBoardStep step, long timeoutNanos, Consumer<Answer> answer);
+
+  /** Returns the latest era of a board that this server has heard of, without asking anyone. */
+  default int knownEraOf(String board) {
+    return 0;
+  }
 }

@@ -85,7 +85,9 @@ public final class BoardCommands {
         });
   }
 
-  @Command(description = "Shows a board's view, and how far each replica has come.")
+  @Command(
+      description =
+          "Shows a board's view, how far each replica has come, and any half-applied moves.")
   void show(@Parameters(paramLabel = "BOARD") String board, @Mixin RemoteOptions remote)
       throws InterruptedException {
     remote.show(remote.get(pathOf(board) + "/replicas"), BoardCommands::printReplicas);
@@ -225,6 +227,7 @@ public final class BoardCommands {
     }
     board.path("silent").forEach(server -> table.add(server, "silent", "-", "-", "-", "-"));
     table.print();
+    HalfMoveTable.print(board);
   }
 
   private static String pathOf(String board) {

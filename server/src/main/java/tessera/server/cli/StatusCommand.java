@@ -62,6 +62,7 @@ public final class StatusCommand implements Callable<Integer> {
     printServers(status);
     System.out.println();
     printTroubles(status.path("troubles"));
+    HalfMoveTable.printPointer(status);
     printLostCopies(status.path("servers"));
     if (!status.path("changes").isEmpty()) {
       var changes = new TextTable("CHANGE", "OF", "REPLICAS LEFT");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Eras;
 import tessera.api.MultiBoardStep;
 import tessera.app.StateHash;
 import tessera.base.Encoder;
@@ -31,7 +32,13 @@ public final class BoardMessageTarget implements Target {
    */
   public static List<BoardMessage> history() {
     var rejected = new Answer.Rejected("o", 1, "held", "");
+    var moved = new EditId("s", "f", 1);
+    Eras eras = Eras.FIRST.with("m", 1);
     return List.of(
+        new BoardMessage.Asked(
+            new MultiBoardStep.Ask("n", moved, 9, List.of("m", "n", "o"), 2, equip("f"), eras)),
+        new BoardMessage.Asked(new MultiBoardStep.Commit("n", moved, 1, 1, eras)),
+        new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras)),
         edit(1, "a"),
         edit(2, "a"),
         new BoardMessage.Decide(edit(3, "b"), List.of(new Vote("o", 4)), null),
@@ -40,6 +47,7 @@ public final class BoardMessageTarget implements Target {
             new MultiBoardStep.Ask(
                 "n", new EditId("s", "d", 1), 9, List.of("m", "n"), 2, equip("d"))),
         new BoardMessage.Asked(new MultiBoardStep.Fence("n", new EditId("s", "e", 1))),
+        new BoardMessage.Decide(edit(5, "g"), List.of(new Vote("m", 4)), null, 0, eras),
         new BoardMessage.Seal());
   }
 
