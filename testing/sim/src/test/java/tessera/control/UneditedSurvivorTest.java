@@ -13,26 +13,52 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
 /** Tests the meeting of a survivor, F, with the working majority that it was told is lost. */
 class UneditedSurvivorTest extends TwoSidesScenario {
-  /** F's side has the directory and grows, or is F alone, or has lost the directory too. */
-  @ParameterizedTest
-  @CsvSource({"ABCF,north", "F,north", "AF,*"})
-  void theOnlySideThatHasConfirmedEditsGoesOn(String side, String boards) {
-    goOnFromF(side, boards.equals("*") ? Command.ALL_BOARDS : boards);
+  @Test
+  void theSurvivorGoesOnAlthoughOnlyTheOtherSideHasConfirmedEdits() {
+    goOnFromF("ABCF", "north");
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertEveryServerShows("before", "working");
+    assertNorthGoesOnWith("before");
+    assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aSurvivorWithoutTheDirectoryIsRefusedAndNothingChangesAfterTheHeal() {
+    List<ServerId> lost = partFrom("F");
+
+    assertThat(ask(new Command.AcceptLoss(lost, "north", true), F))
+        .isInstanceOf(Answer.Invalid.class);
+    assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertNorthGoesOnWith("before", "working");
+    assertThat(fleet.server(F).directory().board("north").roster().era()).isZero();
+  }
+
+  @Test
+  void aSurvivorWhoseDirectoryWasRecoveredTooGoesOnOnceItAdoptsTheOthers() {
+    goOnFromF("AF", Command.ALL_BOARDS);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(add("fenced", D)).isInstanceOf(Answer.Refused.class);
+
+    order(new Command.AdoptServers(List.of(B, C, D, E), false, true), F);
+    fleet.runFor(AGES);
+
+    assertNorthGoesOnWith("before");
     assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -44,7 +70,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertEveryServerShows("before", "chosen");
+    assertNorthGoesOnWith("before", "chosen");
     assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
   }
 
@@ -70,10 +96,10 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     Answer answer = add("racing", F);
     fleet.runFor(AGES);
 
-    assertEveryServerShows(answer instanceof Answer.Confirmed ? "racing" : "before");
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    assertNorthGoesOnWith("before", "racing");
   }
 
-  /** Only north is edited on F's side, so east by itself would go on from its old side. */
   @Test
   void aMoveOfTheWorkingSideIsWholeIfOnlyOneOfItsBoardsWasEditedOnTheOther() {
     beginUnchecked(FleetLayout.of(6));
@@ -93,12 +119,13 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertThat(stateOf("east", F).contains("moved"))
-        .as("whether east has applied it")
-        .isEqualTo(stateVia(F).contains("moved"));
+    assertThat(List.of(stateOf("east", F), stateVia(F))).noneMatch(it -> it.contains("moved"));
+    noteAddition("moved", move.lastAnswer());
+    assertConfirmedEditsAreKept(F);
   }
 
-  private void goOnFromF(String side, String boards) {
+  /** Returns the servers that are cut off from that side. */
+  private List<ServerId> partFrom(String side) {
     beginUnchecked(FleetLayout.of(6));
     fleet.createBoard("north", D, E, F);
     add("before", D);
@@ -107,7 +134,11 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     lost.removeIf(server -> side.contains(server.name()));
     fleet.network().partition(lost);
     fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(lost, boards, true), F);
+    return lost;
+  }
+
+  private void goOnFromF(String side, String boards) {
+    order(new Command.AcceptLoss(partFrom(side), boards, true), F);
     fleet.runFor(AGES);
     assertThat(stateVia(F)).contains("before");
     assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);

@@ -1,0 +1,233 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.group.api.Roster;
+import tessera.sim.world.SimulatedDisk;
+
+/** Tests how an issued era begins, and what is left to go on from if it does not. */
+class EraStartTest extends NorthScenario {
+  @Test
+  void frozenReplicasGoOnIfTheSurvivorDiesBeforeItsEraBegins() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(D, E);
+    issueWithoutWaiting(D, E);
+    fleet.wipe(F);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+    assertThat(add("frozen", D)).isInstanceOf(Answer.Refused.class);
+
+    acceptLossOf(F);
+
+    confirmAddition("after", D);
+    assertThat(stateVia(E)).contains("before", "after").doesNotContain("frozen");
+  }
+
+  @Test
+  void theFirstEditOfTwoSurvivorsOutlivesAnotherLoss() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    fleet.wipe(F, G, H);
+    fleet.runFor(NOTICED);
+    acceptLossOf(F, G, H);
+    confirmAddition("next", D);
+    fleet.wipe(D);
+    fleet.runFor(NOTICED);
+
+    acceptLossOf(D, F, G, H);
+
+    assertThat(stateVia(A)).contains("before", "next");
+  }
+
+  @Test
+  void aStaleDirectoryDoesNotRollARecoveredBoardBack() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(C);
+    fleet.wipe(D, E);
+    fleet.runFor(NOTICED);
+    acceptLossOf(D, E);
+    confirmAddition("recovered", F);
+    fleet.restart(D, E);
+    fleet.runFor(AGES.multipliedBy(2));
+    fleet.wipe(A, B);
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+
+    order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
+    fleet.restart(A, B);
+    fleet.runFor(AGES.multipliedBy(2));
+
+    assertNorthGoesOnWith("before", "recovered");
+  }
+
+  @Test
+  void oneCommandRecoversTheDirectoryAndAThousandBoards() {
+    beginWithNorthOn(3, A, B, C);
+    IntStream.range(0, 1_000).forEach(i -> fleet.createBoard("b" + i, A, B, C));
+    fleet.wipe(B, C);
+    fleet.runFor(NOTICED);
+
+    order(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, true), A);
+
+    assertThat(fleet.server(A).replicas())
+        .hasSize(1_002)
+        .allMatch(replica -> replica.group().view().roster().era() > 0);
+  }
+
+  /** The restarted process may run on a disk from before the era began, so a vouch is no help. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterProcessOfTheChosenServerNeedsAnotherEra(boolean hasHeardOfIt) {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(D, E);
+    issueWithoutWaiting(D, E);
+    if (hasHeardOfIt) {
+      fleet.runUntil(() -> groupOn(F).roster().isDecreed());
+    }
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    fleet.server(F).inNextTurn(groupOn(F)::vouch);
+    fleet.runFor(AGES);
+    assertThat(groupOn(F).logEra()).isZero();
+
+    acceptLossOf(D, E);
+
+    confirmAddition("after", F);
+    assertThat(groupOn(F).logEra()).isEqualTo(2);
+  }
+
+  @Test
+  void survivorsOnDisksFromBeforeTheirFirstViewDoNotBeginTheEraAgain() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    fleet.wipe(F, G, H);
+    fleet.runFor(NOTICED);
+    fleet.network().cut(D, E);
+    issueWithoutWaiting(F, G, H);
+    fleet.runFor(NOTICED);
+    assertThat(List.of(D, E)).allMatch(id -> groupOn(id).roster().isDecreed());
+    SimulatedDisk.Image oldOfD = fleet.server(D).disk().image();
+    SimulatedDisk.Image oldOfE = fleet.server(E).disk().image();
+    fleet.network().heal();
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    confirmAddition("first", D);
+
+    fleet.crash(D, E);
+    fleet.server(D).restoreDisk(oldOfD);
+    fleet.server(E).restoreDisk(oldOfE);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+
+    assertThat(add("second", D)).isInstanceOf(Answer.Refused.class);
+    assertThat(List.of(D, E)).allMatch(id -> groupOn(id).logEra() == 0);
+  }
+
+  /** The two logs differ at the same positions, and E's has the later view. */
+  @Test
+  void aSurvivorWhoseLogIsOfAnotherEraSetsItAsideAndJoinsEmpty() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(F));
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    force(F, F);
+    confirmAddition("chosen", F);
+    fleet.runFor(AGES);
+    confirmAddition("working", D);
+    fleet.crash(D);
+
+    force(F, E, F);
+    assertThat(add("alone", F)).isInstanceOf(Answer.Refused.class);
+    fleet.network().repair(E, F);
+    fleet.runFor(NOTICED);
+
+    assertThat(groupOn(E).view().members()).hasSize(2);
+    assertThat(stateVia(E)).contains("chosen").doesNotContain("working");
+    fleet.restart(D);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertNorthGoesOnWith("before", "chosen");
+  }
+
+  @Test
+  void aSurvivorThatIsOrderedAfterItHasHeardOfTheEraBeginsTheSameOne() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    fleet.wipe(F, G, H);
+    fleet.network().partition(List.of(D, E));
+    fleet.server(D).stallDisk(true);
+    force(D, D, E);
+    assertThat(groupOn(E).roster().isDecreed()).isTrue();
+
+    force(E, E, D);
+    fleet.server(D).stallDisk(false);
+    fleet.runFor(NOTICED);
+
+    confirmAddition("after", D);
+    assertThat(groupOn(E).logEra()).isOne();
+  }
+
+  @Test
+  void twoSidesThatAProgramGivesOneEraDoNotMixUntilOneIsGivenTheNext() {
+    beginWithNorthOn(6, D, E, F);
+    List.of(D, E, F).forEach(server -> fleet.network().partition(List.of(server)));
+    force(D, D);
+    force(E, E);
+    confirmAddition("west", D);
+    confirmAddition("east", E);
+    fleet.network().repair(D, E);
+    Group west = groupOn(D);
+    Roster alone = west.roster();
+    fleet.server(D).inNextTurn(() -> west.intend(alone, alone.with(E)));
+    fleet.runFor(AGES);
+    assertThat(west.roster()).isEqualTo(alone);
+    assertThat(stateVia(E)).contains("east").doesNotContain("west");
+
+    force(D, D, E);
+
+    assertThat(stateVia(E)).contains("west").doesNotContain("east");
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(keptStatesOf("north", A)).anyMatch(state -> state.contains("east"));
+  }
+
+  @Test
+  void survivorsThatLackTheCallerOrRepeatAServerAreRefused() {
+    beginWithNorthOn(6, D, E, F);
+
+    for (List<ServerId> survivors : List.of(List.<ServerId>of(), List.of(E), List.of(D, D))) {
+      assertThatThrownBy(() -> groupOn(D).acceptLoss(survivors, 0))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    confirmAddition("after", D);
+    assertThat(groupOn(D).roster().era()).isZero();
+  }
+
+  /** Gives the order as a program that uses the library would. */
+  private void force(ServerId via, ServerId... survivors) {
+    fleet.server(via).inNextTurn(() -> groupOn(via).acceptLoss(List.of(survivors), 0));
+    fleet.runFor(NOTICED);
+  }
+
+  private void issueWithoutWaiting(ServerId... lost) {
+    fleet.runFor(NOTICED);
+    fleet.order(new Command.AcceptLoss(List.of(lost), "north", true), A, 1);
+    fleet.runUntil(() -> fleet.server(A).directory().board("north").roster().isDecreed());
+  }
+}
