@@ -198,7 +198,10 @@ class EraStartTest extends NorthScenario {
     assertThat(west.roster()).isEqualTo(alone);
     assertThat(stateVia(E)).contains("east").doesNotContain("west");
 
-    force(D, D, E);
+    force(D, D);
+    Roster later = west.roster();
+    fleet.server(D).inNextTurn(() -> west.intend(later, later.with(E)));
+    fleet.runFor(NOTICED);
 
     assertThat(stateVia(E)).contains("west").doesNotContain("east");
     fleet.network().heal();

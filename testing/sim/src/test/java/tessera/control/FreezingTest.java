@@ -24,7 +24,6 @@ import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
-import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
 /** Tests what a working side does once it hears that the board has gone on from F without it. */
@@ -50,8 +49,7 @@ class FreezingTest extends NorthScenario {
   void aFrozenReplicaDoesNotConfirmTheResendOfAnEditThatOnlyItsSideHas() {
     beginWithNorthOn(6, D, E, F);
     goOnAloneWithout(D, E);
-    var edit =
-        editOf("north");
+    var edit = editOf("north");
     assertThat(ask(edit, D)).isInstanceOf(Answer.Confirmed.class);
 
     meetWithoutAnAnswer(List.of(D, E));
