@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.group.replica.ReplicaManager;
+import tessera.group.store.SetAsideCopies;
+import tessera.group.store.SetAsideCursor;
 
 /** Enforces the rules that a simulator seed needs in order to replay exactly. */
 class ArchitectureTest {
@@ -128,6 +130,7 @@ class ArchitectureTest {
     "admission, base runtime api routing",
     "discovery, base runtime link liveness log group app api board directory routing",
     "control,   base runtime liveness group guard app api board directory routing discovery",
+    "kept,      base runtime group app api board directory routing discovery",
     "backup,    base runtime log group guard app api board directory routing discovery control",
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {
@@ -165,7 +168,9 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAnyPackage("tessera.group.*")
                 .and(resideInAnyPackage("tessera.group.api").negate())
-                .and(belongToAnyOf(ReplicaManager.class).negate()))
+                .and(
+                    belongToAnyOf(ReplicaManager.class, SetAsideCopies.class, SetAsideCursor.class)
+                        .negate()))
         .check(CORE);
   }
 

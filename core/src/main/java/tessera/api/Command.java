@@ -147,6 +147,9 @@ public sealed interface Command extends Request {
   /** Asks which era of a board the directory lists now. The answer has it as its {@code seq}. */
   record FindEra(String board) implements Inquiry {}
 
+  /** Asks for the {@link Report.Sites} of the servers that may have a kept copy. */
+  record LocateCopy(String board) implements Inquiry {}
+
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 

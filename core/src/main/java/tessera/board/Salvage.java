@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BackupRequest;
@@ -12,10 +14,12 @@ import tessera.api.Event;
 import tessera.app.App;
 import tessera.base.Decoder;
 import tessera.board.history.EditHistory;
+import tessera.board.history.HistoryRecord;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.EditPart;
 import tessera.board.machine.SeqJumps;
 import tessera.group.SetAsideReader;
 import tessera.group.api.SetAsideCopy;
@@ -23,7 +27,7 @@ import tessera.group.api.View;
 import tessera.guard.GuardedState;
 import tessera.log.Log;
 
-/** Rebuilds a board from a copy that was set aside. It runs in the operator's command. */
+/** Rebuilds a board from a copy that was set aside, for an export or to read a kept copy. */
 public final class Salvage {
   /**
    * The board's state at the end of the copy. Multi-board edits that were only held are left out.
@@ -39,13 +43,29 @@ public final class Salvage {
       DedupWatermarks judged,
       boolean isWhole) {}
 
+  /** A checkpoint is copied as it is gathered and decoded, and then becomes a state. */
+  private static final int HEAP_PER_CHECKPOINT_BYTE = 5;
+
   private final AppRegistry apps;
+  private final SetAsideReader reader;
+  private final BoardContent.Observer observer;
   private SeqJumps jumps = new SeqJumps();
   private @Nullable BoardStateMachine machine;
   private @Nullable RestoreUpload upload;
+  private long view;
+  private int era;
+  private long firstSeq;
+  private boolean mayHaveEarlierEdits;
 
-  private Salvage(List<App> apps) {
+  /**
+   * Prepares to take the copy through its {@link #reader}.
+   *
+   * @param edits gets each edit that is replayed, with the {@code seq} at which it is applied
+   */
+  public Salvage(SetAsideCopy copy, List<App> apps, Consumer<Event.Edit> edits) {
     this.apps = new AppRegistry(apps);
+    this.reader = new SetAsideReader(copy, this::restore, this::deliver, this::onView);
+    this.observer = new EditReporter(edits);
   }
 
   /**
@@ -54,10 +74,62 @@ public final class Salvage {
    * @throws tessera.board.machine.MissingAppException if the board's app is not among {@code apps}
    */
   public static Optional<Result> of(SetAsideCopy copy, Log log, List<App> apps) {
-    var salvage = new Salvage(apps);
-    boolean isWhole =
-        SetAsideReader.replay(copy, log, salvage::restore, salvage::deliver, salvage::onView);
+    var salvage = new Salvage(copy, apps, unused -> {});
+    boolean isWhole = salvage.reader.readAll(log);
     return Optional.ofNullable(salvage.machine).map(machine -> resultOf(machine, isWhole));
+  }
+
+  public SetAsideReader reader() {
+    return reader;
+  }
+
+  /** Returns null until the board has been created. */
+  public @Nullable BoardStateMachine machine() {
+    return machine;
+  }
+
+  /** Returns the number of the last view so far. */
+  public long view() {
+    return view;
+  }
+
+  /** Returns the era of the last view so far. */
+  public int era() {
+    return era;
+  }
+
+  /** Returns the board's {@code seq} before the first edit that is replayed. */
+  public long firstSeq() {
+    return firstSeq;
+  }
+
+  /** Whether the replay began from a checkpoint or a backup that had edits in it. */
+  public boolean mayHaveEarlierEdits() {
+    return mayHaveEarlierEdits;
+  }
+
+  /** Maps the {@code seq} at which an edit was applied to the one that it has at the end. */
+  public LongUnaryOperator renumbering() {
+    SeqJumps gaps = jumps; // The result must not keep the board in memory.
+    return seq -> {
+      long kept = gaps.lastSeqUpTo(seq);
+      return kept == seq ? seq : gaps.seqOf(gaps.ordinalOf(kept) + seq - kept);
+    };
+  }
+
+  /** Estimates the heap that the replay takes, or will once it has decoded its checkpoint. */
+  public long heapBytes() {
+    return (long) HEAP_PER_CHECKPOINT_BYTE * reader.gatheredBytes()
+        + (upload == null ? 0 : upload.heapBytes())
+        + (machine == null
+            ? 0
+            : BoardAccount.bytesOfNew(machine.content().state()) + machine.dedupTable().bytes());
+  }
+
+  private void begin(@Nullable BoardStateMachine first) {
+    machine = first;
+    firstSeq = first == null ? 0 : first.content().seq();
+    mayHaveEarlierEdits = jumps.ordinalOf(firstSeq) > 0;
   }
 
   /** Reads what {@link Board#snapshot} wrote. */
@@ -66,10 +138,10 @@ public final class Salvage {
     long format = Board.readFormat(in);
     in.number(); // The view.
     if (in.flag()) {
-      machine =
-          BoardStateMachine.read(
-              BoardContent.read(in, apps, BoardContent.Observer.NONE), in, format, unused -> {});
+      BoardStateMachine restored =
+          BoardStateMachine.read(BoardContent.read(in, apps, observer), in, format, unused -> {});
       jumps = EditHistory.skip(in, format);
+      begin(restored);
     } else {
       upload = RestoreUpload.readUncreated(in, format);
     }
@@ -86,9 +158,11 @@ public final class Salvage {
     }
   }
 
-  private void onView(View view) {
+  private void onView(View installed) {
+    view = installed.number();
+    era = installed.roster().era();
     if (machine != null) {
-      machine.jumpAt(view, jumps);
+      machine.jumpAt(installed, jumps);
     }
   }
 
@@ -96,9 +170,8 @@ public final class Salvage {
     if (machine == null && upload == null) {
       upload = RestoreUpload.awaitedBy(create);
       if (upload == null) {
-        machine =
-            BoardStateMachine.create(
-                create, apps.named(create.app()), jumps, BoardContent.Observer.NONE, unused -> {});
+        App app = apps.named(create.app());
+        begin(BoardStateMachine.create(create, app, jumps, observer, unused -> {}));
       }
     }
   }
@@ -110,7 +183,7 @@ public final class Salvage {
     if (step instanceof BackupRequest.Load load) {
       requireNonNull(upload).load(load);
     } else {
-      machine = requireNonNull(upload).open(apps, BoardContent.Observer.NONE, unused -> {});
+      begin(requireNonNull(upload).open(apps, observer, unused -> {}));
     }
   }
 
@@ -130,5 +203,28 @@ public final class Salvage {
         content.state()::toJson,
         machine.dedupTable().judged(machine.decisions().all()),
         isWhole);
+  }
+
+  private final class EditReporter implements BoardContent.Observer {
+    private final Consumer<Event.Edit> edits;
+
+    EditReporter(Consumer<Event.Edit> edits) {
+      this.edits = edits;
+    }
+
+    @Override
+    public void onApplied(BoardContent content, EditPart part) {
+      var record = new HistoryRecord(part.position(), 0, view, content.state().hash());
+      edits.accept(record.toEvent(content.name(), content.seq(), part));
+    }
+
+    @Override
+    public void onAppFailed(boolean stateChanged) {}
+
+    @Override
+    public void onPartLost() {}
+
+    @Override
+    public void onPartStuck() {}
   }
 }

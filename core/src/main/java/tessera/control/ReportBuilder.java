@@ -49,7 +49,11 @@ final class ReportBuilder {
    * Of the removed servers that have answered, it lists those with copies that were declared lost.
    */
   static Report.Fleet fleet(
-      ServerId self, Directory directory, SurveyAnalysis analysis, List<Report.Vitals> removed) {
+      ServerId self,
+      Directory directory,
+      SurveyAnalysis analysis,
+      List<Report.Vitals> removed,
+      List<Report.KeptCopy> copies) {
     Map<ServerId, Long> uncounted = analysis.uncountedReplicas();
     List<FleetPosition> positions =
         directory.positions().stream()
@@ -87,18 +91,17 @@ final class ReportBuilder {
             .map(BoardEntry::name)
             .limit(MAX_CHANGES_SHOWN)
             .toList(),
-        List.of(),
-        List.of(),
+        copies,
+        analysis.frozen().limit(MAX_CHANGES_SHOWN).toList(),
         List.of(),
         List.of());
   }
 
-  static Report.Boards boards(Directory directory) {
+  static Report.Boards boards(Directory directory, List<Report.KeptCopy> copies) {
+    Stream<Report.Entry> listed =
+        directory.boards().stream().filter(board -> !board.isDirectory()).map(ReportBuilder::entry);
     return new Report.Boards(
-        directory.boards().stream()
-            .filter(board -> !board.isDirectory())
-            .map(ReportBuilder::entry)
-            .toList());
+        Stream.concat(listed, copies.stream().map(Report.KeptCopy::asEntry)).toList());
   }
 
   static Report.Board board(BoardEntry board, Report.Findings findings) {

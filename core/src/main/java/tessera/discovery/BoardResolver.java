@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
+import tessera.api.KeptCopyName;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -209,6 +210,8 @@ public final class BoardResolver {
     Route route = known(name);
     if (route != null) {
       found.accept(route);
+    } else if (KeptCopyName.matches(name)) {
+      failed.accept(BoardRefusals.keptCopy(name));
     } else if (mirror.isWhole()) {
       directory.catchUp(deadlineNanos, () -> onCaughtUp(name, found, failed), failed::accept);
     } else {

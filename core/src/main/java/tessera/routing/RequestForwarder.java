@@ -159,7 +159,8 @@ final class RequestForwarder {
       deadlines.schedule(this, deadlineNanos);
       // A server whose own disk has stalled skips its local replica and asks the others.
       isLocalUntried =
-          (local != null || route.roster().rankOf(self) >= 0) && !monitoredServers.isDown(self);
+          (local != null || route.roster().rankOf(self) >= 0 || isForFrozenReplica())
+              && !monitoredServers.isDown(self);
       if (coordinator != null && !coordinator.equals(self)) {
         int rank = Math.max(0, route.roster().rankOf(coordinator));
         candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
@@ -169,6 +170,15 @@ final class RequestForwarder {
       } else {
         run();
       }
+    }
+
+    /** A frozen replica is on no roster, but may have the only copy of confirmed edits. */
+    private boolean isForFrozenReplica() {
+      if (!(request instanceof Request.Read read) || read.atLeast().isEmpty()) {
+        return false;
+      }
+      Group group = localGroup();
+      return group != null && group.isFrozen();
     }
 
     /**

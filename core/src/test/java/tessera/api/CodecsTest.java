@@ -96,6 +96,7 @@ class CodecsTest {
             new Command.Status(),
             new Command.ListBoards(),
             new Command.ListCopies(),
+            new Command.LocateCopy("recovered-7.north"),
             new Command.Describe("north"),
             new Command.Drain(S1),
             new Command.Undrain(S1),

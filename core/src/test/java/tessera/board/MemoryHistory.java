@@ -1,6 +1,7 @@
 package tessera.board;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -183,7 +184,12 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public List<Extent> extents() {
+  public Iterator<Extent> walkExtents() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void read(Extent extent, Consumer<Optional<byte[]>> done) {
     throw new UnsupportedOperationException();
   }
 

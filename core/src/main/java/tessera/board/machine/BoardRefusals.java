@@ -139,6 +139,14 @@ public final class BoardRefusals {
     return new Refused(Refused.Reason.CATCHING_UP, "this replica " + predicate, retryAfterMillis);
   }
 
+  public static Answer keptCopy(String board) {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        board
+            + " is the name of a kept copy, which can only be read by itself, or deleted;"
+            + " redo its edits on the original board");
+  }
+
   /** Clients see a board that is gone. Other boards must expect it to come back. */
   public static Answer writtenOff(String board) {
     return new Answer.Invalid(

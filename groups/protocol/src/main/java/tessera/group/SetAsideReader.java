@@ -18,8 +18,8 @@ import tessera.log.Log;
 import tessera.log.UnreadableLogException;
 
 /**
- * Reads the log of an erased replica that a server has set aside, for an operator's tools. It holds
- * the checkpoint in memory, but only a few of the records at a time.
+ * Decodes the log of an erased replica that a server has set aside. It holds the checkpoint in
+ * memory, but only a few of the records at a time.
  */
 public final class SetAsideReader {
   private final SetAsideCopy copy;
@@ -32,7 +32,8 @@ public final class SetAsideReader {
 
   private boolean hasPassedAnything;
 
-  private SetAsideReader(
+  /** Creates a reader that is {@linkplain #accept given} the copy's pieces, on any thread. */
+  public SetAsideReader(
       SetAsideCopy copy,
       Consumer<byte[]> snapshot,
       ObjLongConsumer<byte[]> messages,
@@ -54,29 +55,36 @@ public final class SetAsideReader {
    */
   public static boolean replay(
       SetAsideCopy copy, Log log, Consumer<byte[]> snapshot, ObjLongConsumer<byte[]> messages) {
-    return replay(copy, log, snapshot, messages, unused -> {});
+    return new SetAsideReader(copy, snapshot, messages, unused -> {}).readAll(log);
   }
 
-  /** Like the other form, but passes the views among the messages too. */
-  public static boolean replay(
-      SetAsideCopy copy,
-      Log log,
-      Consumer<byte[]> snapshot,
-      ObjLongConsumer<byte[]> messages,
-      Consumer<View> views) {
-    var reader = new SetAsideReader(copy, snapshot, messages, views);
-    boolean isWhole = copy.parts() == 0 ? reader.readUndivided(log) : reader.readParts(log);
+  /** Works like {@link #replay}. The view of a checkpoint is passed before the checkpoint. */
+  public boolean readAll(Log log) {
+    return finish(copy.parts() == 0 ? readUndivided(log) : readParts(log));
+  }
+
+  /**
+   * Passes on what is left after the last piece, and ends as {@link #replay} does.
+   *
+   * @param isWhole false if the pieces have ended at damage
+   */
+  public boolean finish(boolean isWhole) {
     try {
-      reader.finishCheckpoint();
+      finishCheckpoint();
     } catch (MalformedException e) {
       if (isWhole) {
         throw e;
       }
     }
-    if (!isWhole && !reader.hasPassedAnything) {
+    if (!isWhole && !hasPassedAnything) {
       throw new UnreadableLogException("copy " + copy.number() + " is damaged at its beginning");
     }
     return isWhole && copy.wasIntact();
+  }
+
+  /** Returns the size of the part of the checkpoint that has been gathered, and not yet passed. */
+  public int gatheredBytes() {
+    return unfinished.size();
   }
 
   private boolean readUndivided(Log log) {
@@ -88,7 +96,7 @@ public final class SetAsideReader {
       } catch (UnreadableLogException e) {
         return false;
       }
-      onBytes(bytes, extent.isOfCheckpoint());
+      accept(bytes, extent.isOfCheckpoint());
     }
     return !ledger.wasDamaged();
   }
@@ -106,12 +114,13 @@ public final class SetAsideReader {
       } catch (UnreadableLogException e) {
         return false;
       }
-      onBytes(bytes.get(0), part.isOfCheckpoint());
+      accept(bytes.get(0), part.isOfCheckpoint());
     }
     return true;
   }
 
-  private void onBytes(byte[] bytes, boolean isOfCheckpoint) {
+  /** Takes the next piece of the copy. */
+  public void accept(byte[] bytes, boolean isOfCheckpoint) {
     if (isOfCheckpoint) {
       unfinished.raw(bytes, 0, bytes.length);
       if (copy.isPacked()) {
@@ -160,7 +169,9 @@ public final class SetAsideReader {
   }
 
   private void onCheckpoint(byte[] checkpoint) {
-    snapshot.accept(GroupSnapshot.fromBytes(checkpoint).state());
+    GroupSnapshot read = GroupSnapshot.fromBytes(checkpoint);
+    views.accept(read.prefix().view());
+    snapshot.accept(read.state());
     hasPassedAnything = true;
   }
 

@@ -1,5 +1,7 @@
 package tessera.log;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -121,7 +123,14 @@ public interface Ledger {
   long contentBytes();
 
   /** Divides the checkpoint and the records after it into extents, in order. */
-  List<Extent> extents();
+  default List<Extent> extents() {
+    var extents = new ArrayList<Extent>();
+    walkExtents().forEachRemaining(extents::add);
+    return extents;
+  }
+
+  /** Finds the {@link #extents} one by one. It is valid for as long as they are. */
+  Iterator<Extent> walkExtents();
 
   /**
    * Atomically replaces everything by this state, and by a checkpoint at index 1 with the bytes of
@@ -135,6 +144,9 @@ public interface Ledger {
    * @throws UnreadableLogException if it is damaged
    */
   byte[] readNow(Extent extent);
+
+  /** Reads an extent asynchronously. The result is empty if it is damaged. */
+  void read(Extent extent, Consumer<Optional<byte[]>> done);
 
   /** Atomically replaces everything by this state. */
   void reduceTo(byte[] state);

@@ -7,6 +7,7 @@ import static tessera.log.LogFrame.OPENS;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -243,14 +244,21 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
-  public List<Extent> extents() {
-    var extents = new ArrayList<Extent>();
-    for (ContentCursor cursor = carrier.cursorOver(contents); !cursor.isAtEnd(); ) {
-      ContentCursor.Step step = cursor.peek();
-      extents.add(new Extent(step.isOfCheckpoint(), step.places()));
-      cursor.pass(step);
-    }
-    return extents;
+  public Iterator<Extent> walkExtents() {
+    ContentCursor cursor = carrier.cursorOver(contents);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return !cursor.isAtEnd();
+      }
+
+      @Override
+      public Extent next() {
+        ContentCursor.Step step = cursor.peek();
+        cursor.pass(step);
+        return new Extent(step.isOfCheckpoint(), step.places());
+      }
+    };
   }
 
   @Override
@@ -268,6 +276,11 @@ final class StoredLedger implements Ledger {
   @Override
   public byte[] readNow(Extent extent) {
     return reader.readNow(List.of(extent.places())).get(0);
+  }
+
+  @Override
+  public void read(Extent extent, Consumer<Optional<byte[]>> done) {
+    reader.read(List.of(extent.places()), read -> done.accept(read.stream().findFirst()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package tessera.server.auth;
 
 import java.util.List;
+import tessera.api.KeptCopyName;
 
 /**
  * What a token's bearer may do, and until when.
@@ -24,6 +25,9 @@ public record Rights(
     long expiresAtMillis) {
 
   public static final int MAX_SUBJECT_CHARS = 256;
+
+  /** In a glob, only a star matches a star. */
+  private static final String ANY_ENDING = "*";
 
   /** Creates the rights of a token that states no name. */
   public Rights(
@@ -57,11 +61,22 @@ public record Rights(
   }
 
   public boolean mayWrite(String board) {
-    return admin || Globs.anyMatches(write, board);
+    return admin || Globs.anyMatches(write, governing(board));
   }
 
   public boolean mayRead(String board) {
-    return mayWrite(board) || Globs.anyMatches(read, board);
+    return mayWrite(board) || Globs.anyMatches(read, governing(board));
+  }
+
+  /**
+   * The rights to a kept copy are those to its original, whatever its own name matches. If that
+   * name has only the beginning of the original's, a glob must match every possible ending.
+   */
+  private static String governing(String board) {
+    if (!KeptCopyName.matches(board)) {
+      return board;
+    }
+    return KeptCopyName.originalIn(board) + (KeptCopyName.mayBeCut(board) ? ANY_ENDING : "");
   }
 
   public boolean hasExpired(long nowMillis) {

@@ -72,7 +72,7 @@ public final class BoardCommands {
     remote.say(answer, board + (answer.path("created").asBoolean() ? " is made." : " exists."));
   }
 
-  @Command(description = "Lists the boards.")
+  @Command(description = "Lists the boards, and the kept copies.")
   void list(@Mixin RemoteOptions remote) throws InterruptedException {
     remote.show(
         remote.get("/v1/boards"),
@@ -82,6 +82,7 @@ public final class BoardCommands {
             table.addFields(board, "board", "app", "state", "size", "roster", "affinity");
           }
           table.print();
+          CopyReport.printKept(answer.findValues("kept"));
         });
   }
 
@@ -123,7 +124,8 @@ public final class BoardCommands {
   }
 
   @Command(
-      description = "Deletes a board and its history. `tessera salvage` can export it for 7 days.")
+      description =
+          "Deletes a board and its history, or a kept copy. `tessera salvage` can export it for 7 days.")
   void delete(
       @Parameters(paramLabel = "BOARD") String board,
       @Option(names = "--yes", description = "Does not ask, even on a terminal.") boolean yes,

@@ -60,7 +60,11 @@ public final class ServerCommands {
       return;
     }
     remote.follow("/v1/status", status -> leftOn(server, status));
-    String done = server + " holds no replicas, and may be stopped";
+    String done =
+        server
+            + CopyReport.whyNotToWipe(server, remote.get("/v1/status"))
+                .map(why -> " is on no board's roster, but " + why)
+                .orElse(" holds no replicas, and may be stopped");
     remote.say(((ObjectNode) answer).put("message", done), done + ".");
   }
 

@@ -63,7 +63,7 @@ public final class StatusCommand implements Callable<Integer> {
     System.out.println();
     printTroubles(status.path("troubles"));
     HalfMoveTable.printPointer(status);
-    printLostCopies(status.path("servers"));
+    CopyReport.print(status);
     if (!status.path("changes").isEmpty()) {
       var changes = new TextTable("CHANGE", "OF", "REPLICAS LEFT");
       status
@@ -139,18 +139,6 @@ public final class StatusCommand implements Callable<Integer> {
           "Board %1$s waits for %2$s, whose loss was accepted. If none of its servers will return,"
               + " run `tessera board delete %2$s`.%n",
           board, decider.asString());
-    }
-  }
-
-  private static void printLostCopies(JsonNode servers) {
-    for (JsonNode server : servers) {
-      int copies = server.path("vitals").path("lostCopies").asInt(0);
-      if (copies > 0) {
-        System.out.printf(
-            "%s keeps %d copies that were declared lost, and may have confirmed edits that their"
-                + " boards lack. See `tessera salvage --help`. To drop them, drain and wipe it.%n",
-            server.path("name").asString(), copies);
-      }
     }
   }
 }

@@ -2,11 +2,13 @@ package tessera.control;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.group.api.SetAsideCopy.Cause.DECLARED_LOST;
 import static tessera.group.api.SetAsideCopy.Cause.DELETED;
 import static tessera.group.api.SetAsideCopy.Cause.REPLACED;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -15,9 +17,12 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Request;
 import tessera.api.RestoreImage;
 import tessera.app.App;
 import tessera.app.StateHash;
@@ -149,6 +154,7 @@ class SetAsideTest extends FleetScenario {
         .filteredOn(server -> server.vitals() != null && server.vitals().lostCopies() == 1)
         .extracting(Report.Server::name)
         .containsExactly(D, E);
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(D, E);
     assertSalvaged(D, DECLARED_LOST);
   }
 
@@ -168,6 +174,13 @@ class SetAsideTest extends FleetScenario {
         .filteredOn(server -> server.state().equals("removed"))
         .extracting(Report.Server::name)
         .containsExactly(D);
+    String name = status(A).keptCopies().get(0).board();
+    assertThat(((Report.Boards) ask(new Command.ListBoards(), A)).boards())
+        .extracting(Report.Entry::board)
+        .contains(name);
+    assertThat(ask(new Request.Read(name, OptionalLong.empty()), A))
+        .isInstanceOfSatisfying(
+            Answer.Found.class, found -> assertThat(found.snapshot().hash()).isEqualTo(hash));
   }
 
   @Test
@@ -203,19 +216,27 @@ class SetAsideTest extends FleetScenario {
   /** The checkers know one order for each board, so this scenario checks for itself. */
   @Test
   void whenBothSidesOfAPartitionAcceptALossOneGoesOnAndTheOtherIsSetAside() {
-    fleet = SimulatedFleet.unchecked(3, FleetLayout.of(6));
+    fleet = SimulatedFleet.unchecked(3, FleetLayout.of(9));
     fleet.foundCluster();
+    // These keep the repair away from the directory's servers.
+    List.of("x", "y", "z").forEach(name -> fleet.createBoard(name, A, B, C));
     board = fleet.createBoard("north", D, E, F);
     addBerth(D);
     fleet.runFor(NOTICED);
     fleet.crash(E);
-    fleet.network().partition(List.of(D));
+    fleet.network().partition(List.of(F));
     fleet.runFor(NOTICED);
-    // One side after the other, since the reference history follows one order at a time.
-    order(new Command.AcceptLoss(status(D).silent(), "north", true), D);
-    fleet.runFor(NOTICED);
+    assertTurnedDown(
+        new Command.AcceptLoss(List.of(D, E), "north", true), F, NOT_POSSIBLE, "directory");
+    // The directory serves one side after the other.
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), D);
+    await(() -> status(A).moving() == 0 && board.on(D).view().members().size() == 3);
     addBerth(D);
-    order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
+    fleet.network().partition(board.on(D).view().roster().servers());
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(status(F).silent(), "north", true), F);
     fleet.runFor(NOTICED); // An edit that F refused would be resent to D.
     confirm(board, F);
     confirm(board, F);
@@ -226,6 +247,10 @@ class SetAsideTest extends FleetScenario {
     fleet.runFor(Duration.ofSeconds(30));
 
     assertThat(board.on(F).stateHash()).isEqualTo(ofF);
+    assertThat(status(A).keptCopies())
+        .filteredOn(copy -> copy.server().equals(D))
+        .extracting(Report.KeptCopy::seq)
+        .containsExactly(seq);
     assertSalvaged(D, DECLARED_LOST);
   }
 

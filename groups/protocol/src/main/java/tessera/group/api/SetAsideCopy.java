@@ -2,6 +2,7 @@ package tessera.group.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.log.Ledger;
@@ -15,7 +16,7 @@ import tessera.log.Log;
  *
  * @param number identifies the copy on this server. It is reused after the copy is deleted
  * @param name the application's name when the copy was made
- * @param hour the server's count of running hours when the copy was made
+ * @param hour the server's count of running hours when the copy began to age
  * @param isPacked whether the copy is of disk format 7, which packed the replica's checkpoint and
  *     records into one checkpoint
  * @param parts the number of parts, or 0 if the copy has not been divided
@@ -34,12 +35,14 @@ public record SetAsideCopy(
     boolean wasIntact) {
   /** Why the replica was erased. */
   public enum Cause {
-    /** The group was deleted. */
+    /** The group was deleted, or an operator has deleted a copy that was declared lost. */
     DELETED,
     /** The server was removed from the roster while it was out of contact with the group. */
     REPLACED,
     /** An operator accepted the loss of this disk, so the survivors may lack what it held. */
-    DECLARED_LOST
+    DECLARED_LOST,
+    /** It was declared lost, and has since turned out to hold nothing that its group needs. */
+    REDUNDANT
   }
 
   /**
@@ -70,6 +73,19 @@ public record SetAsideCopy(
   public SetAsideCopy dividedInto(int count) {
     return new SetAsideCopy(
         number, group, name, cause, wallMillis, hour, bytes, isPacked, count, wasIntact);
+  }
+
+  /** Returns this copy with another cause, under which it ages from that hour. */
+  public SetAsideCopy released(Cause other, long sinceHour, boolean isIntact) {
+    return new SetAsideCopy(
+        number, group, name, other, wallMillis, sinceHour, bytes, isPacked, parts, isIntact);
+  }
+
+  /** Returns this copy as the log describes it now, unless it has been erased. */
+  public Optional<SetAsideCopy> nowIn(Log log) {
+    return Optional.ofNullable(ledgerOf(number, log).state())
+        .map(state -> read(new Decoder(state)))
+        .filter(now -> now.wallMillis == wallMillis && now.group.equals(group));
   }
 
   public static Ledger ledgerOf(int number, Log log) {

@@ -1,11 +1,15 @@
 package tessera.group.store;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
@@ -30,8 +34,9 @@ import tessera.runtime.Clock;
  *
  * <p>Age is counted in hours of this server's uptime, so a wrong wall clock cannot expire a copy.
  *
- * <p>A copy that was declared lost never expires. It may have confirmed edits that the group lacks,
- * and the server may have come back without anyone's knowledge.
+ * <p>A copy that was declared lost does not age until it is {@linkplain #release released}. It may
+ * have confirmed edits that the group lacks, and the server may have come back without anyone's
+ * knowledge.
  */
 public final class SetAsideCopies {
   private static final Logger LOG = LoggerFactory.getLogger(SetAsideCopies.class);
@@ -55,8 +60,9 @@ public final class SetAsideCopies {
   private final Counter droppedEarly;
   private final ArrayDeque<SetAsideCopy> oldestFirst = new ArrayDeque<>();
   private final BitSet numbers = new BitSet();
+  private final Map<Integer, SetAsideCopy> lost = new LinkedHashMap<>();
+  private Consumer<SetAsideCopy> lostListener = unused -> {};
   private long bytes;
-  private int lostCopies;
   private long lostBytes;
   private long hour;
   private long hourBeganNanos;
@@ -73,11 +79,11 @@ public final class SetAsideCopies {
     metrics.gauge(
         "set_aside_copies",
         "Erased replicas that are still kept.",
-        () -> oldestFirst.size() + lostCopies);
+        () -> oldestFirst.size() + lost.size());
     metrics.gauge("set_aside_bytes", "The size of those copies.", () -> bytes + lostBytes);
     metrics.gauge(
         "set_aside_lost_copies",
-        "Those that may have edits that their board lacks.",
+        "Those that may have edits that their board lacks: the kept copies.",
         this::lostCopies);
     byte[] state = hours.state();
     hour = state == null ? 0 : new Decoder(state).number();
@@ -88,7 +94,31 @@ public final class SetAsideCopies {
 
   /** Counts the copies that were declared lost. */
   public int lostCopies() {
-    return lostCopies;
+    return lost.size();
+  }
+
+  /** Passes on each copy that was declared lost: the present ones now, and later ones when made. */
+  public void followLost(Consumer<SetAsideCopy> listener) {
+    lostListener = listener;
+    List.copyOf(lost.values()).forEach(listener);
+  }
+
+  /** Lets a copy that was declared lost expire like any other, counting from now. */
+  public void release(SetAsideCopy copy, SetAsideCopy.Cause cause) {
+    invariant(lost.remove(copy.number()) != null, "a copy is released once");
+    lostBytes -= copy.bytes();
+    Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
+    // A new state clears the ledger's own mark of damage.
+    boolean isIntact = copy.wasIntact() && !ledger.wasDamaged();
+    SetAsideCopy released = copy.nowIn(log).orElseThrow().released(cause, hour, isIntact);
+    ledger.putState(describe(released));
+    track(released);
+    LOG.info("Copy {} of board {} will now expire ({})", copy.number(), copy.name(), cause);
+  }
+
+  /** Returns a cursor at the beginning of the copy. */
+  public SetAsideCursor open(SetAsideCopy copy) {
+    return new SetAsideCursor(copy, log, parts);
   }
 
   /** Keeps the content of the group's ledger, which the caller then erases. */
@@ -112,11 +142,14 @@ public final class SetAsideCopies {
     added.increment();
     LOG.info("The replica of board {} is set aside as copy {} ({})", name, number, cause);
     dropWhatIsDue();
+    if (cause == SetAsideCopy.Cause.DECLARED_LOST) {
+      lostListener.accept(copy);
+    }
   }
 
   private void track(SetAsideCopy copy) {
     if (copy.cause() == SetAsideCopy.Cause.DECLARED_LOST) {
-      lostCopies++;
+      lost.put(copy.number(), copy);
       lostBytes += copy.bytes();
     } else {
       if (oldestFirst.isEmpty()) {

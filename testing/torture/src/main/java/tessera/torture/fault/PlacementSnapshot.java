@@ -29,7 +29,12 @@ final class PlacementSnapshot {
       }
       var listed = http.get(server.name, token, "/v1/boards").join();
       var mirror = new TreeMap<String, JsonNode>();
-      listed.answer().path("boards").forEach(entry -> mirror.put(Json.text(entry, "board"), entry));
+      listed
+          .answer()
+          .path("boards")
+          .valueStream()
+          .filter(entry -> !entry.has("kept"))
+          .forEach(entry -> mirror.put(Json.text(entry, "board"), entry));
       if (server.equals(servers.get(0))) {
         entries.putAll(mirror);
       }

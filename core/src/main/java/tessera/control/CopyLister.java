@@ -1,0 +1,81 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.FleetPosition;
+import tessera.routing.TimeoutQueue;
+
+/**
+ * Gathers the fleet's kept copies from the servers that have them. A survey only counts them, so
+ * that it stays small, and usually finds no server to ask.
+ */
+record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines) {
+  /** Once this many are listed, the copies of further servers are only counted. */
+  private static final int MAX_LISTED = 50_000;
+
+  /** A list of the boards waits no longer than this for silent servers. */
+  private static final long MAX_SURVEY_MILLIS = 1_000;
+
+  /** Finds the copies of the servers that answer, including servers that were removed. */
+  void listAll(Directory directory, long deadlineNanos, Consumer<List<Report.KeptCopy>> done) {
+    Stream<ServerId> mayRun =
+        directory.positions().stream().filter(it -> !it.isDown()).map(FleetPosition::id);
+    long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
+    fleetSurvey.gather(
+        Stream.concat(mayRun, Stream.of(self)).distinct().toList(),
+        // Without a subject, each server would list its unhealthy replicas.
+        List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE)),
+        Math.min(MAX_SURVEY_MILLIS, leftMillis / 2),
+        findings -> list(findings.vitals(), deadlineNanos, done));
+  }
+
+  /** Asks the servers that have counted any copies, and calls back before the deadline. */
+  void list(List<Report.Vitals> counts, long deadlineNanos, Consumer<List<Report.KeptCopy>> done) {
+    var holders = new TreeMap<ServerId, Integer>();
+    int listed = 0;
+    for (Report.Vitals vitals : counts) {
+      if (vitals.lostCopies() > 0
+          && listed < MAX_LISTED
+          && holders.put(vitals.server(), vitals.lostCopies()) == null) {
+        listed += vitals.lostCopies();
+      }
+    }
+    if (holders.isEmpty()) {
+      done.accept(List.of());
+      return;
+    }
+    var copies = new ArrayList<Report.KeptCopy>();
+    long dueNanos = deadlineNanos - (deadlineNanos - deadlines.nanos()) / 4;
+    for (ServerId holder : List.copyOf(holders.keySet())) {
+      fleetSurvey.call(
+          List.of(holder),
+          new Command.ListCopies(),
+          dueNanos,
+          answer -> {
+            if (answer instanceof Report.Copies theirs) {
+              copies.addAll(theirs.copies());
+            }
+            holders.remove(holder);
+            if (holders.isEmpty()) {
+              copies.sort(
+                  Comparator.comparing(Report.KeptCopy::original)
+                      .thenComparing(Report.KeptCopy::server)
+                      .thenComparing(Report.KeptCopy::setAsideAt));
+              done.accept(copies);
+            }
+          });
+    }
+  }
+}

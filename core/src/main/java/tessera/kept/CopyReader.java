@@ -1,0 +1,157 @@
+package tessera.kept;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.app.App;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.group.api.SetAsideCopy;
+import tessera.group.store.SetAsideCopies;
+import tessera.group.store.SetAsideCursor;
+import tessera.routing.RoutingRefusals;
+import tessera.runtime.Clock;
+
+/**
+ * Answers requests from this server's kept copies, by replaying them on a {@link Worker}. The
+ * protocol thread only hands each piece from the disk to the worker.
+ *
+ * <p>One replay exists at a time, which bounds the memory. It stays for a while after its request,
+ * so that the next page of history, or the retry of a read that took too long, goes on from there.
+ */
+final class CopyReader {
+  /** Beyond this many waiting requests, new ones are refused. */
+  private static final int MAX_WAITING = 256;
+
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
+
+  /** A request to one copy. The renumbering matters only for history. */
+  record Job(
+      String name,
+      SetAsideCopy copy,
+      LongUnaryOperator renumbering,
+      Request request,
+      Consumer<Answer> answer) {}
+
+  private record Pass(String name, SetAsideCursor cursor, CopyReplay replay) {
+    boolean mayServe(Job job) {
+      return name.equals(job.name()) && replay.mayServe(job.request());
+    }
+  }
+
+  private final SetAsideCopies setAside;
+  private final List<App> apps;
+  private final LongSupplier roomBytes;
+  private final BiConsumer<String, CopySummary> onReadThrough;
+  private final Clock.Timer idleTimer;
+  private final Counter replays;
+  private final Counter refused;
+  private final ArrayDeque<Job> waiting = new ArrayDeque<>();
+  private Worker worker;
+  private @Nullable Pass pass;
+
+  /** While this is true, the replay may be on the worker's thread. */
+  private boolean isBusy;
+
+  CopyReader(
+      SetAsideCopies setAside,
+      List<App> apps,
+      LongSupplier roomBytes,
+      BiConsumer<String, CopySummary> onReadThrough,
+      Clock clock,
+      Metrics metrics) {
+    this.setAside = setAside;
+    this.apps = apps;
+    this.roomBytes = roomBytes;
+    this.onReadThrough = onReadThrough;
+    this.worker = Worker.onTimersOf(clock);
+    this.idleTimer = clock.timer(() -> pass = null);
+    this.replays = metrics.counter("kept_copy_replays_total", "Replays of kept copies begun.");
+    this.refused =
+        metrics.counter("kept_copy_refusals_total", "Reads of kept copies that found no room.");
+  }
+
+  void useWorker(Worker other) {
+    worker = other;
+  }
+
+  /** Answers exactly once, possibly within this call. */
+  void submit(Job job) {
+    if (waiting.size() >= MAX_WAITING) {
+      refused.increment();
+      job.answer().accept(RoutingRefusals.overloaded("too many reads await the kept copies"));
+    } else {
+      waiting.add(job);
+      proceed();
+    }
+  }
+
+  private void proceed() {
+    if (isBusy) {
+      return;
+    }
+    List<Runnable> answers = takeAnswers();
+    if (waiting.isEmpty()) {
+      idleTimer.setAfter(IDLE_NANOS);
+    } else {
+      idleTimer.cancel();
+      isBusy = true;
+      advance(waiting.getFirst());
+    }
+    answers.forEach(Runnable::run);
+  }
+
+  /**
+   * A replay answers all whom it can, even out of turn. Otherwise the retries of two slow reads
+   * would each find the other's replay, for ever.
+   */
+  private List<Runnable> takeAnswers() {
+    var answers = new ArrayList<Runnable>();
+    for (Iterator<Job> jobs = waiting.iterator(); pass != null && jobs.hasNext(); ) {
+      Job job = jobs.next();
+      Answer answer = pass.mayServe(job) ? pass.replay().answer(job.request()) : null;
+      if (answer != null) {
+        jobs.remove();
+        answers.add(() -> job.answer().accept(answer));
+      }
+    }
+    if (pass != null && pass.replay().hasFailed()) {
+      pass = null;
+    }
+    return answers;
+  }
+
+  private void advance(Job job) {
+    if (pass == null || !pass.mayServe(job)) {
+      replays.increment();
+      var replay = new CopyReplay(job.name(), job.copy(), apps, job.renumbering());
+      pass = new Pass(job.name(), setAside.open(job.copy()), replay);
+    }
+    Pass open = pass;
+    long room = roomBytes.getAsLong();
+    open.cursor()
+        .next(
+            step ->
+                worker.run(
+                    () -> open.replay().advance(step, job.request(), room), () -> onStep(open)));
+  }
+
+  private void onStep(Pass open) {
+    CopySummary summary = open.replay().summary();
+    if (summary != null) {
+      onReadThrough.accept(open.name(), summary);
+    }
+    isBusy = false;
+    proceed();
+  }
+}

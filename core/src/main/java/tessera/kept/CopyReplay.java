@@ -1,0 +1,195 @@
+package tessera.kept;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.app.App;
+import tessera.board.Salvage;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.PreparedEdit;
+import tessera.group.api.SetAsideCopy;
+import tessera.group.store.SetAsideCursor;
+
+/**
+ * One pass through a kept copy, from its checkpoint to its end. It remembers only what the request
+ * in hand needs: a page of history, or in the end the state. One thread at a time uses it.
+ */
+final class CopyReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyReplay.class);
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int EVENT_BYTES = 256;
+
+  /** A survivor with more uncertain edits than this leaves the other copies in doubt. */
+  private static final int MAX_MARKS = 64;
+
+  private final String name;
+  private final LongUnaryOperator renumbering;
+  private final ArrayDeque<Event.Edit> page = new ArrayDeque<>();
+  private final ArrayDeque<CopySummary.Mark> marks = new ArrayDeque<>();
+
+  /** The page has every edit so far that follows this {@code seq}. */
+  private long pageAfter;
+
+  // The first is set until the pass ends, and then either the summary or the failure.
+  private @Nullable Salvage salvage;
+  private @Nullable CopySummary summary;
+  private @Nullable Answer failure;
+  private Event.@Nullable Snapshot snapshot;
+
+  CopyReplay(String name, SetAsideCopy copy, List<App> apps, LongUnaryOperator renumbering) {
+    this.name = name;
+    this.renumbering = renumbering;
+    this.salvage = new Salvage(copy, apps, this::onEdit);
+  }
+
+  /** Whether this pass has kept what the request needs. */
+  boolean mayServe(Request request) {
+    return !(request instanceof Request.History it) || it.after() >= pageAfter;
+  }
+
+  /** Goes one step further, towards the answer to a request that it {@link #mayServe}. */
+  void advance(SetAsideCursor.Step step, Request request, long roomBytes) {
+    forgetUpTo(request instanceof Request.History history ? history.after() : Long.MAX_VALUE);
+    Salvage open = requireNonNull(salvage);
+    try {
+      if (open.heapBytes() > roomBytes) {
+        failure =
+            BoardRefusals.overloaded(
+                "its server lacks the memory to read " + name + "; see `tessera salvage --help`");
+      } else if (step instanceof SetAsideCursor.Piece piece) {
+        open.reader().accept(piece.bytes(), piece.isOfCheckpoint());
+        return;
+      } else {
+        finish(open, open.reader().finish(((SetAsideCursor.End) step).isWhole()));
+      }
+    } catch (RuntimeException e) {
+      // Damage, a missing app or a failing one must not stop the server's other boards.
+      LOG.error("The kept copy {} cannot be read", name, e);
+      failure = impossible(name + " cannot be read; see its server's log");
+    }
+    salvage = null;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Returns what the pass has found, once it has ended well. */
+  @Nullable CopySummary summary() {
+    return summary;
+  }
+
+  /** Answers a read, a barrier or a request for history, or returns null if it must go further. */
+  @Nullable Answer answer(Request request) {
+    if (failure != null) {
+      return failure;
+    } else if (request instanceof Request.History history) {
+      return pageFor(history);
+    } else if (summary == null) {
+      return null;
+    }
+    return request instanceof Request.Read read
+        ? stateFor(read)
+        : new Answer.Reached(summary.seq());
+  }
+
+  private Answer stateFor(Request.Read read) {
+    if (snapshot == null) {
+      return impossible(name + " ends before its board was made");
+    }
+    return read.atLeast().orElse(0) > snapshot.seq()
+        ? impossible(name + " ends at seq " + snapshot.seq())
+        : new Answer.Found(snapshot);
+  }
+
+  private @Nullable Answer pageFor(Request.History request) {
+    List<Event.Edit> events =
+        page.stream().filter(edit -> edit.seq() > request.after()).limit(request.limit()).toList();
+    long bytes = events.stream().mapToLong(edit -> EVENT_BYTES + edit.opsJson().length).sum();
+    return salvage == null || events.size() == request.limit() || bytes >= PAGE_BYTES
+        ? new Answer.Edits(events)
+        : null;
+  }
+
+  private void onEdit(Event.Edit applied) {
+    if (marks.size() == MAX_MARKS) {
+      marks.removeFirst();
+    }
+    marks.add(CopySummary.Mark.of(applied));
+    long seq = renumbering.applyAsLong(applied.seq());
+    if (seq > pageAfter) {
+      page.add(
+          new Event.Edit(
+              name,
+              seq,
+              applied.hash(),
+              applied.view(),
+              applied.subject(),
+              applied.client(),
+              applied.n(),
+              applied.opsJson(),
+              applied.with()));
+    }
+  }
+
+  private void forgetUpTo(long seq) {
+    pageAfter = Math.max(pageAfter, seq);
+    while (!page.isEmpty() && page.getFirst().seq() <= seq) {
+      page.removeFirst();
+    }
+  }
+
+  private void finish(Salvage ended, boolean isWhole) {
+    BoardStateMachine machine = ended.machine();
+    if (machine == null) {
+      summary = new CopySummary("", 0, 0, renumbering, ended.era(), !isWhole, List.of());
+      return;
+    }
+    BoardContent content = machine.content();
+    List<Event.Held> held =
+        machine
+            .timestampQueue()
+            .pending()
+            .filter(prepared -> !prepared.isFence())
+            .map(PreparedEdit::toHeld)
+            .toList();
+    snapshot =
+        new Event.Snapshot(
+            name,
+            content.seq(),
+            content.state().hash(),
+            ended.view(),
+            content.state().toJson(),
+            held);
+    LongUnaryOperator found = ended.renumbering();
+    List<CopySummary.Mark> last =
+        marks.isEmpty() && ended.mayHaveEarlierEdits()
+            ? List.of(new CopySummary.Mark(snapshot.seq(), snapshot.hash(), null))
+            : marks.stream()
+                .map(it -> new CopySummary.Mark(found.applyAsLong(it.seq()), it.hash(), it.id()))
+                .toList();
+    summary =
+        new CopySummary(
+            content.app().name(),
+            content.seq(),
+            found.applyAsLong(ended.firstSeq()),
+            found,
+            ended.era(),
+            !isWhole || !held.isEmpty(),
+            last);
+  }
+
+  private static Answer impossible(String why) {
+    return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why);
+  }
+}

@@ -1,0 +1,44 @@
+package tessera.kept;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.app.StateHash;
+
+/**
+ * What a replay of a whole copy has found.
+ *
+ * @param app is empty if the copy ends before its board was made
+ * @param historyAfter the {@code seq} at which the copy's log begins
+ * @param renumbering gives an edit's final {@code seq}, from the one at which it was applied
+ * @param era that of the copy's last view
+ * @param isInDoubt whether the copy is damaged, or holds part of a multi-board edit
+ * @param lastEdits is empty only if the board was never edited
+ */
+record CopySummary(
+    String app,
+    long seq,
+    long historyAfter,
+    LongUnaryOperator renumbering,
+    int era,
+    boolean isInDoubt,
+    List<Mark> lastEdits) {
+
+  /** An edit and its result. The id is unknown if a checkpoint has replaced the edit. */
+  record Mark(long seq, StateHash hash, @Nullable EditId id) {
+    static Mark of(Event.Edit edit) {
+      return new Mark(edit.seq(), edit.hash(), new EditId(edit.subject(), edit.client(), edit.n()));
+    }
+
+    /** A survivor's last edits get new numbers, so the {@code seq} counts only without an id. */
+    boolean matches(Event.Edit edit) {
+      return hash.equals(edit.hash()) && (id == null ? seq == edit.seq() : id.equals(of(edit).id));
+    }
+  }
+
+  CopySummary withoutEdits() {
+    return new CopySummary(app, seq, historyAfter, renumbering, era, isInDoubt, List.of());
+  }
+}

@@ -1,0 +1,238 @@
+package tessera.kept;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.KeptCopyName;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.app.App;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.discovery.BoardResolver;
+import tessera.group.api.SetAsideCopy;
+import tessera.group.store.SetAsideCopies;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.TimeoutQueue;
+import tessera.runtime.Clock;
+
+/**
+ * This server's kept copies: it lists them, reads them and deletes them, and asks nobody for that.
+ *
+ * <p>A replica that was declared lost is a kept copy from the moment when it is set aside. Each is
+ * then read through once, which tells its {@code seq} and lets a {@link RedundancyCheck} begin.
+ * Only a release is stored, so a restart repeats both for the copies that are left.
+ */
+public final class KeptCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptCopies.class);
+
+  /** A request is refused after this long, but its replay goes on for the client's next try. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+
+  private static final class Kept {
+    final String name;
+    final SetAsideCopy copy;
+    @Nullable CopySummary summary;
+
+    Kept(String name, SetAsideCopy copy) {
+      this.name = name;
+      this.copy = copy;
+    }
+  }
+
+  private final ServerId self;
+  private final SetAsideCopies setAside;
+  private final RedundancyCheck redundancy;
+  private final Consumer<Runnable> afterSync;
+  private final TimeoutQueue deadlines;
+  private final CopyReader reader;
+  private final Clock.Timer examinationTimer;
+  private final Map<String, Kept> byName = new LinkedHashMap<>();
+
+  /** They are examined one by one, so that a client's read waits behind one of them at most. */
+  private final ArrayDeque<Kept> unexamined = new ArrayDeque<>();
+
+  /**
+   * Finds the copies in the log, and follows those that are made later.
+   *
+   * @param roomBytes gives the heap that a replay may take
+   */
+  public KeptCopies(
+      ServerId self,
+      SetAsideCopies setAside,
+      List<App> apps,
+      RedundancyCheck redundancy,
+      LongSupplier roomBytes,
+      Consumer<Runnable> afterSync,
+      TimeoutQueue deadlines,
+      Clock clock,
+      Metrics metrics) {
+    this.self = self;
+    this.setAside = setAside;
+    this.redundancy = redundancy;
+    this.afterSync = afterSync;
+    this.deadlines = deadlines;
+    this.reader = new CopyReader(setAside, apps, roomBytes, this::onReadThrough, clock, metrics);
+    this.examinationTimer = clock.timer(this::examineFirst);
+    setAside.followLost(this::onSetAside);
+  }
+
+  /** Replaces the deterministic worker. */
+  public void useWorker(Worker worker) {
+    reader.useWorker(worker);
+  }
+
+  public Report.Copies list() {
+    return new Report.Copies(byName.values().stream().map(this::describe).toList());
+  }
+
+  boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
+  /** Serves a read, a request for history or a deletion. It answers exactly once. */
+  void serve(String name, Request request, Consumer<Answer> answer) {
+    Kept kept = byName.get(name);
+    if (kept == null) {
+      answer.accept(BoardResolver.noSuchBoard(name));
+    } else if (request instanceof Command.Delete) {
+      release(kept, SetAsideCopy.Cause.DELETED);
+      afterSync.accept(() -> answer.accept(new Report.Accepted(name + " is deleted")));
+    } else if (request instanceof Request.History history) {
+      readHistory(kept, history, new PatientAnswer(name, answer));
+    } else {
+      submit(kept, request, new PatientAnswer(name, answer));
+    }
+  }
+
+  private void readHistory(Kept kept, Request.History request, Consumer<Answer> answer) {
+    CopySummary summary = kept.summary;
+    if (summary == null) {
+      submit(
+          kept,
+          new Request.Barrier(kept.name),
+          given -> {
+            if (kept.summary == null) {
+              answer.accept(given);
+            } else {
+              readHistory(kept, request, answer);
+            }
+          });
+    } else if (request.after() < summary.historyAfter()) {
+      answer.accept(
+          new Answer.Invalid(
+              Answer.Invalid.Reason.GONE,
+              "the history of " + kept.name + " begins after seq " + summary.historyAfter()));
+    } else {
+      submit(kept, request, answer);
+    }
+  }
+
+  private void submit(Kept kept, Request request, Consumer<Answer> answer) {
+    LongUnaryOperator renumbering =
+        kept.summary == null ? LongUnaryOperator.identity() : kept.summary.renumbering();
+    reader.submit(new CopyReader.Job(kept.name, kept.copy, renumbering, request, answer));
+  }
+
+  private void onSetAside(SetAsideCopy copy) {
+    String identity = copy.number() + "/" + copy.group().number() + "/" + copy.wallMillis();
+    var kept = new Kept(KeptCopyName.of(self, identity, copy.name()), copy);
+    if (!isOfDirectory(copy)) {
+      byName.put(kept.name, kept);
+      LOG.info("Copy {} can be read as the board {}", copy.number(), kept.name);
+    }
+    unexamined.add(kept);
+    if (unexamined.size() == 1) {
+      examinationTimer.setAfter(0);
+    }
+  }
+
+  /** Such a copy has no edits of users. Its boards are adopted from their own replicas. */
+  private static boolean isOfDirectory(SetAsideCopy copy) {
+    return copy.group().equals(DirectoryApp.GROUP);
+  }
+
+  private void examineFirst() {
+    Kept kept = unexamined.getFirst();
+    if (isOfDirectory(kept.copy)) {
+      setAside.release(kept.copy, SetAsideCopy.Cause.REDUNDANT);
+    }
+    if (has(kept.name) && kept.summary == null) {
+      submit(kept, new Request.Barrier(kept.name), unused -> onExamined());
+    } else {
+      onExamined();
+    }
+  }
+
+  private void onExamined() {
+    unexamined.removeFirst();
+    if (!unexamined.isEmpty()) {
+      examinationTimer.setAfter(0);
+    }
+  }
+
+  private void onReadThrough(String name, CopySummary summary) {
+    Kept kept = byName.get(name);
+    if (kept != null && kept.summary == null) {
+      kept.summary = summary.withoutEdits();
+      redundancy.begin(
+          kept.copy.name(), summary, () -> release(kept, SetAsideCopy.Cause.REDUNDANT));
+    }
+  }
+
+  /** Even a deletion only lets the copy expire, since no command destroys a last copy at once. */
+  private void release(Kept kept, SetAsideCopy.Cause cause) {
+    if (byName.remove(kept.name, kept)) {
+      setAside.release(kept.copy, cause);
+    }
+  }
+
+  private Report.KeptCopy describe(Kept kept) {
+    CopySummary summary = kept.summary;
+    return new Report.KeptCopy(
+        kept.name,
+        kept.copy.name(),
+        self,
+        summary == null ? "" : summary.app(),
+        summary == null ? null : summary.seq(),
+        summary == null ? null : summary.historyAfter(),
+        kept.copy.bytes(),
+        kept.copy.wallMillis());
+  }
+
+  /** Passes on the reader's answer or, if that takes too long, a refusal. */
+  private final class PatientAnswer implements Consumer<Answer> {
+    private final TimeoutQueue.Deadline deadline;
+    private @Nullable Consumer<Answer> answer;
+
+    PatientAnswer(String name, Consumer<Answer> answer) {
+      this.answer = answer;
+      this.deadline =
+          deadlines.after(
+              PATIENCE_NANOS,
+              () -> accept(RoutingRefusals.catchingUp(self + " is still reading " + name)));
+    }
+
+    @Override
+    public void accept(Answer given) {
+      Consumer<Answer> waiting = answer;
+      answer = null;
+      deadline.cancel();
+      if (waiting != null) {
+        waiting.accept(given);
+      }
+    }
+  }
+}

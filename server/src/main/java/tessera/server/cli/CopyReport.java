@@ -1,0 +1,73 @@
+package tessera.server.cli;
+
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** Tells an operator of kept copies and frozen replicas, which may hold edits that boards lack. */
+final class CopyReport {
+  private CopyReport() {}
+
+  static void print(JsonNode status) {
+    List<JsonNode> copies = status.path("keptCopies").valueStream().toList();
+    printKept(copies);
+    for (JsonNode server : status.path("servers")) {
+      String name = server.path("name").asString();
+      long unlisted = keptBy(server) - countOn(name, status.path("keptCopies"));
+      if (unlisted > 0) {
+        System.out.printf("%s has %d more kept copies, which are not listed.%n", name, unlisted);
+      }
+    }
+    if (!status.path("frozen").isEmpty()) {
+      var table = new TextTable("FROZEN REPLICA OF", "SERVER", "SEQ");
+      status.path("frozen").forEach(it -> table.addFields(it, "board", "server", "seq"));
+      System.out.println();
+      table.print();
+      System.out.println(
+          "These replicas were superseded by an accepted loss, and wait to be set aside. Until then,"
+              + " read one with `?atLeast=0` on its own server.");
+    }
+  }
+
+  static void printKept(List<JsonNode> copies) {
+    if (copies.isEmpty()) {
+      return;
+    }
+    var table = new TextTable("KEPT COPY", "OF", "SERVER", "SEQ", "HISTORY AFTER");
+    copies.forEach(it -> table.addFields(it, "board", "original", "server", "seq", "historyAfter"));
+    System.out.println();
+    table.print();
+    System.out.println(
+        "These read-only copies may have confirmed edits that their boards lack. Read each like a"
+            + " board, redo what is missing, and then run `tessera board delete` on it.");
+  }
+
+  /** Returns the rest of a sentence, if the server's disk may have the only copy of some edits. */
+  static Optional<String> whyNotToWipe(String name, JsonNode status) {
+    long kept =
+        status
+            .path("servers")
+            .valueStream()
+            .filter(server -> server.path("name").asString().equals(name))
+            .mapToLong(CopyReport::keptBy)
+            .sum();
+    long copies = kept + countOn(name, status.path("frozen"));
+    if (copies > 0) {
+      return Optional.of(
+          ("it has %d kept or frozen copies, with edits that their boards may lack. Do not wipe it"
+                  + " before you have read and deleted them: see `tessera status`")
+              .formatted(copies));
+    }
+    return status.path("silent").valueStream().anyMatch(it -> it.asString().equals(name))
+        ? Optional.of("it did not answer, so its disk may have kept copies that are not listed")
+        : Optional.empty();
+  }
+
+  private static long keptBy(JsonNode server) {
+    return server.path("vitals").path("lostCopies").asLong(0);
+  }
+
+  private static long countOn(String server, JsonNode copies) {
+    return copies.valueStream().filter(it -> it.path("server").asString().equals(server)).count();
+  }
+}

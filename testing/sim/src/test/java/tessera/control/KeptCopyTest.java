@@ -1,0 +1,391 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.GONE;
+import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
+import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.group.api.SetAsideCopy;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.OfflineLog;
+import tessera.sim.world.SimulatedDisk;
+
+/**
+ * Tests that the edits which a board has lost stay readable, through any server, until an operator
+ * deletes them. The board is on D, E and F, and goes on from F.
+ */
+class KeptCopyTest extends TwoSidesScenario {
+  private static final byte[] NO_OPS = "[]".getBytes(UTF_8);
+
+  @SuppressWarnings("NullAway.Init")
+  private SimulatedBoard board;
+
+  @Test
+  void everyServerListsAndReadsACopyEvenIfItKnowsOnlyItsOwnBoards() {
+    var fewKeepers = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), 3);
+    makeBoard(FleetLayout.of(9).with(fewKeepers), "north");
+    Report.KeptCopy copy = loseAndReturn("lost1", "lost2");
+
+    assertThat(copy.board()).matches("recovered-[0-9]+\\.north");
+    assertThat(List.of(copy.original(), copy.server(), copy.app(), requireNonNull(copy.seq())))
+        .isEqualTo(List.of("north", D, "berth-plan", 3L));
+    for (ServerId via : fleet.serverIds().stream().filter(id -> !id.equals(E)).toList()) {
+      assertThat(status(via).keptCopies()).containsExactly(copy);
+      assertThat(((Report.Boards) ask(new Command.ListBoards(), via)).boards())
+          .contains(copy.asEntry());
+      assertThat(stateOf(copy.board(), via)).contains("first", "lost1", "lost2");
+      assertThat(ask(new Request.Read(copy.board(), OptionalLong.of(3)), via))
+          .isInstanceOfSatisfying(
+              Answer.Found.class, it -> assertThat(it.snapshot().board()).isEqualTo(copy.board()));
+      assertThat(historyOf(copy, 1, via)).extracting(Event.Edit::seq).containsExactly(2L, 3L);
+    }
+    assertTurnedDown(new Request.Read(copy.board(), OptionalLong.of(4)), A, NOT_POSSIBLE, "seq 3");
+  }
+
+  @Test
+  void aCopyKeepsItsNameOverARestartAndIsReadWithoutAnyOtherServer() {
+    makeBoard();
+    Report.KeptCopy copy = loseAndReturn("lost");
+
+    fleet.crash(A, B, C, F);
+    fleet.restart(D);
+
+    assertThat(stateOf(copy.board(), D)).contains("lost");
+    assertThat(historyOf(copy, 0, D)).hasSize(2);
+  }
+
+  @Test
+  void aCopyIsListedAndReadThroughOthersWhileTheDirectoryHasNoMajority() {
+    makeBoard();
+    Report.KeptCopy copy = loseAndReturn("lost");
+
+    fleet.crash(B, C);
+    fleet.runFor(NOTICED);
+
+    assertThat(status(A).keptCopies()).containsExactly(copy);
+    assertThat(stateOf(copy.board(), A)).contains("lost");
+  }
+
+  @Test
+  void aCopyWhoseServerIsDownIsRefusedAndNotDenied() {
+    makeBoard();
+    Report.KeptCopy copy = loseAndReturn("lost");
+
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+
+    assertThat(ask(read(copy), A)).isInstanceOf(Answer.Refused.class);
+    assertThat(ask(new Command.Delete(copy.board()), A)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aCopyCanOnlyBeReadOrDeleted() {
+    makeBoard();
+    String name = loseAndReturn("lost").board();
+    var part = new Request.Part(name, NO_OPS);
+    var north = new Request.Part("north", NO_OPS);
+    long now = fleet.server(A).wallMillis();
+
+    for (ServerId via : List.of(A, D)) {
+      for (Request request :
+          List.of(
+              new Request.Edit("s", "other", 1, now, 0, List.of(part)),
+              new Request.Edit("s", "other", 2, now, 0, List.of(north, part)),
+              new Request.ReadCut(List.of("north", name)),
+              new Request.CreateBoard(name, "berth-plan", 3, "", List.of(), "{}".getBytes(UTF_8)),
+              new Command.Resize(name, 5),
+              new Command.Describe(name))) {
+        assertTurnedDown(request, via, NOT_POSSIBLE, "kept copy");
+      }
+    }
+  }
+
+  @Test
+  void aDeletedCopyStaysDeletedAndCanBeSalvagedForAWeek() {
+    makeBoard();
+    Report.KeptCopy copy = loseAndReturn("lost");
+
+    order(new Command.Delete(copy.board()), A);
+    fleet.restart(D);
+    fleet.runFor(NOTICED);
+
+    assertThat(status(A).keptCopies()).isEmpty();
+    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isZero();
+    assertTurnedDown(read(copy), A, NO_SUCH_BOARD, copy.board());
+    assertExpiresAfterAWeek(SetAsideCopy.Cause.DELETED);
+  }
+
+  @Test
+  void aCopyWithNothingThatItsBoardLacksIsNotReportedAndExpires() {
+    makeBoard();
+    acceptLossOfTwo();
+    add("later", F);
+
+    returnAndAwaitCopy(D);
+
+    assertThat(status(A).keptCopies()).isEmpty();
+    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isZero();
+    assertExpiresAfterAWeek(SetAsideCopy.Cause.REDUNDANT);
+  }
+
+  /** After its restart, F has logged the last edit but not applied it, and so renumbers it. */
+  @Test
+  void aCopyWhoseLastEditWasRenumberedIsNotReported() {
+    makeBoard();
+    add("last", D);
+    fleet.runFor(Duration.ofMillis(200));
+    fleet.crash(D, E);
+    fleet.restart(F);
+    acceptLossOfTwo();
+    assertThat(historyOf("north", 1, A)).allMatch(edit -> edit.seq() > 2).hasSize(1);
+
+    returnAndAwaitCopy(D);
+
+    assertThat(status(A).keptCopies()).isEmpty();
+    assertConfirmedEditsAreKept(A);
+  }
+
+  @Test
+  void aCopyIsKeptIfAnotherEditHasGivenItsBoardTheSameState() {
+    makeBoard();
+    confirmWithoutF("same");
+    acceptLossOfTwo();
+    add("same", F);
+
+    returnAndAwaitCopy(D);
+
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(D);
+  }
+
+  /** E has the same edits as D, but is no proof that the board has them. */
+  @Test
+  void twoCopiesWithTheSameLostEditsAreBothKept() {
+    makeBoard();
+    confirmWithoutF("lost");
+    acceptLossOfTwo();
+
+    returnAndAwaitCopy(D, E);
+
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(D, E);
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::board).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theCopyOfABoardWithTheLongestNameHasAValidName() {
+    String longest = "n".repeat(64);
+    makeBoard(FleetLayout.of(6), longest);
+
+    Report.KeptCopy copy = loseAndReturn("lost");
+
+    assertThat(copy.board()).hasSize(64);
+    assertThat(copy.original()).isEqualTo(longest);
+    assertThat(stateOf(copy.board(), A)).contains("lost");
+  }
+
+  @Test
+  void aLongHistoryIsPagedInOneReplay() {
+    makeBoard();
+    Report.KeptCopy copy = loseAndReturn(berths(450));
+    long replays = fleet.server(D).metric("kept_copy_replays_total");
+
+    assertThat(historyOf(copy, 0, A))
+        .extracting(Event.Edit::seq)
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 451).boxed().toList());
+    assertThat(fleet.server(D).metric("kept_copy_replays_total")).isEqualTo(replays + 1);
+  }
+
+  /** The other board's edits make the log divide the copy, and then move its parts. */
+  @Test
+  void aCopyIsReadWholeWhileTheLogMovesIt() {
+    makeBoard(new FleetLayout(6, 3, true, FleetSettings.DEFAULT), "north");
+    Report.KeptCopy copy = loseAndReturn(berths(200));
+    String state = stateOf(copy.board(), A);
+    long begin = requireNonNull(copy.historyAfter());
+    long newest = fleet.server(D).disk().segments().stream().max(Long::compare).orElseThrow();
+
+    keepEditing(fleet.createBoard("south", A, D, F), D);
+    while (fleet.server(D).disk().segments().get(0) <= newest) {
+      assertThat(historyOf(copy, begin, D)).hasSize((int) (201 - begin));
+      assertThat(stateOf(copy.board(), D)).isEqualTo(state);
+    }
+
+    assertNoEditFailed();
+    assertThat(state).contains("lost199");
+    assertThat(begin).isPositive();
+    assertTurnedDown(new Request.History(copy.board(), 0, 9), A, GONE, "after seq " + begin);
+    assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D))).get(0).parts()).isPositive();
+  }
+
+  /** F's last edit was applied at the seq of a lost one, and was then renumbered. */
+  @Test
+  void theHistoryOfACopyHasTheNumbersThatItsEditsEndedWith() {
+    makeBoard(FleetLayout.of(7), "north");
+    add("last", D);
+    fleet.runFor(Duration.ofMillis(200));
+    fleet.crash(D, E);
+    fleet.restart(F);
+    acceptLossOfTwo();
+    awaitRoster(board, 3, D, E);
+    fleet.runFor(NOTICED);
+    ServerId survivor = board.roster().stream().filter(id -> !id.equals(F)).toList().get(0);
+    ServerId[] lost =
+        board.roster().stream().filter(id -> !id.equals(survivor)).toArray(ServerId[]::new);
+    fleet.network().partition(List.of(survivor));
+    add("lost", F);
+    List<Long> seqs = historyOf("north", 0, F).stream().map(Event.Edit::seq).toList();
+    fleet.crash(lost);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(status(survivor).silent(), "north", true), survivor);
+
+    returnAndAwaitCopy(F);
+
+    assertThat(seqs).hasSize(3).doesNotContain(2L);
+    assertThat(historyOf(status(survivor).keptCopies().get(0), 0, survivor))
+        .extracting(Event.Edit::seq)
+        .isEqualTo(seqs);
+  }
+
+  /** What can be read of it is all on the board, but the rest may not be. */
+  @Test
+  void aDamagedCopyIsKeptAndReadUpToTheDamage() {
+    makeBoard();
+    add("second", D);
+    fleet.runFor(NOTICED);
+    Report.KeptCopy copy = loseAndReturn("lost");
+    SimulatedDisk disk = fleet.server(D).disk();
+    String text = new String(disk.readNow(0, 0, disk.sizeOf(0)), ISO_8859_1);
+    disk.flipBit(0, text.indexOf("\"lost\""));
+
+    fleet.restart(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::board).contains(copy.board());
+    assertThat(stateOf(copy.board(), A)).contains("second").doesNotContain("lost");
+  }
+
+  @Test
+  void aFrozenReplicaIsReportedAndShowsItsEditsOnItsOwnServer() {
+    makeBoard();
+    confirmWithoutF("lost");
+    giveDirectoryTo(F);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.crash(F);
+
+    fleet.network().heal();
+    await(() -> status(A).frozen().size() == 2);
+
+    assertThat(status(A).frozen())
+        .extracting(Report.Replica::server)
+        .containsExactlyInAnyOrder(D, E);
+    assertThat(ask(new Request.Read("north", OptionalLong.empty()), D))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(ask(new Request.Read("north", OptionalLong.of(2)), D))
+        .isInstanceOfSatisfying(
+            Answer.Found.class,
+            it -> assertThat(new String(it.snapshot().stateJson(), UTF_8)).contains("lost"));
+  }
+
+  private void makeBoard() {
+    makeBoard(FleetLayout.of(6), "north");
+  }
+
+  private void makeBoard(FleetLayout layout, String name) {
+    beginUnchecked(layout);
+    board = fleet.createBoard(name, D, E, F);
+    assertThat(addTo(name, "first", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(NOTICED);
+  }
+
+  private static String[] berths(int count) {
+    return LongStream.range(0, count).mapToObj(i -> "lost" + i).toArray(String[]::new);
+  }
+
+  /** Loses these edits with D and E, and returns the copy that D keeps when it is back. */
+  private Report.KeptCopy loseAndReturn(String... berths) {
+    confirmWithoutF(berths);
+    acceptLossOfTwo();
+    returnAndAwaitCopy(D);
+    List<Report.KeptCopy> copies = status(A).keptCopies();
+    assertThat(copies).hasSize(1);
+    return copies.get(0);
+  }
+
+  private void confirmWithoutF(String... berths) {
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    for (String berth : berths) {
+      assertThat(addTo(board.name(), berth, D)).isInstanceOf(Answer.Confirmed.class);
+    }
+  }
+
+  private void acceptLossOfTwo() {
+    fleet.crash(D, E);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), board.name(), true), A);
+  }
+
+  private void returnAndAwaitCopy(ServerId... servers) {
+    fleet.restart(servers);
+    for (ServerId server : servers) {
+      await(() -> fleet.server(server).metric("set_aside_copies") > 0);
+    }
+    fleet.runFor(AGES);
+  }
+
+  private void assertExpiresAfterAWeek(SetAsideCopy.Cause cause) {
+    assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D))))
+        .extracting(SetAsideCopy::cause)
+        .containsExactly(cause);
+    fleet.restart(D);
+    fleet.runFor(NOTICED);
+    fleet.lapse(Duration.ofDays(7).toNanos());
+    fleet.runFor(NOTICED);
+    assertThat(fleet.server(D).metric("set_aside_copies")).isOne();
+    fleet.lapse(Duration.ofHours(1).toNanos());
+    fleet.runFor(NOTICED);
+    assertThat(fleet.server(D).metric("set_aside_copies")).isZero();
+  }
+
+  private static Request read(Report.KeptCopy copy) {
+    return new Request.Read(copy.board(), OptionalLong.empty());
+  }
+
+  private List<Event.Edit> historyOf(Report.KeptCopy copy, long after, ServerId via) {
+    return historyOf(copy.board(), after, via);
+  }
+
+  private List<Event.Edit> historyOf(String name, long after, ServerId via) {
+    var all = new ArrayList<Event.Edit>();
+    for (long last = after; ; last = all.get(all.size() - 1).seq()) {
+      Answer page = ask(new Request.History(name, last, 100), via);
+      assertThat(page).isInstanceOf(Answer.Edits.class);
+      if (!all.addAll(((Answer.Edits) page).events())) {
+        return all;
+      }
+    }
+  }
+}
