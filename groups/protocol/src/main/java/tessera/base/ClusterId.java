@@ -95,8 +95,9 @@ public record ClusterId(long id, int generation, List<Long> ancestors) {
    * generation has issued means the same in both.
    */
   public int generationsSharedWith(ClusterId other) {
-    for (int each = Math.min(generation, other.generation); each >= 0; each--) {
-      if (idIn(each) != 0 && idIn(each) == other.idIn(each)) {
+    int oldest = Math.max(generation - ancestors.size(), other.generation - other.ancestors.size());
+    for (int each = Math.min(generation, other.generation); each >= oldest; each--) {
+      if (idIn(each) == other.idIn(each)) {
         return each + 1;
       }
     }
@@ -113,10 +114,8 @@ public record ClusterId(long id, int generation, List<Long> ancestors) {
     return Long.toHexString(id);
   }
 
-  /** Returns 0 for a generation that is forgotten. */
   private long idIn(int some) {
-    int index = ancestors.size() - (generation - some);
-    return some == generation ? id : index < 0 ? 0 : ancestors.get(index);
+    return some == generation ? id : ancestors.get(ancestors.size() - (generation - some));
   }
 
   private static long withLineage(int lineage, long lowerHalf) {

@@ -19,6 +19,7 @@ import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
+import tessera.group.ServerIdentity;
 import tessera.group.api.GroupId;
 import tessera.link.NameRegistry;
 import tessera.node.Node;
@@ -417,6 +418,10 @@ public final class SimulatedServer {
   /** Returns this server's copy of the directory. */
   public Directory directory() {
     return node().directory();
+  }
+
+  public ServerIdentity identity() {
+    return node().stack().identity();
   }
 
   String label() {

@@ -1,0 +1,222 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ClusterId;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+
+/**
+ * Tests how a recovered directory takes a new cluster id and adopts its servers. The directory is
+ * on A, B and C, the board "north" is on D, E and F, and G takes the commands.
+ */
+final class AdoptionTest extends TwoSidesScenario {
+  private static final List<ServerId> OTHERS = List.of(D, E, F, G);
+
+  /** The steps of a recovery that goes on from C, in their order. */
+  enum Step {
+    ONE_HAS_PROMISED(fleet -> fleet.server(D).identity().promised().id() != 0),
+    SURVIVOR_HAS_THE_ID(fleet -> fleet.server(C).identity().clusterId().generation() > 0),
+    ANOTHER_HAS_THE_ID(fleet -> fleet.server(D).identity().clusterId().generation() > 0),
+    ERA_HAS_BEGUN(fleet -> fleet.server(C).directory().eraNumber() > 0),
+    ID_IS_RECORDED(fleet -> fleet.server(C).directory().clusterId().generation() > 0),
+    MIRROR_IS_REPLACED(fleet -> fleet.server(D).directory().eraNumber() > 0);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Predicate<SimulatedFleet> isReached;
+
+    Step(Predicate<SimulatedFleet> isReached) {
+      this.isReached = isReached;
+    }
+  }
+
+  static Stream<Arguments> crashes() {
+    return Stream.of(Step.values())
+        .flatMap(step -> Stream.of(C, D, G).map(victim -> Arguments.of(step, victim)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void everyServerTakesTheNewIdAndAHealthyBoardFailsNoEdit(int keepers) {
+    begin(1, 7, keepers);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    ClusterId founded = idOf(C);
+    fleet.runFor(NOTICED);
+    fleet.wipeDirectoryExcept(C);
+    keepEditing(north, D);
+    fleet.runFor(NOTICED);
+
+    order(lossOf(A, B), G);
+
+    ClusterId recovered = idOf(C);
+    assertThat(recovered.ancestors()).containsExactly(founded.id());
+    assertThat(ClusterId.lineageOf(recovered.id())).isEqualTo(ClusterId.lineageOf(founded.id()));
+    assertThat(OTHERS).allMatch(server -> idOf(server).equals(recovered));
+    fleet.runFor(NOTICED);
+    assertNoEditFailed();
+    fleet.heal();
+    fleet.settle();
+    assertThat(fleet.servers()).allMatch(it -> it.directory().clusterId().equals(recovered));
+  }
+
+  @ParameterizedTest
+  @MethodSource("crashes")
+  void aRepeatedCommandFinishesTheJobAfterACrashAtAnyStep(Step step, ServerId victim) {
+    beginWithNorth();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    fleet.order(lossOf(A, B), G, 1);
+    fleet.runUntil(() -> step.isReached.test(fleet));
+
+    fleet.restart(victim);
+    fleet.runFor(NOTICED);
+    repeatUntilTheDirectoryWorks(lossOf(A, B));
+
+    fleet.restart(A, B);
+    assertOneClusterWith("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 10, 50})
+  void aRepeatedCommandFinishesTheJobAfterEveryServerHasLostPower(int millis) {
+    beginWithNorth();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    fleet.order(lossOf(A, B), G, 1);
+    fleet.runUntil(() -> Step.SURVIVOR_HAS_THE_ID.isReached.test(fleet));
+    fleet.runFor(Duration.ofMillis(millis));
+
+    fleet.restart(C, D, E, F, G);
+    fleet.runFor(NOTICED);
+    repeatUntilTheDirectoryWorks(lossOf(A, B));
+
+    fleet.restart(A, B);
+    assertOneClusterWith("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDirectoryIsRebuiltIfTheSurvivorIsLostHalfway(boolean haveOthersFollowed) {
+    beginWithNorth();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    fleet.order(lossOf(A, B), G, 1);
+    Step step = haveOthersFollowed ? Step.ANOTHER_HAS_THE_ID : Step.ONE_HAS_PROMISED;
+    fleet.runUntil(() -> step.isReached.test(fleet));
+
+    fleet.wipe(C);
+    fleet.runFor(NOTICED);
+    repeatUntilTheDirectoryWorks(lossOf(A, B, C));
+
+    fleet.restart(A, B, C);
+    assertOneClusterWith("before");
+  }
+
+  @Test
+  void aServerThatWasCutOffAfterItsPromiseFollowsWhileTheDirectoryHasOneMember() {
+    beginWithNorth();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    var command = fleet.order(lossOf(A, B), G, 1);
+    fleet.runUntil(() -> Step.ONE_HAS_PROMISED.isReached.test(fleet));
+    fleet.network().partition(List.of(D));
+    fleet.runUntil(command::isAnswered);
+    assertThat(idOf(D).generation()).isZero();
+
+    fleet.restart(D);
+    fleet.network().heal();
+
+    fleet.runUntil(() -> idOf(D).equals(idOf(C)));
+    fleet.restart(A, B);
+    assertOneClusterWith("before");
+  }
+
+  /** A and B were only cut off. C takes the id, and is cut off before anyone hears of that. */
+  @Test
+  void aRecoveryThatFailedDrawsNoServerAwayFromADirectoryThatWorksAgain() {
+    beginWithNorth();
+    ClusterId founded = idOf(C);
+    fleet.network().partition(List.of(A, B));
+    fleet.runFor(NOTICED);
+    fleet.order(lossOf(A, B), G, 1);
+    fleet.runUntil(() -> idOf(G).generation() > 0 || isPromisedByAll());
+    fleet.network().heal();
+    fleet.network().partition(List.of(C, G));
+    fleet.runFor(AGES);
+    assertThat(idOf(C).generation()).isOne();
+
+    fleet.crash(G);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(List.of(A, B, D, E, F)).allMatch(server -> idOf(server).equals(founded));
+    assertThat(add("after", D)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private boolean isPromisedByAll() {
+    return Stream.of(C, D, E, F, G)
+        .allMatch(id -> fleet.server(id).identity().promised().id() != 0);
+  }
+
+  private void beginWithNorth() {
+    beginUnchecked(FleetLayout.of(7));
+    fleet.createBoard("north", D, E, F);
+    assertThat(add("before", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(NOTICED);
+  }
+
+  /** A sole survivor that restarts after its era has begun waits for {@code vouch} instead. */
+  private void repeatUntilTheDirectoryWorks(Command.AcceptLoss loss) {
+    for (int tries = 0; isDirectoryStalled(); tries++) {
+      assertThat(tries).as("repeats").isLessThan(2);
+      if (!(ask(loss, G) instanceof Report)) {
+        ask(new Command.Vouch(C, DirectoryApp.NAME, true), G);
+      }
+      fleet.runFor(NOTICED);
+    }
+  }
+
+  private boolean isDirectoryStalled() {
+    return status(G).troubles().stream().anyMatch(it -> it.board().equals(DirectoryApp.NAME));
+  }
+
+  private void assertOneClusterWith(String berth) {
+    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    assertThat(idOf(G).generation()).isPositive();
+    assertThat(fleet.serverIds()).allMatch(server -> idOf(server).equals(idOf(G)));
+    assertThat(add("after", A)).isInstanceOf(Answer.Confirmed.class);
+    assertNorthGoesOnWith(berth, "after");
+    assertThat(status(G).keptCopies()).isEmpty();
+    fleet.createBoard("south", A, B, C);
+  }
+
+  private ClusterId idOf(ServerId server) {
+    return fleet.server(server).identity().clusterId();
+  }
+
+  private static Command.AcceptLoss lossOf(ServerId... lost) {
+    return new Command.AcceptLoss(List.of(lost), DirectoryApp.NAME, true);
+  }
+}
