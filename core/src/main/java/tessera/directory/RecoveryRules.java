@@ -168,12 +168,18 @@ record RecoveryRules(Directory directory, ServerRules servers) {
       return false;
     }
     BoardEntry known = directory.boardOf(group);
-    if (known != null) {
+    if (known != null && hasIssuedEraOf(known)) {
+      return false; // The board has gone on here, and the deletion was that of a superseded era.
+    } else if (known != null) {
       directory.remove(known);
     }
     String name = known != null ? known.name() : freeName(deleted.name(), group);
     directory.deletedBoards().add(new DeletedBoard(name, group));
     return true;
+  }
+
+  private boolean hasIssuedEraOf(BoardEntry board) {
+    return board.roster().decree() != null && board.roster().era() > directory.boardErasAbove();
   }
 
   /**

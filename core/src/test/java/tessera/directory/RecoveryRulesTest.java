@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import tessera.base.ClusterId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,34 @@ class RecoveryRulesTest {
     assertThat(apply(offer("north"))).isEqualTo("STALE");
     assertThat(directory.board("north")).isNull();
     assertThat(directory.wasDeleted(FORGOTTEN)).isTrue();
+  }
+
+  @Test
+  void anAncestorsDeletionSparesABoardThatThisDirectoryHasRecovered() {
+    loseEdits(1);
+    apply(new DirectoryChange.RecordId(ClusterId.of(7).descendant(1, 8)));
+    apply(offer("north"));
+    var issue = new DirectoryChange.IssueEras.Issue(FORGOTTEN, 0, 0, SERVERS, List.of(), 1, 0);
+    assertThat(apply(new DirectoryChange.IssueEras(List.of(issue)))).isEmpty();
+
+    apply(
+        new DirectoryChange.Adopt(
+            List.of(), List.of(), List.of(new DeletedBoard("north", FORGOTTEN))));
+
+    assertThat(groupOf("north")).isEqualTo(FORGOTTEN);
+  }
+
+  @Test
+  void onlyTheFirstIdOfItsOwnEraIsRecorded() {
+    ClusterId first = ClusterId.of(7).descendant(1, 8);
+    loseEdits(2);
+    assertThat(apply(new DirectoryChange.RecordId(first))).isEqualTo("STALE");
+    assertThat(directory.awaitsId()).isTrue();
+
+    assertThat(apply(new DirectoryChange.RecordId(first.descendant(2, 9)))).isEmpty();
+
+    assertThat(apply(new DirectoryChange.RecordId(first.descendant(2, 10)))).isEqualTo("STALE");
+    assertThat(Directory.fromJson(directory.toJson()).clusterId()).isEqualTo(first.descendant(2, 9));
   }
 
   @Test
