@@ -1,6 +1,6 @@
 # The directory after it has lost edits
 
-**Decision:** Each `accept-loss` on the directory begins an era with its own range of group numbers and of `seq`, and servers offer back the boards that it forgot. **Commit:** "directory: begin an era after a loss, and adopt the boards that servers still hold". **Status:** still holds.
+**Decision:** Each `accept-loss` on the directory begins an era with its own range of group numbers and of `seq`, and servers offer back the boards that it forgot. **Commit:** "directory: begin an era after a loss, and adopt the boards that servers still hold". **Status:** still holds, but rival sides are now told apart by [a new cluster id](a-recovered-directory-is-a-new-cluster.md), and no longer by skipping eras.
 
 ## The problem
 

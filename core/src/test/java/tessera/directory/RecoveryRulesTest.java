@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tessera.base.ClusterId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.app.Rejection;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -105,7 +105,8 @@ class RecoveryRulesTest {
     assertThat(apply(new DirectoryChange.RecordId(first.descendant(2, 9)))).isEmpty();
 
     assertThat(apply(new DirectoryChange.RecordId(first.descendant(2, 10)))).isEqualTo("STALE");
-    assertThat(Directory.fromJson(directory.toJson()).clusterId()).isEqualTo(first.descendant(2, 9));
+    assertThat(Directory.fromJson(directory.toJson()).clusterId())
+        .isEqualTo(first.descendant(2, 9));
   }
 
   @Test
