@@ -15,9 +15,9 @@ import tessera.group.replica.ReplicaManager;
 import tessera.runtime.Clock;
 
 /**
- * While the directory is out of reach, has each board that was forced send its roster to the
- * servers that it took for lost. They may have gone on with another side of the board, and only a
- * working directory would bring the two together otherwise ({@link RivalSearch}).
+ * While the directory is out of reach, has each board that has been through a loss send its roster
+ * to the servers that its era began without, so that their replicas freeze. They may still be a
+ * majority of the former era, and otherwise only their mirrors would tell them of the new one.
  */
 public final class LostServerSearch {
   private static final long PERIOD_NANOS = SECONDS.toNanos(5);
@@ -29,7 +29,7 @@ public final class LostServerSearch {
   private final Clock.Timer timer;
 
   /** The groups here that have lost servers. There is no timer while there are none. */
-  private final Set<GroupId> forced = new LinkedHashSet<>();
+  private final Set<GroupId> recovered = new LinkedHashSet<>();
 
   public LostServerSearch(
       BoardTable boards, ReplicaManager groups, DirectoryClient directory, Clock clock) {
@@ -41,7 +41,7 @@ public final class LostServerSearch {
   }
 
   public void onReplicaChanged(Board replica) {
-    if (!missingFrom(replica).isEmpty() && forced.add(replica.group().id())) {
+    if (!missingFrom(replica).isEmpty() && recovered.add(replica.group().id())) {
       timer.setWithin(PERIOD_NANOS);
     }
   }
@@ -52,12 +52,12 @@ public final class LostServerSearch {
   }
 
   private void checkDirectory() {
-    forced.removeIf(
+    recovered.removeIf(
         id -> {
           Board replica = boards.get(id);
           return replica == null || missingFrom(replica).isEmpty();
         });
-    if (!forced.isEmpty()) {
+    if (!recovered.isEmpty()) {
       timer.setWithin(PERIOD_NANOS);
     }
     if (!sequenced().isEmpty()) {
@@ -72,7 +72,7 @@ public final class LostServerSearch {
   }
 
   private List<Board> sequenced() {
-    return forced.stream()
+    return recovered.stream()
         .map(boards::get)
         .filter(replica -> replica != null && replica.group().isSequencer())
         .toList();
