@@ -120,7 +120,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.restart(G, H);
     fleet.network().cut(G, H);
     fleet.runFor(NOTICED);
-    assertThat(ask(loss("north", D), A)).isInstanceOf(Answer.Unknown.class);
+    assertThat(ask(loss("north", D, E, F), A)).isInstanceOf(Answer.Unknown.class);
     assertThat(eraOn(G, north)).isEqualTo(2);
     fleet.network().cut(D, G);
     fleet.network().cut(D, H);
@@ -245,10 +245,10 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.crash(E, F);
     fleet.network().heal();
     fleet.runFor(NOTICED);
-    long seq = fleet.directory().seq();
+    long seq = fleet.directory().on(A).seq();
 
     Submission order = fleet.order(loss("north", E, F), A, 1);
-    fleet.runUntil(() -> fleet.directory().seq() > seq);
+    fleet.runUntil(() -> fleet.directory().on(A).seq() > seq);
     fleet.crash(D);
     fleet.runUntil(order::isAnswered);
 
@@ -261,8 +261,8 @@ class AcceptLossCommandTest extends TwoSidesScenario {
   private void goOnAloneWithD(SimulatedBoard north, ServerId... lost) {
     Submission order = fleet.order(loss("north", lost), A, 1);
     fleet.runUntil(() -> eraOn(D, north) == 1);
-    long issuedSeq = fleet.directory().seq();
-    fleet.runUntil(() -> fleet.directory().seq() > issuedSeq);
+    long issuedSeq = fleet.directory().on(A).seq();
+    fleet.runUntil(() -> fleet.directory().on(A).seq() > issuedSeq);
     fleet.network().partition(List.of(D));
     fleet.runUntil(order::isAnswered);
     confirmAdding("alone", D);

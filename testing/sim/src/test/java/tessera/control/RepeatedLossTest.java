@@ -555,8 +555,8 @@ class RepeatedLossTest extends TwoSidesScenario {
     int era = ++eras;
     Submission order = fleet.order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), A, 1);
     fleet.runUntil(() -> order.isAnswered() || knowsEra(era, side));
-    long issuedSeq = fleet.directory().seq();
-    fleet.runUntil(() -> order.isAnswered() || fleet.directory().seq() > issuedSeq);
+    long issuedSeq = fleet.directory().on(A).seq();
+    fleet.runUntil(() -> order.isAnswered() || fleet.directory().on(A).seq() > issuedSeq);
     fleet.network().partition(DIRECTORY);
     fleet.runUntil(order::isAnswered);
     assertThat(order.lastAnswer()).isInstanceOf(Report.Rescue.class);
