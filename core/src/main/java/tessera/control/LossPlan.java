@@ -125,18 +125,13 @@ final class LossPlan {
   private void goOnFrom(Report.Replica best, StalledBoard stall) {
     BoardEntry board = stall.board();
     List<ServerId> survivors = stall.survivors(loss.lost(), best);
-    // The servers that an era which never began has left out may not have heard of it.
-    List<ServerId> lostBefore = board.roster().isDecreed() ? board.roster().lost() : List.of();
     var issue =
         new IssueEras.Issue(
             board.group(),
             board.roster().epoch(),
             Roster.eraOf(stall.epoch()),
             survivors,
-            Stream.concat(stall.needed().stream(), lostBefore.stream())
-                .filter(server -> !survivors.contains(server))
-                .distinct()
-                .toList(),
+            stall.leftOutBy(survivors, best),
             survey.incarnationOf(best.server()),
             best.logEra());
     Optional<String> obstacle = new BoardEras(directory).obstacleTo(board, issue);

@@ -128,7 +128,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     fleet.crash(H);
 
-    Submission repeat = fleet.order(loss("north", H), A, 1);
+    Submission repeat = beginAsking(loss("north", H), A);
     fleet.runUntil(() -> eraOn(D, north) == 3);
     fleet.network().heal();
     fleet.runUntil(repeat::isAnswered);
@@ -180,9 +180,9 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.crash(E, F);
     fleet.runFor(NOTICED);
 
-    Submission first = fleet.order(loss("north", E, F), A, 1);
+    Submission first = beginAsking(loss("north", E, F), A);
     fleet.runFor(Duration.ofMillis(gapMillis));
-    Submission second = fleet.order(loss("north", E, F), B, 1);
+    Submission second = beginAsking(loss("north", E, F), B);
     fleet.runUntil(() -> first.isAnswered() && second.isAnswered());
 
     assertThat(Stream.of(first, second)).anyMatch(it -> it.lastAnswer() instanceof Report);
@@ -247,7 +247,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     long seq = fleet.directory().on(A).seq();
 
-    Submission order = fleet.order(loss("north", E, F), A, 1);
+    Submission order = beginAsking(loss("north", E, F), A);
     fleet.runUntil(() -> fleet.directory().on(A).seq() > seq);
     fleet.crash(D);
     fleet.runUntil(order::isAnswered);
@@ -259,7 +259,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
 
   /** D confirms an edit in an era that the directory knows to have begun, and dies alone in it. */
   private void goOnAloneWithD(SimulatedBoard north, ServerId... lost) {
-    Submission order = fleet.order(loss("north", lost), A, 1);
+    Submission order = beginAsking(loss("north", lost), A);
     fleet.runUntil(() -> eraOn(D, north) == 1);
     long issuedSeq = fleet.directory().on(A).seq();
     fleet.runUntil(() -> fleet.directory().on(A).seq() > issuedSeq);

@@ -79,14 +79,18 @@ abstract class FleetScenario {
     fleet.runUntil(fleet.planner("ines").via(via).submit(board)::isConfirmed);
   }
 
+  /** Sends one attempt at a request, and does not wait for its answer. */
+  Submission beginAsking(Request request, ServerId via) {
+    return fleet
+        .planner("admin")
+        .withTimeout(Duration.ofSeconds(5))
+        .withAttempts(1)
+        .send(request, via);
+  }
+
   /** One attempt at a request. */
   Answer ask(Request request, ServerId via) {
-    Submission sent =
-        fleet
-            .planner("admin")
-            .withTimeout(Duration.ofSeconds(5))
-            .withAttempts(1)
-            .send(request, via);
+    Submission sent = beginAsking(request, via);
     fleet.runUntil(sent::isAnswered);
     return sent.lastAnswer();
   }

@@ -284,11 +284,7 @@ class QuorumLossSurveyTest extends FleetScenario {
   }
 
   private Submission sendThroughA(Command command) {
-    return fleet
-        .planner("admin")
-        .withTimeout(Duration.ofSeconds(5))
-        .withAttempts(1)
-        .send(command, A);
+    return beginAsking(command, A);
   }
 
   private SimulatedBoard beginWithBoard(int servers) {

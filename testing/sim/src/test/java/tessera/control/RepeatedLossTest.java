@@ -553,7 +553,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     List<ServerId> lost = allBut(side).stream().filter(id -> !DIRECTORY.contains(id)).toList();
     int era = ++eras;
-    Submission order = fleet.order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), A, 1);
+    Submission order = beginAsking(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), A);
     fleet.runUntil(() -> order.isAnswered() || knowsEra(era, side));
     long issuedSeq = fleet.directory().on(A).seq();
     fleet.runUntil(() -> order.isAnswered() || fleet.directory().on(A).seq() > issuedSeq);
