@@ -61,6 +61,31 @@ public sealed interface Command extends Request {
   record AdoptServers(List<ServerId> servers, boolean setsAside, boolean isConfirmed)
       implements Command {}
 
+  /** Opens a meeting with a server of another cluster, which answers with its own introduction. */
+  record Meet(Report.Introduction caller) implements Command {}
+
+  /** Tells a server of this cluster about rivals that the directory is unable to record. */
+  record SpreadFence(long cluster, List<Standing> rivals) implements Command {}
+
+  /** Asks a server of another cluster for its {@link Report.Holdings}. */
+  record ShowHoldings() implements Command {}
+
+  /**
+   * Asks whether a server may join this cluster by itself. If it may, the answer is the {@link
+   * Report.Sites} of the directory's members.
+   */
+  record JoinLate(long cluster, Report.Holdings holdings) implements Command {}
+
+  /**
+   * Has a server of another cluster join the adopter's, if it still holds what it has shown.
+   *
+   * @param setAside the groups whose era on that server must not go on
+   * @param members where the adopter's directory is
+   */
+  record TakeCluster(
+      Report.Holdings shown, Standing adopter, List<Integer> setAside, List<Report.Site> members)
+      implements Command {}
+
   /**
    * Sent between servers to gather {@link Report.Findings}. The receiver delegates parts of the
    * list to other servers.

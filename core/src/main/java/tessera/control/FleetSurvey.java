@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Survey.RollCall;
@@ -51,8 +53,12 @@ public final class FleetSurvey {
   /** The findings of a survey through relays, and the relays that did not report back. */
   record Relayed(Report.Findings findings, List<ServerId> failedRelays) {}
 
+  /** Without a subject, each server would list its unhealthy replicas. */
+  static final Subject DIRECTORY_ONLY = new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE);
+
   private final ServerId self;
   private final LocalStatusReporter statusReporter;
+  private final Supplier<Report.@Nullable Encounters> encounters;
   private final Router router;
   private final AddressDistributor addresses;
   private final TimeoutQueue deadlines;
@@ -61,12 +67,14 @@ public final class FleetSurvey {
   public FleetSurvey(
       ServerId self,
       LocalStatusReporter statusReporter,
+      Supplier<Report.@Nullable Encounters> encounters,
       Router router,
       AddressDistributor addresses,
       TimeoutQueue deadlines) {
     this.addresses = addresses;
     this.self = self;
     this.statusReporter = statusReporter;
+    this.encounters = encounters;
     this.router = router;
     this.deadlines = deadlines;
   }
@@ -106,8 +114,7 @@ public final class FleetSurvey {
       RollCall rollCall,
       long timeoutMillis,
       Consumer<List<ServerId>> done) {
-    // Without a subject, each server would list its unhealthy replicas.
-    var subjects = List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE));
+    var subjects = List.of(DIRECTORY_ONLY);
     gather(
         new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers), rollCall),
         findings -> done.accept(findings.vitals().stream().map(Report.Vitals::server).toList()));
@@ -246,7 +253,10 @@ public final class FleetSurvey {
 
     private void endOwnShare(boolean reports) {
       if (reports) {
-        add(statusReporter.examine(survey.subjects()));
+        Report.Findings own = statusReporter.examine(survey.subjects());
+        add(
+            new Report.Findings(
+                List.of(own.vitals().get(0).with(encounters.get())), own.replicas()));
       }
       endShare();
     }

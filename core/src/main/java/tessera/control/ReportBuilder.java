@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -62,6 +63,11 @@ final class ReportBuilder {
             .toList();
     List<BoardEntry> moving =
         directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
+    List<Report.Vitals> answered =
+        Stream.concat(
+                positions.stream().flatMap(it -> Stream.ofNullable(analysis.vitalsOf(it.id()))),
+                removed.stream())
+            .toList();
     return new Report.Fleet(
         self,
         Stream.concat(
@@ -93,8 +99,31 @@ final class ReportBuilder {
             .toList(),
         copies,
         analysis.frozen().limit(MAX_CHANGES_SHOWN).toList(),
-        List.of(),
-        List.of());
+        answered.stream()
+            .filter(vitals -> vitals.encounters() != null && vitals.encounters().fenced())
+            .map(Report.Vitals::server)
+            .distinct()
+            .toList(),
+        unadopted(answered));
+  }
+
+  /** Merges the servers' reports. */
+  private static List<Report.Foreigner> unadopted(List<Report.Vitals> answered) {
+    var byPlace = new TreeMap<String, Report.Foreigner>();
+    answered.stream()
+        .flatMap(vitals -> Stream.ofNullable(vitals.encounters()))
+        .flatMap(met -> met.foreigners().stream())
+        .forEach(it -> byPlace.merge(it.name() + " " + it.address(), it, ReportBuilder::merged));
+    return List.copyOf(byPlace.values());
+  }
+
+  private static Report.Foreigner merged(Report.Foreigner one, Report.Foreigner other) {
+    return new Report.Foreigner(
+        one.name(),
+        one.address(),
+        (one.fences() ? one : other).relation(),
+        one.fenced() || other.fenced(),
+        one.fences() || other.fences());
   }
 
   static Report.Boards boards(Directory directory, List<Report.KeptCopy> copies) {
@@ -164,7 +193,9 @@ final class ReportBuilder {
         position.cell(),
         replicas,
         directory.neighboursOf(position.id()),
-        analysis.vitalsOf(position.id()));
+        Optional.ofNullable(analysis.vitalsOf(position.id()))
+            .map(it -> it.with(null))
+            .orElse(null));
   }
 
   private static Stream<Report.Server> withLostCopies(Report.Vitals vitals, Directory directory) {
@@ -181,7 +212,7 @@ final class ReportBuilder {
                     position.cell(),
                     0,
                     0,
-                    vitals));
+                    vitals.with(null)));
   }
 
   private static Optional<Report.Progress> progress(FleetPosition position, Directory directory) {

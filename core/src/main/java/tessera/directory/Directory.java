@@ -45,6 +45,7 @@ public final class Directory implements State, StreamedState, EraAware {
    * @param founded the time of the founding in seconds, left out if that was before disk format 9
    * @param cluster the id at the founding
    * @param recovered the id that the cluster has taken since, left out until it has
+   * @param fence left out until the directory has first been fenced
    */
   record Header(
       long cluster,
@@ -52,13 +53,18 @@ public final class Directory implements State, StreamedState, EraAware {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isRestoring,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long founded,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterId recovered) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterId recovered,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FenceRecord fence) {
     Header with(int group, @Nullable Era nextEra, @Nullable Boolean restoring) {
-      return new Header(cluster, group, nextEra, restoring, founded, recovered);
+      return new Header(cluster, group, nextEra, restoring, founded, recovered, fence);
     }
 
     Header named(ClusterId id) {
-      return new Header(cluster, nextGroup, era, isRestoring, founded, id);
+      return new Header(cluster, nextGroup, era, isRestoring, founded, id, null);
+    }
+
+    Header with(FenceRecord next) {
+      return new Header(cluster, nextGroup, era, isRestoring, founded, recovered, next);
     }
   }
 
@@ -84,7 +90,7 @@ public final class Directory implements State, StreamedState, EraAware {
   /** With a later era, boards would reach {@code seq}s that JavaScript cannot represent. */
   public static final int LAST_ERA = 127;
 
-  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null, null);
+  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
@@ -168,6 +174,11 @@ public final class Directory implements State, StreamedState, EraAware {
   /** Returns a number that lies below all eras that this directory gives to boards. */
   public int boardErasAbove() {
     return Era.BOARD_ERAS * eraNumber();
+  }
+
+  /** Returns the servers of other directories that fence this one. */
+  public FenceRecord fence() {
+    return header.fence() == null ? new FenceRecord(cluster(), 0, List.of()) : header.fence();
   }
 
   /** The directory's own roster; empty until the cluster is founded. */
@@ -409,6 +420,10 @@ public final class Directory implements State, StreamedState, EraAware {
       return new ServerRules(this, loads).reportRoom(report);
     } else if (change instanceof DirectoryChange.RecordId record) {
       return recoveryRules().recordId(record.cluster());
+    } else if (change instanceof DirectoryChange.RecordFence record) {
+      return setFence(fence().after(record));
+    } else if (change instanceof DirectoryChange.LiftFence lift) {
+      return setFence(fence().after(lift));
     } else if (change instanceof DirectoryChange.Adopt adopt) {
       return recoveryRules().adopt(adopt);
     } else if (change instanceof DirectoryChange.EndRecovery end) {
@@ -564,7 +579,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return ChangeRejection.STALE.because("the cluster is founded");
     }
     header =
-        new Header(found.cluster(), nextGroup(), null, found.isRestore(), found.seconds(), null);
+        new Header(
+            found.cluster(), nextGroup(), null, found.isRestore(), found.seconds(), null, null);
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(
@@ -583,6 +599,13 @@ public final class Directory implements State, StreamedState, EraAware {
     }
     header = header.with(nextGroup(), header.era(), isRestoring);
     return Optional.empty();
+  }
+
+  private Optional<Rejection> setFence(Optional<FenceRecord> next) {
+    next.ifPresent(fence -> header = header.with(fence));
+    return next.isPresent()
+        ? Optional.empty()
+        : ChangeRejection.STALE.because("that is known, or the fence has changed since");
   }
 
   private BoardRules boardRules() {

@@ -182,7 +182,8 @@ public final class Adoption {
     log.afterSync(done);
   }
 
-  private void onClusterMet(long id) {
+  /** Keeps the promise, if it was given to that cluster. */
+  public void onClusterMet(long id) {
     if (id == identity.promised().id()) {
       join(identity.promised());
     }

@@ -1,10 +1,13 @@
 package tessera.discovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,19 +15,17 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Address;
-import tessera.base.ClusterId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.group.ServerIdentity;
-import tessera.link.Claim;
 import tessera.link.DatagramLinks;
 import tessera.link.Occupant;
 import tessera.runtime.Clock;
 
 /**
- * Stops this server, at its start or at any later time, if most of its seeds belong to another
- * cluster and that shows its own to be the wrong one. There are three such cases:
+ * Takes this server out of service, at its start or at any later time, if most of its seeds belong
+ * to another cluster and that shows its own to be the wrong one. There are three such cases:
  *
  * <ul>
  *   <li>The seeds' cluster has taken the places of most of this one's directory.
@@ -34,14 +35,39 @@ import tessera.runtime.Clock;
  *       joined on the word of a wrong seed while the right ones were silent.
  * </ul>
  *
- * <p>Otherwise the list of seeds is merely out of date, which must not stop a healthy fleet. A seed
- * that the operator has removed from this cluster counts in none of the cases. An excerpt does not
- * show which those are, so its server first asks a keeper.
+ * <p>If a restored cluster has replaced this one, the server is fenced and keeps running, because
+ * it may hold edits that came after the backup. Otherwise it stops. A seed whose directory is
+ * related to this one by recoveries does not count as another cluster here.
+ *
+ * <p>In any other case the list of seeds is merely out of date, which must not stop a healthy
+ * fleet. A seed that the operator has removed from this cluster counts in none of the cases. An
+ * excerpt does not show which those are, so its server first asks a keeper.
  *
  * <p>A running cluster makes its seeds refuse {@code init}, unless they are cut off from it. If
  * they have founded a cluster that way, it is they who stop ({@link SeedReclamation}).
  */
 public final class ClusterCheck {
+  /** What the check needs of the fence. */
+  public interface Fencing {
+    /** Whether only recoveries of the directory may have given the seed another id. */
+    boolean mayBeKin(Occupant seed);
+
+    /**
+     * Fences this server because of a seed of a restored cluster.
+     *
+     * @param isProven false if that follows only from the silence of this cluster's directory
+     */
+    void onReplacedBy(Occupant seed, boolean isProven);
+  }
+
+  /** What one foreign seed shows about this server's cluster. */
+  private enum Evidence {
+    NONE,
+    WRONG_CLUSTER,
+    REPLACED,
+    REPLACED_UNLESS_DIRECTORY_ANSWERS
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCheck.class);
   private static final long STARTING_POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(250);
@@ -62,8 +88,12 @@ public final class ClusterCheck {
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final DirectoryForwarder forwarder;
+  private final Fencing fencing;
   private final Clock clock;
   private final Clock.Timer timer;
+
+  /** When each seed had last answered as it was reported. One that is off must not fence again. */
+  private final Map<Address, Long> reportedNanos = new HashMap<>();
 
   /** The present doubt, for as long as most seeds are foreign. */
   private @Nullable Inquiry inquiry;
@@ -77,6 +107,7 @@ public final class ClusterCheck {
       DirectoryMirror mirror,
       DirectoryClient directory,
       DirectoryForwarder forwarder,
+      Fencing fencing,
       Clock clock) {
     this.identity = identity;
     this.registration = registration;
@@ -86,6 +117,7 @@ public final class ClusterCheck {
     this.mirror = mirror;
     this.directory = directory;
     this.forwarder = forwarder;
+    this.fencing = fencing;
     this.clock = clock;
     this.timer = clock.timer(this::poll);
   }
@@ -117,7 +149,7 @@ public final class ClusterCheck {
     if (hasJoined && identity.seenSeeds() == ServerIdentity.SEEDS_UNRECORDED) {
       identity.onSeedsSeen(seeds.digest());
     }
-    List<Address> foreign = seeds.foreign().stream().filter(seed -> !isKin(seed)).toList();
+    List<Address> foreign = seeds.foreign().stream().filter(seed -> !mayBeKin(seed)).toList();
     if (seeds.areMost(foreign)) {
       onForeign(foreign);
       return;
@@ -133,12 +165,8 @@ public final class ClusterCheck {
     }
   }
 
-  /** Whether only a recovery of the directory has given that seed another id. */
-  private boolean isKin(Address seed) {
-    Occupant occupant = links.occupantOf(seed);
-    return occupant != null
-        && occupant.claim() != Claim.SUPERSEDED
-        && ClusterId.lineageOf(occupant.cluster()) == ClusterId.lineageOf(identity.cluster());
+  private boolean mayBeKin(Address seed) {
+    return fencing.mayBeKin(requireNonNull(links.occupantOf(seed)));
   }
 
   private void onForeign(List<Address> foreign) {
@@ -147,12 +175,26 @@ public final class ClusterCheck {
       inquiry = new Inquiry(clusters);
       LOG.warn("The seeds at {} belong to another cluster; check --seeds", foreign);
     }
-    if (seeds.areMost(foreign.stream().filter(inquiry::disprovesOwnCluster).toList())) {
+    Inquiry current = inquiry;
+    List<Address> telling =
+        foreign.stream().filter(seed -> current.evidenceOf(seed) != Evidence.NONE).toList();
+    if (!seeds.areMost(telling)) {
+      current.ask();
+    } else if (telling.stream().allMatch(it -> current.evidenceOf(it) == Evidence.WRONG_CLUSTER)) {
       timer.cancel();
       reclamation.endForGood(
           "the data folder belongs to another cluster than the seeds at " + foreign + " do");
     } else {
-      inquiry.ask();
+      telling.forEach(seed -> report(seed, current.evidenceOf(seed)));
+      current.ask();
+    }
+  }
+
+  private void report(Address seed, Evidence evidence) {
+    Occupant occupant = requireNonNull(links.occupantOf(seed));
+    Long before = reportedNanos.put(seed, occupant.heardNanos());
+    if (evidence != Evidence.WRONG_CLUSTER && (before == null || before < occupant.heardNanos())) {
+      fencing.onReplacedBy(occupant, evidence == Evidence.REPLACED);
     }
   }
 
@@ -193,22 +235,29 @@ public final class ClusterCheck {
       this.clusters = clusters;
     }
 
-    boolean disprovesOwnCluster(Address seed) {
+    Evidence evidenceOf(Address seed) {
       Report.Roll roll = answer == null || mirror.isWhole() ? rollOf(mirror.directory()) : answer;
       boolean isMember = isAmong(seed, roll.members());
       boolean isUnanswered = answer == null && clock.nanos() >= deadlineNanos;
+      boolean isRestored = reclamation.isRestored(seed);
       if (reclamation.hasRightTo(seed)) {
-        return reclamation.isDefiedBy(seed, deadlineNanos) && isDirectoryTaken();
+        return reclamation.isDefiedBy(seed, deadlineNanos) && isDirectoryTaken()
+            ? Evidence.WRONG_CLUSTER
+            : Evidence.NONE;
       } else if (!isMember && isAmong(seed, roll.removed())) {
-        return false; // An address may have had several servers, of which only the last counts.
+        return Evidence.NONE; // An address may have had several servers; only the last counts.
       } else if (isMember && (isDirectoryTaken() || isSuccessor(seed, roll))) {
-        return true;
+        return isRestored ? Evidence.REPLACED : Evidence.WRONG_CLUSTER;
       } else if (answer == null && !isUnanswered && !mirror.isWhole()) {
-        return false;
+        return Evidence.NONE;
+      } else if (!isMember && !hasSeenSeeds()) {
+        return Evidence.WRONG_CLUSTER; // It may be this server's list alone, so fence nobody.
+      } else if (isSuccessor(seed, roll)) {
+        return Evidence.REPLACED;
       }
-      return (!isMember && !hasSeenSeeds())
-          || isSuccessor(seed, roll)
-          || (isUnanswered && reclamation.isRestored(seed));
+      return isUnanswered && isRestored
+          ? Evidence.REPLACED_UNLESS_DIRECTORY_ANSWERS
+          : Evidence.NONE;
     }
 
     /** A working directory would have called its namesake back, had it not been cut off. */
@@ -218,7 +267,7 @@ public final class ClusterCheck {
     }
 
     void ask() {
-      if (answer == null && !isAsking && clock.nanos() < deadlineNanos) {
+      if (answer == null && !isAsking) {
         isAsking = true;
         directory.catchUp(clock.nanos() + CALL_NANOS, this::onCaughtUp, this::onAnswer);
       }

@@ -57,7 +57,7 @@ public final class SeedReclamation {
     this.boards = boards;
     this.clock = clock;
     this.fatal = fatal;
-    links.useForeignClaims(this::claimOnForeigner, () -> mirror.directory().founded());
+    links.useForeignClaims(this::claimOnForeigner);
   }
 
   /**
@@ -85,7 +85,7 @@ public final class SeedReclamation {
     Occupant reclaimant = links.reclaimant();
     if (reclaimant == null
         || copy.cluster() == 0
-        || copy.founded() < reclaimant.founded()
+        || copy.founded() < reclaimant.facts().founded()
         || copy.isRestored()) {
       return false;
     } else if (reclaimant.cluster() == copy.cluster()) {
@@ -112,7 +112,7 @@ public final class SeedReclamation {
     return registration.hasJoined()
         && occupant != null
         && ServerCaller.isClaimed(copy, occupant.server(), occupant.advertised())
-        && (occupant.founded() == 0 || occupant.founded() >= copy.founded())
+        && (occupant.facts().founded() == 0 || occupant.facts().founded() >= copy.founded())
         && !isRestored(seed);
   }
 
@@ -125,7 +125,7 @@ public final class SeedReclamation {
         && workingSinceNanos == Clock.NEVER;
   }
 
-  /** A restore of disk format 8 shows only in the cluster's id. */
+  /** A recovery keeps the lineage too, so a caller that could meet one must rule that out first. */
   boolean isRestored(Address seed) {
     Occupant occupant = links.occupantOf(seed);
     return occupant != null
@@ -146,7 +146,7 @@ public final class SeedReclamation {
     Occupant occupant = links.occupantOf(seed);
     return occupant != null
         && occupant.advertised().equals(advertised)
-        && occupant.founded() != 0
+        && occupant.facts().founded() != 0
         && hasRightTo(seed)
         && (occupant.claim() != Claim.IN_USE || workingSinceNanos <= clock.nanos() - PROOF_NANOS);
   }

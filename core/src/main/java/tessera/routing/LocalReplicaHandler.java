@@ -86,7 +86,7 @@ final class LocalReplicaHandler {
     }
     return board.group().isLeaving()
         ? RoutingRefusals.catchingUp(self + " is handing the board over")
-        : null;
+        : serverHandler.refusalOf(board.group().id(), request);
   }
 
   private Answer noCopy() {

@@ -24,6 +24,9 @@ public interface ServerRequestHandler {
   /** Serves a request. It answers at most once, possibly within this call. */
   void serve(Request request, Consumer<Answer> answer);
 
+  /** Returns why no replica here may serve the request, or null if they may. */
+  @Nullable Answer refusalOf(GroupId group, Request request);
+
   /**
    * Returns the name under which the group's board is recorded, if another board has taken its own.
    */

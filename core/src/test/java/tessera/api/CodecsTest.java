@@ -57,6 +57,14 @@ class CodecsTest {
   private static final Event.Edit EDIT =
       new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"));
 
+  private static final Standing STANDING =
+      new Standing(S1, new Address("h", 1), ClusterId.of(7).descendant(1, 9), true);
+  private static final Report.Introduction INTRODUCTION =
+      new Report.Introduction(STANDING, List.of(STANDING));
+  private static final Report.Holdings HOLDINGS =
+      new Report.Holdings(
+          S1, ClusterId.of(7), List.of(new Report.Holdings.Board(4, "north", 1, 2, true)));
+
   private static final List<Report.Site> SITES =
       List.of(new Report.Site(S1, new Address("::1", 7400), "a"));
 
@@ -101,6 +109,11 @@ class CodecsTest {
             new Command.Drain(S1),
             new Command.Undrain(S1),
             new Command.Remove(S1),
+            new Command.Meet(INTRODUCTION),
+            new Command.SpreadFence(7, List.of(STANDING)),
+            new Command.ShowHoldings(),
+            new Command.JoinLate(7, HOLDINGS),
+            new Command.TakeCluster(HOLDINGS, STANDING, List.of(4), SITES),
             new Command.AdoptServers(SOME, true, false),
             new Command.Resize("north", 5),
             new Command.Delete("north"),
@@ -178,6 +191,8 @@ class CodecsTest {
                 true,
                 false),
             new Report.Accepted("done"),
+            INTRODUCTION,
+            HOLDINGS,
             new Report.Adoption(
                 true, SOME, List.of(new Report.Adoption.Effect(S1, "north", "frozen"))),
             new Report.Sites(SITES),

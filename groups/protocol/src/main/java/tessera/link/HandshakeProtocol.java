@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +51,8 @@ final class HandshakeProtocol {
   private NameRegistry names = NameRegistry.NONE;
   private BiFunction<ServerId, Address, Claim> claims = (server, address) -> Claim.NONE;
   private Function<Address, Claim> foreignClaims = address -> Claim.NONE;
-  private LongSupplier founded = () -> 0;
+  private Supplier<ClusterFacts> facts = () -> ClusterFacts.NONE;
+  private ObjLongConsumer<Address> foreignHellos = (sender, cluster) -> {};
   private LongConsumer foreignListener = cluster -> {};
   private boolean nameTaken;
   private long nextErrorLogNanos;
@@ -98,9 +100,23 @@ final class HandshakeProtocol {
     this.claims = claims;
   }
 
-  void useForeignClaims(Function<Address, Claim> claims, LongSupplier founded) {
+  void useForeignClaims(Function<Address, Claim> claims) {
     this.foreignClaims = claims;
-    this.founded = founded;
+  }
+
+  void useFacts(Supplier<ClusterFacts> facts) {
+    this.facts = facts;
+  }
+
+  void useForeignHelloListener(ObjLongConsumer<Address> listener) {
+    foreignHellos = listener;
+  }
+
+  /** Sends one hello, unless the socket is busy with machines that may be off. */
+  void probe(Address address) {
+    if (endpoint.admitsProbe(this)) {
+      ask(address, 0, 0, 0);
+    }
   }
 
   void useForeignListener(LongConsumer listener) {
@@ -334,6 +350,7 @@ final class HandshakeProtocol {
 
   private void onForeignHello(Hello hello, @Nullable Link link) {
     endpoint.metrics.count(DropReason.FOREIGN);
+    foreignHellos.accept(hello.advertised(), hello.cluster());
     if (link != null
         && link.isInSessionWith(hello.alias())
         && endpoint.endsSessionWith(hello.cluster())) {
@@ -496,6 +513,6 @@ final class HandshakeProtocol {
         renewals,
         holder,
         Claim.NONE,
-        founded.getAsLong());
+        facts.get());
   }
 }

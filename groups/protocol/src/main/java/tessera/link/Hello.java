@@ -24,7 +24,6 @@ import tessera.base.Member;
  * @param renewals how often the sender has started afresh with the recipient; see {@link #alias}
  * @param holder whom the sender lists under that incarnation's name
  * @param claim whether the sender's cluster counts the recipient as one of its servers
- * @param founded when the sender's cluster was founded, in seconds, or zero if it does not know
  */
 record Hello(
     Formats.Range versions,
@@ -39,7 +38,7 @@ record Hello(
     int renewals,
     NameRegistry.Holder holder,
     Claim claim,
-    long founded) {
+    ClusterFacts facts) {
 
   /**
    * Every hello is padded to this size, so a replayed hello cannot be used for an amplification
@@ -78,7 +77,7 @@ record Hello(
         in.int31(),
         NameRegistry.Holder.read(in),
         in.choice(Claim.values()),
-        in.number());
+        ClusterFacts.read(in));
   }
 
   /** Returns the newest wire version that both the sender and this server support. */
@@ -113,7 +112,7 @@ record Hello(
         renewals,
         holder,
         other,
-        founded);
+        facts);
   }
 
   Echo toEcho() {
@@ -130,7 +129,7 @@ record Hello(
     out.fixed64(cluster).fixed64(challenge).number(greeting);
     out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
     holder.write(out.flag(inSession).choice(refusal).number(renewals));
-    out.choice(claim).number(founded);
+    facts.write(out.choice(claim));
     invariant(
         out.size() + DatagramHeader.TAG_BYTES <= DATAGRAM_BYTES,
         "a name and address fit in a hello");

@@ -6,11 +6,15 @@ import tessera.base.ServerId;
 /**
  * The server that answered at an address, which may be an alias of the one it advertises.
  *
- * @param founded when its cluster was founded, in seconds, or zero if it did not know
  * @param heardNanos when it answered
  */
 public record Occupant(
-    ServerId server, long cluster, Address advertised, Claim claim, long founded, long heardNanos) {
+    ServerId server,
+    long cluster,
+    Address advertised,
+    Claim claim,
+    ClusterFacts facts,
+    long heardNanos) {
 
   static Occupant of(Hello hello, long nowNanos) {
     return new Occupant(
@@ -18,11 +22,11 @@ public record Occupant(
         hello.cluster(),
         hello.advertised(),
         hello.claim(),
-        hello.founded(),
+        hello.facts(),
         nowNanos);
   }
 
   static Occupant self(ServerId server, Address advertised) {
-    return new Occupant(server, 0, advertised, Claim.NONE, 0, 0);
+    return new Occupant(server, 0, advertised, Claim.NONE, ClusterFacts.NONE, 0);
   }
 }

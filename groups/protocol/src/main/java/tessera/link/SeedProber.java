@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.runtime.Clock;
 
@@ -266,10 +267,12 @@ final class SeedProber {
    */
   boolean acceptsCluster(long cluster) {
     var votes = new HashMap<Long, Integer>();
+    boolean isAnyFenced = false;
     for (Seed seed : seeds) {
       Occupant occupant = occupants.get(seed.address());
       if (occupant != null) {
-        votes.merge(clusterOf(occupant.server()), 1, Integer::sum);
+        votes.merge(voteOf(occupant), 1, Integer::sum);
+        isAnyFenced |= occupant.facts().isFenced();
       }
     }
     int inFavour = votes.getOrDefault(cluster, 0);
@@ -281,8 +284,23 @@ final class SeedProber {
             && !inviters.isEmpty()
             && inviters.values().stream().allMatch(inviter -> inviter.cluster() == cluster);
     return seeds.isEmpty()
-        || inFavour > seeds.size() / 2
+        || (inFavour > seeds.size() / 2 && !isAnyFenced)
         || ((inFavour > against || isInvited) && clock.nanos() >= GRACE_NANOS && hasAskedAll());
+  }
+
+  /** A fenced seed votes for the cluster of its lineage that serves, if a seed is in that one. */
+  private long voteOf(Occupant seed) {
+    long own = clusterOf(seed.server());
+    if (!seed.facts().isFenced()) {
+      return own;
+    }
+    return seeds.stream()
+        .map(other -> occupants.get(other.address()))
+        .filter(other -> other != null && !other.facts().isFenced())
+        .map(other -> clusterOf(other.server()))
+        .filter(cluster -> cluster != 0 && ClusterId.lineageOf(cluster) == ClusterId.lineageOf(own))
+        .findFirst()
+        .orElse(own);
   }
 
   /** Returns the cluster that the seeds name by {@link #acceptsCluster that rule}, or else zero. */

@@ -462,7 +462,7 @@ final class HandshakeTest {
               0,
               NameRegistry.Holder.UNKNOWN,
               Claim.NONE,
-              0);
+              ClusterFacts.NONE);
       b.links.onDatagram(a.address, new KeyDerivation(SECRET).sign(hello.toDatagram()));
       Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());
       if (step == 1) {

@@ -3,6 +3,7 @@ package tessera.directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import tessera.api.Standing;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
@@ -40,7 +41,19 @@ public final class DirectoryTarget implements Target {
     }
     var excerpt =
         new DirectoryExcerpt(
-            new Directory.Header(7, 3, null, null, null, ClusterId.of(7).descendant(1, 9)),
+            new Directory.Header(
+                7,
+                3,
+                null,
+                null,
+                null,
+                ClusterId.of(7).descendant(1, 9),
+                new FenceRecord(
+                    7,
+                    1,
+                    List.of(
+                        new Standing(
+                            new ServerId("s9"), new Address("h", 1), ClusterId.of(8), true)))),
             List.of("json"),
             List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),

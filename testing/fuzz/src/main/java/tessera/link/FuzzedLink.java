@@ -71,7 +71,7 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
             0,
             NameRegistry.Holder.UNKNOWN,
             Claim.NONE,
-            0)
+            ClusterFacts.NONE)
         .toDatagram();
   }
 

@@ -1,0 +1,23 @@
+package tessera.api;
+
+import tessera.base.Address;
+import tessera.base.ClusterId;
+import tessera.base.ServerId;
+
+/**
+ * Which directory a server follows, as it has told a server of another.
+ *
+ * @param works whether that directory has two or more members, and had just passed a read barrier
+ */
+public record Standing(ServerId server, Address address, ClusterId cluster, boolean works) {
+  public Standing working(boolean isWorking) {
+    return new Standing(server, address, cluster, isWorking);
+  }
+
+  /**
+   * Whether the other says nothing new. A directory that was found working once still counts so.
+   */
+  public boolean covers(Standing other) {
+    return equals(other) || equals(other.working(true));
+  }
+}

@@ -1,0 +1,74 @@
+package tessera.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.discovery.Adoption;
+import tessera.discovery.Adoption.Effect;
+import tessera.group.api.GroupId;
+
+/** What it would do to boards if a directory adopted one server. Without effects it is harmless. */
+record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
+  record OnBoard(Adoption.Holding holding, Effect effect) {}
+
+  /** The copy of the directory must be whole and up to date. */
+  static AdoptionEffects of(Report.Holdings held, Directory adopter) {
+    var boards = new ArrayList<OnBoard>();
+    for (Report.Holdings.Board each : held.boards()) {
+      var holding =
+          new Adoption.Holding(
+              new GroupId(each.group()),
+              each.board(),
+              each.era(),
+              each.heardEra(),
+              each.hasReplica());
+      BoardEntry listed = adopter.boardOf(holding.group());
+      int listedEra =
+          listed == null ? Math.max(holding.era(), holding.heardEra()) : listed.roster().era();
+      Effect effect = holding.effectOf(held.cluster(), adopter.clusterId(), listedEra);
+      if (effect == Effect.NONE && listed == null && losesItsName(holding, adopter)) {
+        effect = Effect.SETS_ASIDE;
+      }
+      if (effect != Effect.NONE) {
+        boards.add(new OnBoard(holding, effect));
+      }
+    }
+    return new AdoptionEffects(held.server(), boards);
+  }
+
+  /** A board that the directory has forgotten returns read-only if its name was used again. */
+  private static boolean losesItsName(Adoption.Holding holding, Directory adopter) {
+    return holding.hasReplica()
+        && !adopter.isOrphan(holding.group())
+        && (adopter.board(holding.board()) != null || adopter.wasDeleted(holding.board()));
+  }
+
+  /** Returns the groups of which the server knows a later era than the directory. */
+  List<GroupId> superseding() {
+    return boards.stream()
+        .filter(board -> board.effect() == Effect.SUPERSEDES)
+        .map(board -> board.holding().group())
+        .toList();
+  }
+
+  /** With {@code setsAside}, a later era is dropped, and only its replicas are worth a line. */
+  List<Report.Adoption.Effect> describe(boolean setsAside) {
+    return boards.stream()
+        .filter(board -> board.holding().hasReplica() || !setsAside)
+        .map(
+            board ->
+                new Report.Adoption.Effect(
+                    server, board.holding().board(), wordFor(board.effect(), setsAside)))
+        .toList();
+  }
+
+  private static String wordFor(Effect effect, boolean setsAside) {
+    if (effect == Effect.FREEZES) {
+      return "frozen";
+    }
+    return effect == Effect.SUPERSEDES && !setsAside ? "supersedes" : "set_aside";
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.directory;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.Standing;
+import tessera.base.Address;
+
+/**
+ * The servers of other directories that this one does not outrank. It is part of the header, so
+ * every excerpt has it, and a server is fenced even if it never meets them itself.
+ *
+ * @param cluster the id under which they were met. A directory that is recovered starts afresh
+ * @param lifts how often servers were struck off. A report from before that is out of date
+ */
+public record FenceRecord(long cluster, int lifts, List<Standing> rivals) {
+  /** Any one of them fences, and the others are recorded as these are struck off. */
+  public static final int MAX_RIVALS = 32;
+
+  public FenceRecord {
+    rivals = List.copyOf(rivals);
+  }
+
+  public boolean covers(Standing rival) {
+    return rivals.stream().anyMatch(known -> known.covers(rival));
+  }
+
+  /** Returns the record with the rival, unless that changes nothing or there is no room. */
+  public Optional<FenceRecord> with(Standing rival) {
+    var next = new ArrayList<>(rivals);
+    next.removeIf(known -> known.address().equals(rival.address()));
+    next.add(rival);
+    return covers(rival) || next.size() > MAX_RIVALS
+        ? Optional.empty()
+        : Optional.of(new FenceRecord(cluster, lifts, next));
+  }
+
+  Optional<FenceRecord> after(DirectoryChange.RecordFence change) {
+    return change.cluster() == cluster && change.lifts() == lifts
+        ? with(change.rival())
+        : Optional.empty();
+  }
+
+  Optional<FenceRecord> after(DirectoryChange.LiftFence change) {
+    List<Address> gone = change.addresses();
+    List<Standing> left = rivals.stream().filter(it -> !gone.contains(it.address())).toList();
+    return change.cluster() == cluster && change.lifts() == lifts && !left.equals(rivals)
+        ? Optional.of(new FenceRecord(cluster, lifts + 1, left))
+        : Optional.empty();
+  }
+}

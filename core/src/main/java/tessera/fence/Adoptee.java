@@ -1,0 +1,114 @@
+package tessera.fence;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Standing;
+import tessera.base.ServerId;
+import tessera.discovery.Adoption;
+import tessera.discovery.ForeignCalls;
+import tessera.group.api.GroupId;
+import tessera.runtime.Clock;
+
+/**
+ * A server's part in being adopted by another directory: it shows what it holds, and changes its
+ * cluster when a keeper of that directory says so, whether for an operator or at its own request.
+ */
+public final class Adoptee {
+  private static final Logger LOG = LoggerFactory.getLogger(Adoptee.class);
+
+  /** How long the other directory may take to judge a late join. */
+  public static final long JOIN_NANOS = SECONDS.toNanos(3);
+
+  /** A refusal seldom changes, and each request lists all of this server's boards. */
+  private static final long REFUSED_PAUSE_NANOS = SECONDS.toNanos(10);
+
+  private final ServerId self;
+  private final Adoption adoption;
+  private final Fence fence;
+  private final ForeignCalls calls;
+  private final Clock clock;
+  private long nextRequestNanos;
+  private String lastObjection = "";
+
+  public Adoptee(ServerId self, Adoption adoption, Fence fence, ForeignCalls calls, Clock clock) {
+    this.self = self;
+    this.adoption = adoption;
+    this.fence = fence;
+    this.calls = calls;
+    this.clock = clock;
+    calls.serve(Command.ShowHoldings.class, (unused, answer) -> answer.accept(holdings()));
+    calls.serve(Command.TakeCluster.class, this::obey);
+  }
+
+  /** Asks a working descendant for a late join, which it grants if that changes no board. */
+  void askToJoin(Standing descendant) {
+    if (clock.nanos() < nextRequestNanos) {
+      return;
+    }
+    nextRequestNanos = Clock.NEVER;
+    Report.Holdings shown = holdings();
+    calls.call(
+        descendant.address(),
+        new Command.JoinLate(descendant.cluster().id(), shown),
+        clock.nanos() + 2 * JOIN_NANOS,
+        answer -> {
+          nextRequestNanos = 0;
+          if (answer instanceof Report.Sites members && shown.equals(holdings())) {
+            join(descendant, Set.of(), members.sites(), () -> {});
+          } else if (answer instanceof Answer.Invalid objection) {
+            onObjection(objection.message());
+          }
+        });
+  }
+
+  private void onObjection(String objection) {
+    nextRequestNanos = clock.nanos() + REFUSED_PAUSE_NANOS;
+    if (!objection.equals(lastObjection)) {
+      lastObjection = objection;
+      LOG.warn("This server cannot join the recovered directory by itself: {}", objection);
+    }
+  }
+
+  private void obey(Command.TakeCluster order, Consumer<Answer> answer) {
+    if (!order.shown().equals(holdings())) {
+      answer.accept(
+          new Answer.Refused(
+              Answer.Refused.Reason.CATCHING_UP,
+              "the boards on " + self + " have just changed",
+              100));
+      return;
+    }
+    join(
+        order.adopter(),
+        order.setAside().stream().map(GroupId::new).collect(toSet()),
+        order.members(),
+        () -> answer.accept(new Report.Accepted(self + " is adopted")));
+  }
+
+  private void join(
+      Standing adopter, Set<GroupId> setAside, List<Report.Site> members, Runnable done) {
+    fence.raise(adopter);
+    adoption.adopt(adopter.cluster(), setAside, members, done);
+  }
+
+  private Report.Holdings holdings() {
+    return new Report.Holdings(
+        self,
+        adoption.cluster(),
+        adoption.holdings().stream()
+            .map(
+                it ->
+                    new Report.Holdings.Board(
+                        it.group().number(), it.board(), it.era(), it.heardEra(), it.hasReplica()))
+            .toList());
+  }
+}

@@ -1,0 +1,176 @@
+package tessera.fence;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.KeptCopyName;
+import tessera.api.Request;
+import tessera.api.Standing;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FenceRecord;
+import tessera.group.ServerIdentity;
+import tessera.log.Log;
+
+/**
+ * Whether this server is fenced, and what it then refuses. It is fenced while the directory's
+ * {@link FenceRecord} or its own {@link LocalRivals} name a server that its directory does not
+ * outrank. The other side's silence lifts nothing, since that side may go on serving behind a
+ * partition.
+ *
+ * <p>A server that has been adopted stays fenced until its mirror is of the new directory, because
+ * only that tells its replicas which of their eras are over.
+ */
+public final class Fence implements DirectoryMirror.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
+  private static final int RETRY_MILLIS = 1_000;
+  private static final int MAX_NAMED = 8;
+
+  private static final String MESSAGE =
+      "%s is fenced, because %s follow another directory of this cluster. Look at `tessera status`,"
+          + " and run `tessera server adopt` through a server of the side that is to go on";
+
+  private final ServerId self;
+  private final ServerIdentity identity;
+  private final DirectoryMirror mirror;
+  private final LocalRivals local;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private List<Standing> rivals = List.of();
+  private Answer.@Nullable Refused refusal;
+
+  public Fence(
+      ServerId self, ServerIdentity identity, DirectoryMirror mirror, Log log, Metrics metrics) {
+    this.self = self;
+    this.identity = identity;
+    this.mirror = mirror;
+    this.local = new LocalRivals(log);
+    mirror.addListener(this);
+    metrics.gauge(
+        "fenced", "1 while it refuses clients because of another directory.", () -> isUp() ? 1 : 0);
+    review();
+  }
+
+  public boolean isUp() {
+    return refusal != null;
+  }
+
+  /** Returns what a fenced server answers, or null if this one is not fenced. */
+  public Answer.@Nullable Refused refusal() {
+    return refusal;
+  }
+
+  /** Returns the answer to a request that the fence stops, or null if it may go on. */
+  public Answer.@Nullable Refused refusalOf(Request request) {
+    return refusal != null && needsTheServingSide(request) ? refusal : null;
+  }
+
+  /** Returns the servers that fence this one. */
+  public List<Standing> rivals() {
+    return rivals;
+  }
+
+  /** Adds an action that runs whenever the {@link #rivals} have changed. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    review();
+  }
+
+  /** A backup of a fenced side would replace a good one, and a deletion would erase evidence. */
+  private static boolean needsTheServingSide(Request request) {
+    if (request instanceof Request.Read read) {
+      return read.atLeast().isEmpty() && !KeptCopyName.matches(read.board());
+    }
+    if (request instanceof Command.Delete delete) {
+      return !KeptCopyName.matches(delete.board());
+    }
+    return request instanceof Request.Edit
+        || request instanceof Request.ReadCut
+        || request instanceof Request.CreateBoard
+        || request instanceof BackupRequest
+        || request instanceof Command.Resize;
+  }
+
+  /** Whether the mirror is of the directory that this server follows. */
+  boolean isMirrorCurrent() {
+    return mirror.directory().cluster() == identity.cluster();
+  }
+
+  FenceRecord record() {
+    return mirror.directory().fence();
+  }
+
+  List<LocalRivals.Entry> unrecorded() {
+    return local.all();
+  }
+
+  /** Fences this server at once, whether or not the directory can record it. */
+  void raise(Standing rival) {
+    if (!rivals.contains(rival) || !record().covers(rival)) {
+      local.put(identity.cluster(), rival, record().lifts());
+      review();
+    }
+  }
+
+  void forgetUnrecorded(Predicate<LocalRivals.Entry> isOver) {
+    if (isMirrorCurrent()) {
+      local.removeIf(isOver);
+      review();
+    }
+  }
+
+  private void review() {
+    if (isMirrorCurrent()) {
+      local.keepOnlyThoseMetIn(identity.cluster());
+    }
+    if (rivals.isEmpty() && local.all().isEmpty() && record().rivals().isEmpty()) {
+      return;
+    }
+    List<Standing> now =
+        Stream.concat(
+                record().rivals().stream().filter(this::outlastsGrowth),
+                local.all().stream().map(LocalRivals.Entry::rival))
+            .distinct()
+            .toList();
+    if (!now.equals(rivals)) {
+      boolean wasUp = isUp();
+      rivals = now;
+      refusal = now.isEmpty() ? null : refusalFor(now);
+      if (refusal == null) {
+        LOG.info("{} is no longer fenced", self);
+      } else if (!wasUp) {
+        LOG.error("{}", refusal.message());
+      }
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * A directory answers when it records a rival, so it worked then unless it had one member. Its
+   * rank can thus change only by growing, and a later outage lifts or raises nothing.
+   */
+  boolean outlastsGrowth(Standing recorded) {
+    Directory copy = mirror.directory();
+    return Verdict.of(copy.clusterId(), DirectoryProbe.hasSeveralMembers(copy), recorded).fences();
+  }
+
+  private Answer.Refused refusalFor(List<Standing> others) {
+    List<ServerId> names =
+        others.stream().map(Standing::server).distinct().sorted().limit(MAX_NAMED).toList();
+    return new Answer.Refused(
+        Answer.Refused.Reason.NO_MAJORITY, MESSAGE.formatted(self, names), RETRY_MILLIS);
+  }
+}

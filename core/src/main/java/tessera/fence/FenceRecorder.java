@@ -1,0 +1,99 @@
+package tessera.fence;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Standing;
+import tessera.base.Address;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FenceRecord;
+import tessera.discovery.DirectoryClient;
+import tessera.fence.DirectoryProbe.Health;
+import tessera.runtime.Clock;
+
+/**
+ * Hands this server's own fence over to the directory, as soon as that answers. The verdict is
+ * reached anew first, because a server that was cut off from a working directory has ranked it too
+ * low, and must not fence its whole fleet on that ground.
+ */
+public final class FenceRecorder {
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Fence fence;
+  private final DirectoryProbe probe;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final Clock.Timer timer;
+  private boolean isBusy;
+
+  public FenceRecorder(
+      Fence fence,
+      DirectoryProbe probe,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      Clock clock) {
+    this.fence = fence;
+    this.probe = probe;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.timer = clock.timer(this::step);
+    fence.addListener(this::wake);
+    wake();
+  }
+
+  /** Strikes servers off the directory's record. The answer is that of the directory's edit. */
+  public void lift(List<Address> addresses, Consumer<Answer> answer) {
+    FenceRecord record = fence.record();
+    directory.submit(
+        new DirectoryChange.LiftFence(record.cluster(), record.lifts(), addresses),
+        outcome -> directory.afterMirroring(outcome, () -> answer.accept(outcome)));
+  }
+
+  private void wake() {
+    if (!fence.unrecorded().isEmpty()) {
+      timer.setWithin(0);
+    }
+  }
+
+  private void step() {
+    if (!isBusy && !fence.unrecorded().isEmpty()) {
+      isBusy = true;
+      probe.check(this::onChecked);
+    }
+  }
+
+  private void onChecked(Health health) {
+    if (health == Health.SILENT || !fence.isMirrorCurrent()) {
+      pause();
+      return;
+    }
+    FenceRecord record = fence.record();
+    fence.forgetUnrecorded(
+        entry ->
+            entry.lifts() != record.lifts()
+                || !Verdict.of(
+                        mirror.directory().clusterId(), health == Health.WORKS, entry.rival())
+                    .fences()
+                || (record.with(entry.rival()).isEmpty() && isFencedBy(record)));
+    if (fence.unrecorded().isEmpty()) {
+      pause();
+    } else {
+      Standing rival = fence.unrecorded().get(0).rival();
+      directory.submit(
+          new DirectoryChange.RecordFence(record.cluster(), record.lifts(), rival),
+          outcome -> directory.afterMirroring(outcome, this::pause));
+    }
+  }
+
+  private boolean isFencedBy(FenceRecord record) {
+    return record.rivals().stream().anyMatch(fence::outlastsGrowth);
+  }
+
+  private void pause() {
+    isBusy = false;
+    timer.setAfter(PERIOD_NANOS);
+  }
+}

@@ -1,0 +1,349 @@
+package tessera.fence;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Standing;
+import tessera.base.Address;
+import tessera.base.ClusterId;
+import tessera.base.Metrics;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.Adoption;
+import tessera.discovery.ClusterCheck;
+import tessera.discovery.ForeignCalls;
+import tessera.fence.DirectoryProbe.Health;
+import tessera.link.ClusterFacts;
+import tessera.link.DatagramLinks;
+import tessera.link.Occupant;
+import tessera.runtime.Clock;
+
+/**
+ * Exchanges standings with the servers of other clusters, and acts on the {@link Verdict}. A
+ * foreign hello starts a meeting, which is repeated for as long as the other server answers or
+ * fences this one.
+ *
+ * <p>Only <em>kin</em> are ranked: directories that were recovered from one. Whether a restored
+ * cluster has replaced this one is for the {@link ClusterCheck} to say, since a restore may also be
+ * a drill beside a healthy fleet.
+ */
+public final class Meetings implements ClusterCheck.Fencing {
+  /** Each side may have to wait for its own directory. */
+  private static final long CALL_NANOS = DirectoryProbe.PATIENCE_NANOS + SECONDS.toNanos(1);
+
+  /** No address is called again sooner than this. */
+  private static final long PAUSE_NANOS = SECONDS.toNanos(1);
+
+  /** This many meetings may be under way or just over. A hello that finds no room is repeated. */
+  private static final int MAX_OPEN = 32;
+
+  private static final int REVISITS_PER_PAUSE = 4;
+
+  /** The longest known server, or the oldest known cluster, is forgotten to make room. */
+  private static final int MAX_KNOWN = 1_024;
+
+  private final Report.Site self;
+  private final Adoption adoption;
+  private final Adoptee adoptee;
+  private final Fence fence;
+  private final FenceRecorder recorder;
+  private final DirectoryProbe probe;
+  private final DirectoryMirror mirror;
+  private final ForeignCalls calls;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Set<Address> open = new HashSet<>();
+
+  /** The running servers that are kin, that fence this one, or that are fenced by it. */
+  private final Map<Address, Report.Introduction> met = new LinkedHashMap<>();
+
+  private final Set<Long> strangers = new LinkedHashSet<>();
+  private int turn;
+
+  public Meetings(
+      Report.Site self,
+      Adoption adoption,
+      Adoptee adoptee,
+      Fence fence,
+      FenceRecorder recorder,
+      DirectoryProbe probe,
+      DirectoryMirror mirror,
+      ForeignCalls calls,
+      Clock clock) {
+    this.self = self;
+    this.adoption = adoption;
+    this.adoptee = adoptee;
+    this.fence = fence;
+    this.recorder = recorder;
+    this.probe = probe;
+    this.mirror = mirror;
+    this.calls = calls;
+    this.clock = clock;
+    this.timer = clock.timer(this::revisit);
+  }
+
+  public void start(DatagramLinks links, Metrics metrics) {
+    links.useForeignHelloListener(this::onForeignHello);
+    links.useFacts(
+        () ->
+            new ClusterFacts(
+                mirror.directory().founded(), adoption.cluster().generation() > 0, fence.isUp()));
+    calls.serve(Command.Meet.class, (meet, answer) -> onCalled(meet.caller(), answer));
+    fence.addListener(() -> timer.setWithin(PAUSE_NANOS));
+    if (fence.isUp()) {
+      timer.setWithin(0);
+    }
+    metrics.gauge(
+        "unadopted_servers", "Running servers of other directories that it has met.", met::size);
+  }
+
+  /** Returns the running servers of other directories that concern this one. */
+  public List<Standing> running() {
+    return met.values().stream().map(Report.Introduction::standing).toList();
+  }
+
+  /** Describes this server's fence and the servers that it has met, or returns null if neither. */
+  public Report.@Nullable Encounters report() {
+    if (met.isEmpty() && !fence.isUp()) {
+      return null;
+    }
+    Stream<Standing> rivals =
+        mirror.isWhole()
+            ? fence.rivals().stream()
+            : fence.unrecorded().stream().map(LocalRivals.Entry::rival);
+    List<Standing> known = Stream.concat(rivals, running().stream()).distinct().toList();
+    return new Report.Encounters(fence.isUp(), known.stream().map(this::describe).toList(), known);
+  }
+
+  /**
+   * Refuses to accept a loss on a side that a working directory fences. A directory that was
+   * recovered there would be its rival, and once that worked too, neither would serve.
+   */
+  public Optional<Answer> objectionToLoss() {
+    return running().stream()
+        .filter(other -> other.works() && fences(other))
+        .findFirst()
+        .map(
+            other ->
+                new Answer.Invalid(
+                    Answer.Invalid.Reason.NOT_POSSIBLE,
+                    "%s is fenced, and the directory that %s follows works: ask that server, and adopt this one"
+                        .formatted(self.server(), other.server())));
+  }
+
+  @Override
+  public boolean mayBeKin(Occupant seed) {
+    ClusterId own = adoption.cluster();
+    return isOfOwnLineage(seed.cluster())
+        && (seed.facts().isRecovered() || own.generation() > 0)
+        && !strangers.contains(seed.cluster());
+  }
+
+  @Override
+  public void onReplacedBy(Occupant seed, boolean isProven) {
+    fence.raise(
+        new Standing(seed.server(), seed.advertised(), ClusterId.of(seed.cluster()), isProven));
+  }
+
+  /** Ranks servers that another server of this cluster has just met. */
+  void onTold(List<Standing> rivals) {
+    int lifts = fence.record().lifts();
+    probe.check(
+        health -> {
+          if (lifts == fence.record().lifts()) {
+            rivals.stream()
+                .filter(rival -> verdictOn(rival, health == Health.WORKS).fences())
+                .forEach(fence::raise);
+          }
+        });
+  }
+
+  private void onForeignHello(Address advertised, long cluster) {
+    if (cluster != adoption.cluster().id() && !met.containsKey(advertised)) {
+      meet(advertised, cluster);
+    }
+  }
+
+  private void meet(Address address, long cluster) {
+    if (open.size() < MAX_OPEN && open.add(address)) {
+      introduceTo(cluster, own -> call(address, own));
+    }
+  }
+
+  private void call(Address address, Report.Introduction own) {
+    int lifts = fence.record().lifts();
+    calls.call(
+        address,
+        new Command.Meet(own),
+        clock.nanos() + CALL_NANOS,
+        answer -> {
+          clock.timer(() -> open.remove(address)).setAfter(PAUSE_NANOS / 2);
+          if (answer instanceof Report.Introduction other) {
+            adoption.onClusterMet(other.standing().cluster().id());
+            onMet(own.standing(), other, lifts);
+          } else {
+            met.remove(address);
+          }
+        });
+  }
+
+  private void onCalled(Report.Introduction other, Consumer<Answer> answer) {
+    long cluster = other.standing().cluster().id();
+    adoption.onClusterMet(cluster);
+    int lifts = fence.record().lifts();
+    introduceTo(
+        cluster,
+        own -> {
+          onMet(own.standing(), other, lifts);
+          answer.accept(introduction(own.standing().works()));
+        });
+  }
+
+  /** Only kin need to know whether the directory works, so others cause it no load. */
+  private void introduceTo(long cluster, Consumer<Report.Introduction> then) {
+    if (isOfOwnLineage(cluster) && !strangers.contains(cluster)) {
+      probe.check(health -> then.accept(introduction(health == Health.WORKS)));
+    } else {
+      then.accept(introduction(false));
+    }
+  }
+
+  private Report.Introduction introduction(boolean works) {
+    return new Report.Introduction(
+        new Standing(self.server(), self.address(), adoption.cluster(), works), fence.rivals());
+  }
+
+  /** A meeting counts only if this server was not adopted, and nobody was struck off, meanwhile. */
+  private void onMet(Standing own, Report.Introduction other, int lifts) {
+    Standing theirs = other.standing();
+    if (own.cluster().id() == 0
+        || !own.cluster().equals(adoption.cluster())
+        || lifts != fence.record().lifts()) {
+      return;
+    }
+    strikeOffFormerRivalAt(theirs);
+    List<Standing> ourServers =
+        other.fencedBy().stream().filter(it -> it.cluster().id() == own.cluster().id()).toList();
+    boolean isForeign = theirs.cluster().id() != 0 && theirs.cluster().id() != own.cluster().id();
+    boolean isKin = isForeign && own.cluster().generationsSharedWith(theirs.cluster()) > 0;
+    if (isKin || (isForeign && (!ourServers.isEmpty() || fences(theirs)))) {
+      met.put(theirs.address(), other);
+      trim(met.keySet());
+      timer.setWithin(PAUSE_NANOS);
+    } else {
+      met.remove(theirs.address());
+    }
+    if (isKin) {
+      rank(own.works(), ourServers.stream().anyMatch(Standing::works), theirs);
+    } else if (isForeign) {
+      strangers.add(theirs.cluster().id());
+      trim(strangers);
+    }
+  }
+
+  /**
+   * A directory counts as working for a side that has found it so and is fenced by it. Otherwise a
+   * short outage would hand the clients to that side and back, and both would confirm edits.
+   */
+  private void rank(boolean works, boolean wasFoundWorking, Standing theirs) {
+    long cluster = theirs.cluster().id();
+    boolean hasWorked =
+        fence.rivals().stream().anyMatch(it -> it.cluster().id() == cluster && it.works());
+    Standing rival = theirs.working(theirs.works() || hasWorked);
+    if (verdictOn(rival, works || wasFoundWorking).fences()) {
+      fence.raise(rival);
+    } else {
+      fence.forgetUnrecorded(entry -> entry.rival().cluster().id() == cluster);
+    }
+    if (verdictOn(theirs, works) == Verdict.FENCE_AND_ASK_TO_JOIN) {
+      adoptee.askToJoin(theirs);
+    }
+  }
+
+  private Verdict verdictOn(Standing other, boolean works) {
+    return Verdict.of(adoption.cluster(), works, other);
+  }
+
+  /** The server there has been adopted or wiped, or another has taken its place. */
+  private void strikeOffFormerRivalAt(Standing now) {
+    fence.forgetUnrecorded(entry -> isReplacedBy(entry.rival(), now));
+    if (fence.isMirrorCurrent()
+        && fence.record().rivals().stream().anyMatch(rival -> isReplacedBy(rival, now))) {
+      recorder.lift(List.of(now.address()), unused -> {});
+    }
+  }
+
+  private static boolean isReplacedBy(Standing rival, Standing now) {
+    return rival.address().equals(now.address()) && rival.cluster().id() != now.cluster().id();
+  }
+
+  /** Only the directory's members look after its record, so that a rival is not called by all. */
+  private void revisit() {
+    var known = new ArrayList<>(running());
+    fence.unrecorded().forEach(entry -> known.add(entry.rival()));
+    if (fence.isMirrorCurrent() && mirror.directory().roster().contains(self.server())) {
+      List<Standing> recorded = fence.record().rivals();
+      known.addAll(recorded);
+      List<Address> outranked =
+          recorded.stream().filter(it -> !fence.outlastsGrowth(it)).map(Standing::address).toList();
+      if (!outranked.isEmpty()) {
+        recorder.lift(outranked, unused -> {});
+      }
+    }
+    for (int left = Math.min(known.size(), REVISITS_PER_PAUSE); left > 0; left--) {
+      turn = (turn + 1) % known.size();
+      meet(known.get(turn).address(), known.get(turn).cluster().id());
+    }
+    if (!known.isEmpty() || fence.isUp()) {
+      timer.setWithin(PAUSE_NANOS);
+    }
+  }
+
+  private boolean fences(Standing other) {
+    return fence.rivals().stream().anyMatch(it -> it.cluster().id() == other.cluster().id());
+  }
+
+  private boolean isOfOwnLineage(long cluster) {
+    return ClusterId.lineageOf(cluster) == ClusterId.lineageOf(adoption.cluster().id());
+  }
+
+  private Report.Foreigner describe(Standing other) {
+    Report.Introduction latest = met.get(other.address());
+    return new Report.Foreigner(
+        other.server(),
+        other.address().toString(),
+        relationOf(other),
+        latest != null && !latest.fencedBy().isEmpty(),
+        fences(other));
+  }
+
+  private String relationOf(Standing other) {
+    ClusterId own = adoption.cluster();
+    if (own.descendsFrom(other.cluster())) {
+      return "ancestor";
+    } else if (other.cluster().descendsFrom(own)) {
+      return "descendant";
+    } else if (own.generationsSharedWith(other.cluster()) > 0) {
+      return "rival";
+    }
+    return fences(other) ? "restored" : "backup_source";
+  }
+
+  private static void trim(Set<?> oldestFirst) {
+    if (oldestFirst.size() > MAX_KNOWN) {
+      oldestFirst.remove(oldestFirst.iterator().next());
+    }
+  }
+}
