@@ -46,6 +46,7 @@ groups:
 
       - alert: TesseraEditsSetAside
         expr: tessera_set_aside_lost_copies > 0
+        for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} copies on {{ $labels.instance }} may have confirmed edits that their boards lack"

@@ -42,6 +42,7 @@ for (const [device, viewport, colorScheme] of [
     await largeFleet(page);
     await page.reload();
     await expect(page.locator(".tiles .tile")).toHaveCount(800);
+    await expect(page.getByRole("region", { name: "Kept copies" })).toContainText("riga on s90");
     await expectAccessible(page, "a large fleet");
 
     await page.getByLabel("Sign out").click();

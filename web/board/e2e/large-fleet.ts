@@ -43,6 +43,9 @@ function report(poll: number): FleetStatus {
     ],
     repairPaused: false,
     moving: 64,
+    keptCopies: [
+      { board: "recovered-033417802704174611.riga", original: "riga", server: "s90", seq: 41 },
+    ],
   };
 }
 

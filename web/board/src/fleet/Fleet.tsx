@@ -9,7 +9,7 @@ import { BoardCard } from "./BoardCard.tsx";
 import type { DevCluster } from "./dev.ts";
 import { answering, DIRECTORY, type FleetStatus, isMinority, ReportSource } from "./reports.ts";
 import { Servers } from "./Servers.tsx";
-import { Changes, Troubles } from "./Troubles.tsx";
+import { Changes, KeptCopies, Troubles } from "./Troubles.tsx";
 import {
   extended,
   millis,
@@ -76,6 +76,7 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
         )}
         <BoardCard id={route.boards[0]} {...{ route, source, pollMs, onSearch }} />
         <Troubles troubles={status.troubles} age={age} route={route} />
+        <KeptCopies copies={status.keptCopies} />
         <Changes status={status} />
       </div>
     </main>

@@ -2,7 +2,7 @@ import { CircleCheck } from "lucide-react";
 import { hrefOf, type Route } from "../shell/route.ts";
 import { count } from "../shell/widgets.tsx";
 import { type Age, ago } from "./Age.tsx";
-import { DIRECTORY, type FleetStatus, type Trouble } from "./reports.ts";
+import { DIRECTORY, type FleetStatus, type KeptCopy, type Trouble } from "./reports.ts";
 import { whole } from "./trend.ts";
 
 const MAX_LISTED = 100;
@@ -50,6 +50,32 @@ const WARNINGS = {
   short_of_memory: "Short of memory",
   supplanted: "Disk from before a wipe",
 };
+
+export function KeptCopies({ copies }: { copies: readonly KeptCopy[] }) {
+  if (copies.length === 0) return null;
+  return (
+    <section className="card" aria-label="Kept copies">
+      <header>
+        <h2>Kept copies</h2>
+        <span className="pill warn">{whole(copies.length)}</span>
+      </header>
+      <p className="quiet">They may have confirmed edits that their boards lack.</p>
+      {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it. */}
+      <ul className="list" tabIndex={0}>
+        {copies.slice(0, MAX_LISTED).map(({ board, original, server, seq }) => (
+          <li key={board}>
+            <span>
+              <b>{original}</b> on {server}
+              <small>{board}</small>
+            </span>
+            {seq !== null && <small>seq {seq}</small>}
+          </li>
+        ))}
+        {copies.length > MAX_LISTED && <li>and {whole(copies.length - MAX_LISTED)} more</li>}
+      </ul>
+    </section>
+  );
+}
 
 const DOINGS: Record<string, string> = {
   drain: "Draining",

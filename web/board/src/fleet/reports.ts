@@ -11,6 +11,16 @@ export interface FleetStatus {
   readonly changes: readonly { kind: string; subject: string; replicasLeft: number }[];
   readonly repairPaused: boolean;
   readonly moving: number;
+  readonly keptCopies: readonly KeptCopy[];
+}
+
+/** A read-only board on one server, with edits that its original may lack. */
+export interface KeptCopy {
+  readonly board: string;
+  readonly original: string;
+  readonly server: string;
+  /** Null until its server has read it through. */
+  readonly seq: number | null;
 }
 
 export interface ServerStatus {

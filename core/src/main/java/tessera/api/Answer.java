@@ -83,7 +83,9 @@ public sealed interface Answer
       /**
        * A command does not fit the fleet as it stands; the message says what would have to change.
        */
-      NOT_POSSIBLE
+      NOT_POSSIBLE,
+      /** The board is a kept copy. */
+      READ_ONLY
     }
 
     private static final String JUMPED = "seq jumped from ";

@@ -52,7 +52,7 @@ public record CopyRouter(
         || request instanceof Command.Delete)) {
       answer.accept(BoardRefusals.keptCopy(name));
     } else if (own.has(name)) {
-      askInTurn(List.of(self), request, deadlineNanos, answer);
+      ask(self, request, deadlineNanos, answer);
     } else {
       locate(
           name,
@@ -61,7 +61,11 @@ public record CopyRouter(
             if (found instanceof Report.Sites holders) {
               holders.sites().forEach(addresses::learn);
               List<ServerId> servers = holders.sites().stream().map(Report.Site::server).toList();
-              askInTurn(servers, request, deadlineNanos, answer);
+              askInTurn(
+                  servers,
+                  request,
+                  deadlineNanos,
+                  last -> answer.accept(finalAnswer(request, last)));
             } else {
               answer.accept(found);
             }
@@ -132,6 +136,13 @@ public record CopyRouter(
         request instanceof Command ? new Request.Referral(request, leftMillis) : request,
         deadlineNanos,
         reply -> answer.accept(reply.answer()));
+  }
+
+  /** A deletion may be repeated. A mistyped name does not get here, thanks to its checksum. */
+  private static Answer finalAnswer(Request request, Answer last) {
+    return request instanceof Command.Delete delete && isNotFound(last)
+        ? KeptCopies.deleted(delete.board())
+        : last;
   }
 
   private static boolean isNotFound(Answer answer) {

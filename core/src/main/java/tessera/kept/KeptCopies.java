@@ -106,15 +106,20 @@ public final class KeptCopies {
   void serve(String name, Request request, Consumer<Answer> answer) {
     Kept kept = byName.get(name);
     if (kept == null) {
-      answer.accept(BoardResolver.noSuchBoard(name));
+      // Until its release is on disk, a crash would bring the copy back.
+      afterSync.accept(() -> answer.accept(BoardResolver.noSuchBoard(name)));
     } else if (request instanceof Command.Delete) {
       release(kept, SetAsideCopy.Cause.DELETED);
-      afterSync.accept(() -> answer.accept(new Report.Accepted(name + " is deleted")));
+      afterSync.accept(() -> answer.accept(deleted(name)));
     } else if (request instanceof Request.History history) {
       readHistory(kept, history, new PatientAnswer(name, answer));
     } else {
       submit(kept, request, new PatientAnswer(name, answer));
     }
+  }
+
+  static Answer deleted(String name) {
+    return new Report.Accepted(name + " is deleted");
   }
 
   private void readHistory(Kept kept, Request.History request, Consumer<Answer> answer) {

@@ -141,7 +141,7 @@ public final class BoardRefusals {
 
   public static Answer keptCopy(String board) {
     return new Answer.Invalid(
-        Answer.Invalid.Reason.NOT_POSSIBLE,
+        Answer.Invalid.Reason.READ_ONLY,
         board
             + " is the name of a kept copy, which can only be read by itself, or deleted;"
             + " redo its edits on the original board");

@@ -11,6 +11,8 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.KeptCopyName;
+import tessera.base.ServerId;
 import tessera.server.testing.Await;
 
 final class TokensTest {
@@ -95,6 +97,28 @@ final class TokensTest {
 
     assertThat(reader.mayRead(board)).isEqualTo(matches);
     assertThat(reader.mayWrite(board)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "north, north, true",
+    "nor*, north, true",
+    "*, north, true",
+    "south, north, false",
+    "recovered-*, north, false",
+    "*.north, north, false",
+    "port-*, port-of-rotterdam-maasvlakte-terminal-2, true",
+    "port-of-rotterdam-maasvlakte-termin, port-of-rotterdam-maasvlakte-terminal-2, false",
+    "*-termin, port-of-rotterdam-maasvlakte-terminal-2, false",
+    "port-of-rotterdam-maasvlakte-terminal-1*, port-of-rotterdam-maasvlakte-terminal-2, false",
+    "*, '', true",
+    "r*, '', false"
+  })
+  void aKeptCopyIsReadOnlyByThoseWhoMayReadItsOriginal(String glob, String original, boolean may) {
+    String copy = KeptCopyName.of(new ServerId("s1"), "1", original);
+
+    assertThat(new Rights("ines", false, List.of(glob), List.of(), 0).mayRead(copy)).isEqualTo(may);
+    assertThat(new Rights("ines", false, List.of(), List.of(glob), 0).mayRead(copy)).isEqualTo(may);
   }
 
   private static String encoded(String json) {

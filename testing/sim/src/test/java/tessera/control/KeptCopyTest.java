@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.GONE;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
+import static tessera.api.Answer.Invalid.Reason.READ_ONLY;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -89,6 +90,21 @@ class KeptCopyTest extends TwoSidesScenario {
   }
 
   @Test
+  void aRemovedServerThatReturnsListsAndShowsItsCopy() {
+    makeBoard();
+    confirmWithoutF("lost");
+    acceptLossOfTwo();
+    await(() -> ask(new Command.Remove(D), A) instanceof Report);
+    await(() -> status(A).servers().size() == 5);
+
+    returnAndAwaitCopy(D);
+
+    assertConfirmedEditsAreKept(A);
+    assertThat(((Report.Boards) ask(new Command.ListBoards(), A)).boards())
+        .contains(status(A).keptCopies().get(0).asEntry());
+  }
+
+  @Test
   void aCopyWhoseServerIsDownIsRefusedAndNotDenied() {
     makeBoard();
     Report.KeptCopy copy = loseAndReturn("lost");
@@ -117,7 +133,7 @@ class KeptCopyTest extends TwoSidesScenario {
               new Request.CreateBoard(name, "berth-plan", 3, "", List.of(), "{}".getBytes(UTF_8)),
               new Command.Resize(name, 5),
               new Command.Describe(name))) {
-        assertTurnedDown(request, via, NOT_POSSIBLE, "kept copy");
+        assertTurnedDown(request, via, READ_ONLY, "kept copy");
       }
     }
   }
@@ -134,6 +150,7 @@ class KeptCopyTest extends TwoSidesScenario {
     assertThat(status(A).keptCopies()).isEmpty();
     assertThat(fleet.server(D).metric("set_aside_lost_copies")).isZero();
     assertTurnedDown(read(copy), A, NO_SUCH_BOARD, copy.board());
+    order(new Command.Delete(copy.board()), A);
     assertExpiresAfterAWeek(SetAsideCopy.Cause.DELETED);
   }
 

@@ -17,12 +17,9 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
-import tessera.api.Request;
 import tessera.api.RestoreImage;
 import tessera.app.App;
 import tessera.app.StateHash;
@@ -174,13 +171,7 @@ class SetAsideTest extends FleetScenario {
         .filteredOn(server -> server.state().equals("removed"))
         .extracting(Report.Server::name)
         .containsExactly(D);
-    String name = status(A).keptCopies().get(0).board();
-    assertThat(((Report.Boards) ask(new Command.ListBoards(), A)).boards())
-        .extracting(Report.Entry::board)
-        .contains(name);
-    assertThat(ask(new Request.Read(name, OptionalLong.empty()), A))
-        .isInstanceOfSatisfying(
-            Answer.Found.class, found -> assertThat(found.snapshot().hash()).isEqualTo(hash));
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(D);
   }
 
   @Test
@@ -227,7 +218,7 @@ class SetAsideTest extends FleetScenario {
     fleet.network().partition(List.of(F));
     fleet.runFor(NOTICED);
     assertTurnedDown(
-        new Command.AcceptLoss(List.of(D, E), "north", true), F, NOT_POSSIBLE, "directory");
+        new Command.AcceptLoss(status(F).silent(), "north", true), F, NOT_POSSIBLE, "directory");
     // The directory serves one side after the other.
     order(new Command.AcceptLoss(List.of(E, F), "north", true), D);
     await(() -> status(A).moving() == 0 && board.on(D).view().members().size() == 3);

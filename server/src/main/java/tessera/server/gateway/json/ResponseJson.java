@@ -29,7 +29,8 @@ public final class ResponseJson {
   public static HttpResponseStatus status(Answer answer) {
     if (answer instanceof Answer.Invalid invalid) {
       return switch (invalid.reason()) {
-        case MALFORMED, EXPIRED, SETTLED, NOT_A_REPLICA -> HttpResponseStatus.BAD_REQUEST;
+        case MALFORMED, EXPIRED, SETTLED, NOT_A_REPLICA, READ_ONLY ->
+            HttpResponseStatus.BAD_REQUEST;
         case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
         case NO_SUCH_BOARD, NO_SUCH_SERVER -> HttpResponseStatus.NOT_FOUND;
