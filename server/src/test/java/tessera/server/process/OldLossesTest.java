@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.server.testing.Await;
+import tessera.server.testing.Http;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -42,6 +43,34 @@ final class OldLossesTest {
         folders.assertThatBoardsAreAsTheyWere(server);
       }
       assertThat(cluster.server("s6").http.insist("POST", "/v1/edits", EDIT).code()).isEqualTo(200);
+    }
+  }
+
+  /**
+   * The loss was accepted on s4 alone, so its roster has the highest era and the latest time, but
+   * the directory never heard of it. s5 and s6 have both restarted, and so need a vouch.
+   */
+  @Test
+  void aSurvivorThatTheDirectoryDoesNotListSupersedesNothing(
+      @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    var folders = new OldFolders("disk-10-survivor-unlisted");
+    try (var cluster = new ProcessCluster(dir, 6, OldFolders.SECRET)) {
+      folders.start(cluster.servers);
+      Http operator = cluster.server("s1").http;
+      Await.until(
+          "a frozen copy",
+          () -> operator.insist("GET", "/v1/status", "").json().path("frozen").size() == 1);
+
+      for (String server : List.of("s5", "s6")) {
+        String order = "{'servers':['" + server + "'],'board':'north','confirm':true}";
+        assertThat(operator.insist("POST", "/v1/vouch", order).code()).isEqualTo(200);
+      }
+      awaitTheLostSidesCall(cluster.server("s5"));
+
+      for (ProcessCluster.Server server : cluster.servers) {
+        folders.assertThatBoardsAreAsTheyWere(server);
+      }
+      assertThat(cluster.server("s4").http.insist("POST", "/v1/edits", EDIT).code()).isEqualTo(200);
     }
   }
 

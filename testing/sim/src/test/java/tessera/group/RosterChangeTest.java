@@ -5,10 +5,13 @@ import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.RarePath.QUORUM_FORCED;
 import static tessera.sim.world.RarePath.REPLICAS_RETIRED;
 import static tessera.sim.world.RarePath.REPLICAS_REVIVED;
@@ -25,6 +28,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -226,20 +231,22 @@ final class RosterChangeTest extends GroupScenario {
     recover();
   }
 
-  @Test
-  void anAcceptedLossThatArrivesLateDoesNotBefallALaterRoster() {
+  /** G's command sticks at one of its steps, of which the last is the change of the directory. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30, 50, 70, 90, 110, 130})
+  void anAcceptedLossThatArrivesLateDoesNotBefallALaterRoster(int afterMillis) {
     fleet.wipe(D, E);
     fleet.runFor(AGES);
     var loss = new Command.AcceptLoss(List.of(D, E), board.name(), true);
     fleet.ask(new Command.Status(), G);
-    network.hold(G, A);
+    List.of(A, B, C).forEach(server -> network.delay(G, server, 20 * MILLIS));
     fleet.order(loss, G, 1);
-    fleet.runFor(MOMENT);
-    network.hold(
-        G, F); // F has answered the survey, which still waits for A. The order sticks here.
-    fleet.runFor(AGES);
-    network.repair(G, A);
-    order(loss);
+    fleet.runFor(Duration.ofMillis(afterMillis));
+    List.of(A, B, C).forEach(server -> network.hold(G, server));
+    fleet.runFor(Duration.ofMillis(200));
+    if (board.epoch() == 0) {
+      order(loss);
+    }
     fleet.restart(D, E);
     fleet.runUntil(() -> board.roster().size() == 3 && board.isCaughtUp());
     long epoch = board.epoch();
@@ -249,9 +256,10 @@ final class RosterChangeTest extends GroupScenario {
         .forEach(other -> network.cut(F, other));
     confirmVia(board.roster().get(1));
     fleet.runUntil(() -> board.on(F).status() == Group.Status.STALLED);
-    network.repair(G, F);
+    List.of(A, B, C).forEach(server -> network.repair(G, server));
     fleet.runFor(AGES);
 
+    assertThat(fleet.server(A).directory().board(board.name()).roster().era()).isOne();
     assertThat(board.on(F).replica().group().roster().epoch()).isEqualTo(epoch);
     recover();
   }

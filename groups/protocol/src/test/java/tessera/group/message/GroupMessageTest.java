@@ -13,6 +13,7 @@ import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.Configuration;
+import tessera.group.api.Decree;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 
@@ -21,6 +22,11 @@ final class GroupMessageTest {
   private static final Multicast MULTICAST =
       new Multicast(7, Multicast.Audience.HASH_COMPARISON, new byte[] {1, 2, 3});
   private static final Roster ROSTER = new Roster(3, List.of(SERVER), true);
+  private static final Roster ISSUED =
+      Roster.issued(
+          65,
+          List.of(SERVER),
+          new Decree(-3, 1L << 38, Long.MAX_VALUE, 2, List.of(new ServerId("s2"))));
   private static final Configuration CHANGE =
       new Configuration(ROSTER, ROSTER.with(new ServerId("s9")));
   private static final LogEntry.ViewStart START =
@@ -36,6 +42,8 @@ final class GroupMessageTest {
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
           new MemberStatus.Query(),
+          new EraMessage.Frozen(ISSUED),
+          new EraMessage.Release(ISSUED.ratified()),
           new MemberStatus(
               CHANGE,
               11,
