@@ -1,3 +1,5 @@
+Partly superseded by [No `seq` means two edits](no-seq-means-two-edits.md): the new boards of a restored cluster no longer start at 0.
+
 # After a restore, a name that the backup lacked could mean a second board
 
 ## How it showed

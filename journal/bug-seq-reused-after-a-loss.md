@@ -1,3 +1,5 @@
+Partly superseded by [No `seq` means two edits](no-seq-means-two-edits.md): the jump has an offset, and is now part of the promises.
+
 # After an accepted loss, a board gave the lost `seq`s to other edits
 
 ## How it showed

@@ -1,3 +1,5 @@
+Partly superseded by [No `seq` means two edits](no-seq-means-two-edits.md): a survivor's last edits now get new numbers too.
+
 # After an accepted loss, a version from a lost edit matched an edit that the survivor had logged
 
 ## How it showed

@@ -1,3 +1,5 @@
+Partly superseded by [No `seq` means two edits](no-seq-means-two-edits.md): the snapshot is now part of the promise, and no test is expected to fail.
+
 # A watch can start with a snapshot although history is whole
 
 ## How it showed

@@ -93,7 +93,7 @@ public sealed interface Answer
     /** The TypeScript client reads the number in this message, to find the earlier edits. */
     public static Invalid inGap(long keptSeq) {
       return new Invalid(
-          Reason.GONE, JUMPED + keptSeq + " when a loss was accepted; read the board instead");
+          Reason.GONE, JUMPED + keptSeq + " after a loss or a restore; read the board instead");
     }
 
     /** Whether this replica has discarded history that another may still keep. */
