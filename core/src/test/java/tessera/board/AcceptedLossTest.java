@@ -160,6 +160,23 @@ final class AcceptedLossTest {
     assertThat(history(ERA + 1)).isEqualTo("edits " + (2 * ERA + 1) + " to " + (2 * ERA + 1));
   }
 
+  /** The newcomer has those edits from a snapshot, but not yet the view that renumbers them. */
+  @Test
+  void aNewcomerThatSurvivesASecondLossRenumbersTheFirstSurvivorsLastEdits() {
+    north.applyEdits(2, "1");
+    Request.Edit edit = north.edit(1, "1");
+    north.submit(edit);
+    north.decree();
+    north.deliverAll();
+    var newcomer = new ScriptedReplica();
+    newcomer.installSnapshotOf(north);
+
+    newcomer.decree();
+    newcomer.installView();
+
+    assertThat(brief(newcomer.ask(edit))).isEqualTo("confirmed " + (2 * ERA + 1));
+  }
+
   @Test
   void aRestoredBoardRenumbersItsEditsThoughTheRestoreWasUndelivered() {
     restore();
@@ -218,7 +235,7 @@ final class AcceptedLossTest {
     assertThat(brief(north.ask(new Request.Read("north", OptionalLong.of(1)))))
         .isEqualTo("catching_up");
     north.installView();
-    assertThat(seen).containsExactly("snapshot " + ERA);
+    assertThat(seen).containsExactly("snapshot " + (ERA + 2));
   }
 
   @Test
