@@ -53,6 +53,7 @@ public final class AcceptedLosses implements Observer {
     final Map<ServerId, Long> positions = new TreeMap<>();
     final Map<ServerId, Long> seqs = new HashMap<>();
     final List<Fork> forks = new ArrayList<>();
+    final Set<Roster> issued = new HashSet<>();
 
     /** The positions at which each snapshot was taken, by its checksum. */
     final Map<Long, Set<Long>> snapshots = new HashMap<>();
@@ -161,7 +162,17 @@ public final class AcceptedLosses implements Observer {
 
   @Override
   public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
-    Order order = order(copy.group());
+    expectLoss(order(copy.group()), survivors);
+  }
+
+  @Override
+  public void onEraIssued(GroupId group, Roster first) {
+    if (order(group).issued.add(first)) {
+      expectLoss(order(group), first.servers());
+    }
+  }
+
+  private void expectLoss(Order order, List<ServerId> survivors) {
     if (order.survivors.isEmpty()) {
       order.writesBeforeForcing = writes.size();
     }

@@ -155,6 +155,11 @@ final class InstalledRosters implements Observer {
   }
 
   @Override
+  public void onEraIssued(GroupId group, Roster first) {
+    forcedRostersOf(group).add(first);
+  }
+
+  @Override
   public void onTurnEnded(ServerId server) {
     ordered.clear();
   }

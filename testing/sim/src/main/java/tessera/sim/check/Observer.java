@@ -95,6 +95,9 @@ public interface Observer {
   /** The replica accepts an operator's declaration that only these servers are left. */
   default void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {}
 
+  /** A directory has issued the era that begins with this roster. A replay reports that again. */
+  default void onEraIssued(GroupId group, Roster first) {}
+
   /** Every copy of the group's order beyond this position and {@code seq} has been destroyed. */
   default void onOrderDestroyed(GroupId group, long position, long seq) {}
 

@@ -55,10 +55,7 @@ public final class ReferenceHistory implements Observer {
     /** For each number that a renumbered edit was given, the one at which it was applied. */
     final Map<Long, Long> appliedSeqs = new HashMap<>();
 
-    /** The survivors of an accepted loss whose era has yet to begin. */
-    List<ServerId> survivors = List.of();
-
-    /** The numbers at which only such survivors have applied edits. */
+    /** The numbers at which only survivors have applied edits, while they awaited their era. */
     final TreeSet<Long> uncertainSeqs = new TreeSet<>();
 
     /** The highest {@code seq} that it has had, even if that was lost. */
@@ -100,6 +97,7 @@ public final class ReferenceHistory implements Observer {
   private final Map<String, NaivePlan> initialPlans = new HashMap<>();
   private final Map<String, ReplicaId> founders = new HashMap<>();
   private final Map<GroupId, Past> pasts = new HashMap<>();
+  private final Map<ReplicaId, Integer> believedEras = new HashMap<>();
 
   private final Set<Tag> caughtByLoss = new HashSet<>();
   private boolean expectsRivalOrders;
@@ -150,11 +148,6 @@ public final class ReferenceHistory implements Observer {
   }
 
   @Override
-  public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
-    past(copy.group()).survivors = survivors;
-  }
-
-  @Override
   public void onEraBegun(ReplicaId copy, View view, long lastSeq, long seq) {
     Past past = past(copy.group());
     if (expectsRivalOrders
@@ -175,7 +168,6 @@ public final class ReferenceHistory implements Observer {
         keptSeq,
         past.certainSeq);
     past.certainSeq = Long.MAX_VALUE;
-    past.survivors = List.of();
     past.gaps.put(keptSeq, firstSeq);
     for (long i = 1; i <= renumbered; i++) {
       past.appliedSeqs.put(firstSeq + i, keptSeq + i);
@@ -238,6 +230,9 @@ public final class ReferenceHistory implements Observer {
   @Override
   public void onApplied(ReplicaId copy, String board, long seq, Tag tag) {
     Past past = past(copy.group());
+    if (seq > past.jumps.last() && !awaitsEra(copy)) {
+      past.uncertainSeqs.remove(seq);
+    }
     if (expectsRivalOrders || !initialPlans.containsKey(board) || past.steps.containsKey(seq)) {
       return;
     }
@@ -250,14 +245,21 @@ public final class ReferenceHistory implements Observer {
     past.steps.put(seq, new Step(tag, edit, past.views.lastKey(), outcome));
     past.highestEver = Math.max(past.highestEver, seq);
     past.seqByTag.put(tag, seq);
-    if (past.survivors.contains(copy.server())) {
+    if (awaitsEra(copy)) {
       past.uncertainSeqs.add(seq);
     }
+  }
+
+  /** Whether the replica has heard of a later era than any view has begun. */
+  private boolean awaitsEra(ReplicaId copy) {
+    int begun = roster(copy.group()).map(Roster::era).orElse(0);
+    return believedEras.getOrDefault(copy, copy.roster().era()) > begun;
   }
 
   @Override
   public void onBelieves(ReplicaId copy, Roster installed) {
     past(copy.group()).believed.add(installed);
+    believedEras.put(copy, installed.era());
   }
 
   @Override

@@ -278,6 +278,16 @@ final class InstalledRostersTest {
   }
 
   @Test
+  void anIssuedEraJustifiesItsOwnRosterAlone() {
+    var another = new Roster(2 * DECREE.epoch(), List.of(A), true);
+    checker.onEraIssued(copy(A).group(), DECREE);
+    checker.onTurnEnded(A);
+    checker.onBelieves(copy(A), DECREE);
+
+    caughtBy(InstalledRosters.class, () -> checker.onBelieves(copy(A), another));
+  }
+
+  @Test
   void aSurvivorMayEraseItselfIfItsDiskWentBadAfterTheForcedRoster() {
     forced();
     checker.onDiskSpoiled(A);

@@ -39,7 +39,7 @@ final class NumbersAfterALossTest {
   NumbersAfterALossTest() {
     record.answer(record.send(A, uncertain), new Answer.Unknown(""));
     record.sync(uncertain, A);
-    record.tell(checker -> checker.onForcedReconfiguration(copy(A), List.of(A)));
+    record.tell(checker -> checker.onEraIssued(copy(A).group(), ISSUED));
     record.tell(checker -> checker.onBelieves(copy(A), ISSUED));
     record.apply(A, uncertain, 2);
   }
