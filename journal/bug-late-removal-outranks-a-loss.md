@@ -1,3 +1,5 @@
+Undone by [one-command-issues-the-eras.md](one-command-issues-the-eras.md): no command records a time of choice any more.
+
 # An earlier `server remove` outranked a later `accept-loss`
 
 ## How it showed

@@ -1,3 +1,5 @@
+Undone by [one-command-issues-the-eras.md](one-command-issues-the-eras.md): no command records a time of choice any more.
+
 # `vouch` and `accept-loss` could only go on from an overruled copy
 
 ## How it showed
