@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.testing.Await;
+import tessera.server.testing.Http;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -65,7 +66,9 @@ class AcceptLossTest {
     cutOff("s4");
     Await.until("the board stalls", () -> run("status").contains("no_majority"));
     assertThat(fail("board accept-loss north --lost s4,s5,s6 --yes")).contains("has a copy on s4");
+    assertThat(fail("board accept-loss north --yes")).contains("name the servers that are lost");
     run("board accept-loss north --lost s5,s6 --yes");
+    assertThat(run("status")).doesNotContain("no_majority");
     assertThat(edit("s4", 4)).isEqualTo((1L << 40) + 1);
   }
 
@@ -76,6 +79,11 @@ class AcceptLossTest {
     Await.until(
         "it sets its replica aside",
         () -> returned.http.get("/metrics").text().contains("\ntessera_set_aside_copies 1"));
+    JsonNode copies = Http.json(run("status --json")).path("keptCopies");
+    assertThat(copies).hasSize(1);
+    String kept = "/v1/boards/" + copies.path(0).path("board").asString();
+    assertThat(cluster.server("s1").http.insist("GET", kept, "").text()).contains("B3");
+    assertThat(read("s5").toString()).contains("B1", "B2", "B4").doesNotContain("B3");
     returned.stop();
     String data = "--data=" + returned.data;
     assertThat(outputOf(LaunchedProcess.in(dir, "salvage", data)))
