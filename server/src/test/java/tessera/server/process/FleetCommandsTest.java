@@ -58,8 +58,10 @@ class FleetCommandsTest {
       assertThat(edit("east", 3)).isOne();
       replaceTheDiskOfTheServerThatTookTheCommands();
       loseTwoOfThree();
-      // After an accepted loss, seq goes on from the start of a new era.
-      assertThat(edit("east", 4)).isGreaterThan(1L << 40).matches(seq -> seq % (1L << 40) == 1);
+      // A directory that has been recovered once issues era 65 first, with an offset below 2^39.
+      long seq = edit("east", 4);
+      assertThat(seq).isBetween((65L << 40) + 1, (65L << 40) + (1L << 39));
+      assertThat(edit("east", 5)).isEqualTo(seq + 1);
       listWhatWasDone(initOutcome);
     }
   }
