@@ -11,16 +11,19 @@ export async function lastEdits<Op>(
 ): Promise<Applied<Op>[]> {
   const edits = await editsBetween(board, Math.max(0, through - count), through);
   const start = (edits[0]?.seq ?? through + 1) - 1;
-  const from = edits.length < count && start > 0 ? await jumpedFrom(board, start) : undefined;
-  if (from === undefined || from >= start) return edits;
+  const from = edits.length < count && start > 0 ? await seqBefore(board, start) : undefined;
+  if (from === undefined || from >= through) return edits;
   return [...(await lastEdits(board, count - edits.length, from)), ...edits];
 }
 
-/** Gives the `seq` from which an accepted loss made the board jump to this one, if it did. */
-async function jumpedFrom<Op>(board: History<Op>, seq: number): Promise<number | undefined> {
+/**
+ * Gives the `seq` up to which earlier edits are to be sought, if any are kept. A loss makes `seq`
+ * jump, and may leave out a single number too.
+ */
+async function seqBefore<Op>(board: History<Op>, seq: number): Promise<number | undefined> {
   try {
-    await board.history(seq - 1, 1);
-    return undefined;
+    const [edit] = await board.history(seq - 1, 1);
+    return edit?.seq === seq ? seq : seq - 1;
   } catch (error) {
     if (!(error instanceof TesseraError && error.reason === "gone")) throw error;
     const from = /^seq jumped from (\d+) /.exec(error.message)?.[1];
