@@ -14,6 +14,7 @@ import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.discovery.AddressDistributor;
+import tessera.discovery.Adoption;
 import tessera.group.api.Roster;
 import tessera.routing.TimeoutQueue;
 
@@ -24,7 +25,8 @@ import tessera.routing.TimeoutQueue;
  * of, because an excerpt lists only a part of the fleet. Each names the servers that have claimed
  * before, and the claimant then asks those rivals. Of two claimants that ask any server in common,
  * the later one there thus reaches the other after the other has begun. A rival that has rebuilt
- * refuses, which its disk remembers. Between two that are still asking, the first by name goes on.
+ * has another cluster id, which ends the claim. Between two that are still asking, the first by
+ * name goes on.
  *
  * <p>No third server grants anything, so a claim that has failed is in nobody's way, and a server
  * that restarts forgets only what the others also know.
@@ -38,6 +40,7 @@ public final class RebuildClaims {
   private final FleetSurvey fleetSurvey;
   private final LocalStatusReporter statusReporter;
   private final AddressDistributor addresses;
+  private final Adoption adoption;
   private final TimeoutQueue deadlines;
 
   /** The latest claim of each server that has asked this one. */
@@ -51,7 +54,9 @@ public final class RebuildClaims {
       FleetSurvey fleetSurvey,
       LocalStatusReporter statusReporter,
       AddressDistributor addresses,
+      Adoption adoption,
       TimeoutQueue deadlines) {
+    this.adoption = adoption;
     this.self = self;
     this.fleetSurvey = fleetSurvey;
     this.statusReporter = statusReporter;
@@ -182,6 +187,10 @@ public final class RebuildClaims {
               follow(found);
             } else if (answer instanceof Answer.Invalid) {
               fail(answer);
+            } else if (adoption.hasGoneOnWithout(server)) {
+              fail(
+                  refusal(
+                      server + " follows a directory that is recovered already: ask that server"));
             } else if (mustAnswer) {
               fail(refusal(SILENT.formatted(server)));
             }

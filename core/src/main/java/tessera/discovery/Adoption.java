@@ -10,7 +10,9 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Report;
+import tessera.base.Address;
 import tessera.base.ClusterId;
+import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
@@ -22,6 +24,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 import tessera.link.DatagramLinks;
+import tessera.link.Occupant;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
@@ -116,6 +119,18 @@ public final class Adoption {
 
   public ClusterId cluster() {
     return identity.clusterId();
+  }
+
+  /** Whether that server has answered a greeting from a recovery that this one had no part in. */
+  public boolean hasGoneOnWithout(ServerId other) {
+    Address address = links.addressOf(other);
+    Occupant occupant = address == null ? null : links.occupantOf(address);
+    ClusterId own = cluster();
+    return occupant != null
+        && occupant.facts().isRecovered()
+        && ClusterId.lineageOf(occupant.cluster()) == ClusterId.lineageOf(own.id())
+        && occupant.cluster() != own.id()
+        && !own.ancestors().contains(occupant.cluster());
   }
 
   /** Lists the boards on which an adoption could have an effect, by their groups' numbers. */

@@ -352,8 +352,9 @@ final class HandshakeProtocol {
     endpoint.metrics.count(DropReason.FOREIGN);
     foreignHellos.accept(hello.advertised(), hello.cluster());
     if (link != null
-        && link.isInSessionWith(hello.alias())
-        && endpoint.endsSessionWith(hello.cluster())) {
+        && (link.isLeftBy(hello)
+            || (link.isInSessionWith(hello.alias())
+                && endpoint.endsSessionWith(hello.cluster())))) {
       part(link, requireNonNull(link.session()));
     }
     if (answersUs(hello)) {

@@ -175,6 +175,37 @@ final class AdoptionTest extends TwoSidesScenario {
     assertThat(add("after", D)).isInstanceOf(Answer.Confirmed.class);
   }
 
+  /** C, D and E have a directory of their own, and on it an era of "north". */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 10, 100})
+  void aRivalsServerThatCrashesAsItIsAdoptedLosesNoEditAndKeepsNoRivalEra(int millis) {
+    beginUnchecked(FleetLayout.of(7));
+    fleet.createBoard("north", D, F, G);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C, D, E));
+    fleet.runFor(NOTICED);
+    assertThat(add("rightful", F)).isInstanceOf(Answer.Confirmed.class);
+    order(new Command.AcceptLoss(List.of(A, B, F, G), Command.ALL_BOARDS, true), C);
+    assertThat(add("rival", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(AGES);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    var adoption = new Command.AdoptServers(List.of(C, D, E), false, true);
+    fleet.order(adoption, A, 1);
+    fleet.runUntil(() -> idOf(D).equals(idOf(A)));
+    fleet.runFor(Duration.ofMillis(millis));
+
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    order(adoption, A);
+
+    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    fleet.runFor(AGES);
+    assertThat(fleet.serverIds()).allMatch(server -> idOf(server).generation() == 0);
+    assertThat(add("after", D)).isInstanceOf(Answer.Confirmed.class);
+    assertNorthGoesOnWith("rightful", "after");
+  }
+
   private boolean isPromisedByAll() {
     return Stream.of(C, D, E, F, G)
         .allMatch(id -> fleet.server(id).identity().promised().id() != 0);

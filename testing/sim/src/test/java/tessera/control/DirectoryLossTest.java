@@ -26,6 +26,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -52,7 +53,7 @@ class DirectoryLossTest extends FleetScenario {
     var hamburg = fleet.createBoard("hamburg", D, E, F);
 
     assertThat(hamburg.group()).isNotEqualTo(rotterdam.group());
-    assertThat(seqOf("hamburg", C)).isZero();
+    assertThat(isUnedited("hamburg", C)).isTrue();
     assertThat(seqOf("rotterdam", C)).isOne();
     assertThat(entryOf("rotterdam").pinned()).isTrue();
     fleet.heal();
@@ -240,22 +241,27 @@ class DirectoryLossTest extends FleetScenario {
     fleet.runFor(RECOVERY);
     removeVia(C, D, E, F);
     SimulatedBoard anew = fleet.createBoard("rotterdam", A, B, C);
+    long firstSeq = seqOf("rotterdam", A);
     confirm(anew, A);
 
     fleet.heal();
+    fleet.runFor(RECOVERY);
+    assertThat(ask(new Request.Read("rotterdam", OptionalLong.empty()), D))
+        .isInstanceOf(Answer.Refused.class);
+    order(new Command.AdoptServers(List.of(D, E, F), false, true), C);
     await(() -> boardNames().size() == 2);
     fleet.runFor(RECOVERY);
 
     assertThat(boardNames()).containsExactly(displaced, "rotterdam");
     for (ServerId via : fleet.serverIds()) {
-      assertThat(seqOf("rotterdam", via)).isOne();
+      assertThat(seqOf("rotterdam", via)).isEqualTo(firstSeq + 1);
       assertThat(seqOf(displaced, via)).isEqualTo(2);
     }
     var part = new Request.Part(displaced, "[]".getBytes(UTF_8));
     var edit = new Request.Edit("s", "c", 1, fleet.server(D).wallMillis(), 0, List.of(part));
     assertTurnedDown(edit, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
     order(new Command.Delete(displaced), A);
-    assertThat(seqOf("rotterdam", D)).isOne();
+    assertThat(seqOf("rotterdam", D)).isEqualTo(firstSeq + 1);
   }
 
   /**
@@ -399,9 +405,45 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(ask(creationOf("hamburg", A, B, C), C)).isEqualTo(new Answer.Created(true));
   }
 
+  /** D, E and F have taken the first survivor's id, so only they can go on from its directory. */
   @Test
-  void groupsDoNotRepeatWhenTheSecondSurvivorNeverHeardOfTheFirstLoss() {
+  void groupsDoNotRepeatWhenAFormerMemberNeverHeardOfTheFirstLoss() {
+    SimulatedBoard first = makeABoardUnderASoleSurvivorAndLoseThat();
+    long seq = seqOf("first", D);
+
+    acceptLossVia(D);
+    await(() -> fleet.server(C).service().isReady());
+    removeVia(D, B);
+    var second = fleet.createBoard("second", D, E, F);
+
+    assertThat(second.group()).isNotEqualTo(first.group());
+    assertThat(seqOf("first", C)).isEqualTo(seq);
+    assertThat(isUnedited("second", C)).isTrue();
+  }
+
+  @Test
+  void aBoardOfTheFirstSurvivorIsKeptIfTheSecondNeverHeardOfTheFirstLoss() {
+    makeABoardUnderASoleSurvivorAndLoseThat();
+    long seq = seqOf("first", D);
+
+    acceptLossVia(C);
+    order(new Command.AdoptServers(List.of(D, E, F), false, true), C);
+    fleet.createBoard("second", D, E, F);
+
+    assertThat(isUnedited("second", C)).isTrue();
+    assertThat(status(C).keptCopies())
+        .isNotEmpty()
+        .allSatisfy(
+            copy -> {
+              assertThat(copy.original()).isEqualTo("first");
+              assertThat(seqOf(copy.board(), C)).isEqualTo(seq);
+            });
+  }
+
+  /** C is running again, and knows nothing of that. */
+  private SimulatedBoard makeABoardUnderASoleSurvivorAndLoseThat() {
     fleet = SimulatedFleet.unchecked(9, FleetLayout.of(6));
+    fleet.expectRivalOrders();
     fleet.foundCluster();
     fleet.runFor(MOMENT);
     fleet.crash(B, C);
@@ -414,18 +456,12 @@ class DirectoryLossTest extends FleetScenario {
     fleet.wipe(A);
     fleet.restart(C);
     fleet.runFor(Duration.ofSeconds(3));
-
-    acceptLossVia(C);
-    var second = fleet.createBoard("second", D, E, F);
-
-    assertThat(second.group()).isNotEqualTo(first.group());
-    assertThat(seqOf("first", C)).isOne();
-    assertThat(seqOf("second", C)).isZero();
+    return first;
   }
 
   /** The checkers know one order for the directory, so this scenario checks for itself. */
   @Test
-  void groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss() {
+  void boardsWithOneNumberStayApartWhenBothSidesOfAPartitionAcceptALoss() {
     fleet = SimulatedFleet.unchecked(11, FleetLayout.of(9));
     fleet.expectRivalOrders();
     fleet.foundCluster();
@@ -441,13 +477,24 @@ class DirectoryLossTest extends FleetScenario {
     fleet.runFor(RECOVERY);
     assertThat(ask(creationOf("west", D, E, F), A)).isEqualTo(new Answer.Created(true));
     assertThat(ask(creationOf("east", G, H, I), C)).isEqualTo(new Answer.Created(true));
+    var part =
+        new Request.Part("east", "[{\"op\":\"equip\",\"addBerths\":[\"X\"]}]".getBytes(UTF_8));
+    var edit = new Request.Edit("s", "c", 1, fleet.server(G).wallMillis(), 0, List.of(part));
+    assertThat(ask(edit, G)).isInstanceOf(Answer.Confirmed.class);
+    long seq = seqOf("east", G);
+    assertThat(fleet.server(A).directory().nextGroup())
+        .isEqualTo(fleet.server(C).directory().nextGroup());
 
     fleet.network().heal();
     fleet.runFor(Duration.ofSeconds(30));
+    order(new Command.AdoptServers(List.of(C, G, H, I), false, true), A);
+    fleet.runFor(RECOVERY);
 
+    List<Report.KeptCopy> copies = status(A).keptCopies();
+    assertThat(copies).isNotEmpty().allMatch(copy -> copy.original().equals("east"));
     for (ServerId via : List.of(A, C, D, G)) {
-      assertThat(seqOf("west", via)).isZero();
-      assertThat(seqOf("east", via)).isZero();
+      assertThat(isUnedited("west", via)).isTrue();
+      assertThat(seqOf(copies.get(0).board(), via)).isEqualTo(seq);
     }
   }
 
@@ -550,6 +597,12 @@ class DirectoryLossTest extends FleetScenario {
   private static Request creationOf(String name, ServerId... pinned) {
     return new Request.CreateBoard(
         name, "berth-plan", pinned.length, "", List.of(pinned), Ops.INIT.getBytes(UTF_8));
+  }
+
+  /** A board that a recovered directory has made starts at that directory's first number. */
+  private boolean isUnedited(String board, ServerId via) {
+    Directory copy = fleet.server(via).directory();
+    return seqOf(board, via) == ((long) copy.boardErasAbove() << 40) + copy.seqOffset();
   }
 
   private long seqOf(String board, ServerId via) {

@@ -18,6 +18,7 @@ import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Service;
 import tessera.directory.DirectoryApp;
+import tessera.group.api.SetAsideCopy;
 import tessera.sim.world.SimulatedDisk;
 
 /** Six servers have one seed, s1, which comes back on a disk from before the directory grew. */
@@ -66,7 +67,7 @@ final class OldSoleSeedTest {
     }
     if (story.endsWith("restart")) {
       machines.cutOff(2, 3);
-      machines.await("the old log is set aside", () -> lostCopies() == 1);
+      machines.await("the old log is set aside", () -> directoriesSetAside() == 1);
       machines.runSeconds(1);
       machines.restart(1);
     }
@@ -93,7 +94,7 @@ final class OldSoleSeedTest {
     }
 
     machines.awaitReady(ALL);
-    assertThat(lostCopies()).isZero();
+    assertThat(directoriesSetAside()).isZero();
     assertReadEverywhere("north");
   }
 
@@ -221,14 +222,16 @@ final class OldSoleSeedTest {
         .containsOnly(name(1), name(2), name(3));
   }
 
-  private int lostCopies() {
-    return machines.get(1).node.stack().groups().lostCopies();
+  private long directoriesSetAside() {
+    return SetAsideCopy.allIn(machines.get(1).node.stack().log()).stream()
+        .filter(copy -> copy.group().equals(DirectoryApp.GROUP))
+        .count();
   }
 
   private void assertRejoined() {
     assertThat(machines.get(1).lastWords).isEmpty();
     machines.awaitReady(ALL);
-    assertThat(lostCopies()).isEqualTo(1);
+    assertThat(directoriesSetAside()).isEqualTo(1);
     assertReadEverywhere("north");
   }
 
