@@ -236,6 +236,7 @@ final class RosterChangeTest extends GroupScenario {
   @ValueSource(ints = {10, 30, 50, 70, 90, 110, 130})
   void anAcceptedLossThatArrivesLateDoesNotBefallALaterRoster(int afterMillis) {
     fleet.wipe(D, E);
+    fleet.restart(D, E); // The survey does not wait for them.
     fleet.runFor(AGES);
     var loss = new Command.AcceptLoss(List.of(D, E), board.name(), true);
     fleet.ask(new Command.Status(), G);
@@ -247,7 +248,6 @@ final class RosterChangeTest extends GroupScenario {
     if (board.epoch() == 0) {
       order(loss);
     }
-    fleet.restart(D, E);
     fleet.runUntil(() -> board.roster().size() == 3 && board.isCaughtUp());
     long epoch = board.epoch();
 
