@@ -1,5 +1,7 @@
 # The boards of a move chose different sides after a mistaken `accept-loss`
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 Two of the three servers of east and north were cut off, and declared lost. They confirmed a move between the two boards, while the survivor confirmed an edit of north alone.

@@ -1,5 +1,7 @@
 # A working side lost to unedited survivors if the board had had more than one accepted loss
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 Servers were declared lost by mistake, and went on confirming edits. Nobody edited the survivors, so the working side should have gone on. It was set aside at the heal in four cases:

@@ -1,5 +1,7 @@
 # A side that was forced twice under disk format 9 concedes although it has an edit
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 Under `77439475`, which writes disk format 9, two of a board's five servers were cut off, were forced to go on with `accept-loss`, and confirmed an edit. One of them died, and the other was forced again.

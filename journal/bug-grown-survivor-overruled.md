@@ -1,5 +1,7 @@
 # The side that was chosen last lost its edits to an old status
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 A board went on from one server by `accept-loss`, grew again and confirmed edits, while the servers that were only cut off replaced the survivor. When the partition healed, the earlier side prevailed, and the chosen side's edits were set aside.

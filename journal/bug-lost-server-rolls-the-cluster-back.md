@@ -1,5 +1,7 @@
 # A server that was declared lost came back, and rolled the cluster back
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 s3 went on alone by `accept-loss`, and died. s1 and s2 came back and went on, by `accept-loss` or by `vouch`. s3 was removed, and edits were confirmed.

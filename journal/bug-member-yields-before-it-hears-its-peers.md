@@ -1,5 +1,7 @@
 # A member of a working side gave way because it heard the survivor before its own peers
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 When a partition healed, a member of the working side heard from an unedited survivor 40 ms before it heard from one of its own peers. It set its copy aside at once.

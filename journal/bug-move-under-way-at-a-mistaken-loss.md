@@ -1,5 +1,7 @@
 # A move that was under way at the cut was half applied when the sides met
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 Two of north's three servers were cut off in the middle of a move, and declared lost by mistake. Nobody edited the survivor, so the working side went on.

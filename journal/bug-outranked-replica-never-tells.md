@@ -1,5 +1,7 @@
 # A replica that was already outranked never gave way to a side of its own era
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 The directory had three sides in turn, and the first and the last were in one era. The first side's only replica heard of the second side, and stopped serving. When it then heard of the last one, nothing happened.

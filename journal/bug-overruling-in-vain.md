@@ -1,5 +1,7 @@
 # A replica that had overruled a survivor in vain stayed out for good
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 After two sides of a board had met, one server kept its old copy. The side that prevailed chose that server as a new member, and so never grew to its size. `status` showed a move that did not end.

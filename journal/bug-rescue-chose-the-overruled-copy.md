@@ -1,5 +1,7 @@
 Undone by [one-command-issues-the-eras.md](one-command-issues-the-eras.md): no command records a time of choice any more.
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 # `vouch` and `accept-loss` could only go on from an overruled copy
 
 ## How it showed

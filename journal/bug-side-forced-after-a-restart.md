@@ -1,5 +1,7 @@
 # An edited side that was forced on a restarted server loses to a later side that nobody edited
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 A board had three servers, each with the same three edits, and all were cut off from each other. One restarted, was forced to go on with `accept-loss`, and confirmed an edit. Another was forced later, and never edited.

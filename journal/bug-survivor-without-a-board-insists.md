@@ -1,5 +1,7 @@
 # A survivor that had never received its board did not give way
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 A server was cut off 20 ms after a board was made, when it had the board's first view and not yet its first message. It was forced to go on, while the other servers confirmed edits.

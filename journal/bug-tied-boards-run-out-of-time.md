@@ -1,5 +1,7 @@
 # A large set of tied boards ran out of time, and split
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 250 boards lost their majority by a mistaken `accept-loss`. The working side confirmed a move between each board and the next, and then the network healed.

@@ -1,5 +1,7 @@
 # An unedited side that has won a contest sets aside the only side that was edited
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 A board had five servers. The fifth was cut off, and missed one edit. The fourth, which had that edit, was cut off too, was forced to go on with `accept-loss`, and confirmed an edit. The fifth was forced later, and never edited. The other three got no further edit.

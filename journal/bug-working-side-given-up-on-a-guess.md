@@ -1,5 +1,7 @@
 # Tied boards gave up their working sides although nobody had edited a survivor
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 The majorities of east and north lay in two sites, which were cut off and declared lost. They confirmed a move between the boards, and 20 other edits on each. Nobody edited a survivor.

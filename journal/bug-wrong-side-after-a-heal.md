@@ -1,5 +1,7 @@
 # The wrong side sometimes went on when the sides of a mistaken `accept-loss` met
 
+Servers no longer choose between sides. [The directory issues each era](issued-eras.md) replaces this entry.
+
 ## How it showed
 
 One of four real servers was cut off, and the other three were declared lost through it. They went on, and confirmed a chain of moves over 45 boards that were not pinned. Nobody edited the survivor.

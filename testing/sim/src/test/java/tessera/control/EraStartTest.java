@@ -19,8 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.group.api.Decree;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
+import tessera.group.replica.ReplicaManager;
 import tessera.sim.world.SimulatedDisk;
 
 /** Tests how an issued era begins, and what is left to go on from if it does not. */
@@ -137,6 +139,31 @@ class EraStartTest extends NorthScenario {
 
     assertThat(add("second", D)).isInstanceOf(Answer.Refused.class);
     assertThat(List.of(D, E)).allMatch(id -> groupOn(id).logEra() == 0);
+  }
+
+  /** Only F hears of the era, since the directory is down. */
+  @Test
+  void aProcessWhoseEraWasSetAsideDoesNotBeginItAgain() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(A, B, C);
+    fleet.network().partition(List.of(F));
+    fleet.runFor(AGES);
+    ReplicaManager groups = fleet.server(F).groups();
+    var decree = new Decree(1, 0, groups.incarnation(), 0, List.of(D, E));
+    Runnable tell = () -> groupOn(F).intend(Roster.issued(1, List.of(F), decree), null);
+    fleet.server(F).inNextTurn(tell);
+    fleet.runUntil(() -> groupOn(F).logEra() == 1);
+    fleet.server(F).inNextTurn(() -> groups.disown(groupOn(F).id()));
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
+    fleet.restart(D); // A new session, as after an adoption, opens the replica again.
+    fleet.runUntil(() -> north.isOn(F) && groupOn(F).status() == Group.Status.MEMBER);
+
+    fleet.server(F).inNextTurn(tell);
+    fleet.runFor(NOTICED);
+
+    assertThat(groupOn(F).isFrozen()).isTrue();
+    assertThat(groupOn(F).logEra()).isZero();
   }
 
   /** The two logs differ at the same positions, and E's has the later view. */

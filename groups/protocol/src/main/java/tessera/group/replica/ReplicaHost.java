@@ -5,6 +5,7 @@ import tessera.base.ServerId;
 import tessera.group.api.Application;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.peer.MembershipBatcher;
 import tessera.group.schedule.StepScheduler;
@@ -27,6 +28,9 @@ interface ReplicaHost {
 
   MembershipBatcher.GroupSlot groupSlot(
       ServerId server, GroupId id, MembershipBatcher.MessageSource messageSource);
+
+  /** Notes that this process begins an issued era, and returns false if it has done so before. */
+  boolean recordStart(GroupId id, Roster first);
 
   /** Tells a server that it is not a peer in this group, and sends the roster that shows it. */
   void sendNotice(ServerId server, GroupId id);

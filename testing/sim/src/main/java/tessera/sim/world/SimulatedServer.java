@@ -21,6 +21,7 @@ import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.group.ServerIdentity;
 import tessera.group.api.GroupId;
+import tessera.group.replica.ReplicaManager;
 import tessera.link.NameRegistry;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
@@ -413,6 +414,10 @@ public final class SimulatedServer {
   /** Returns the servers with which it has a session. */
   public List<ServerId> peers() {
     return node().stack().links().peers();
+  }
+
+  public ReplicaManager groups() {
+    return node().stack().groups();
   }
 
   /** Returns this server's copy of the directory. */
