@@ -49,6 +49,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessera_fenced{job="tessera", instance="s1"}', values: '0 1x30'}
+      - {series: 'tessera_fenced{job="tessera", instance="s2"}', values: '0 1 0x30'}
+    alert_rule_test:
+      - alertname: TesseraServerFenced
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tessera, instance: s1}
+            exp_annotations: {summary: "s1 has met another directory of its cluster, and refuses edits"}
+
+  - interval: 1m
+    input_series:
       - {series: 'tessera_set_aside_lost_copies{job="tessera", instance="s1"}', values: '0 2x30'}
       - {series: 'tessera_set_aside_lost_copies{job="tessera", instance="s2"}', values: '0x30'}
     alert_rule_test:

@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "{{ $value }} boards on {{ $labels.instance }} are in doubt, and refuse moves and default reads"
 
+      - alert: TesseraServerFenced
+        expr: tessera_fenced == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has met another directory of its cluster, and refuses edits"
+
       - alert: TesseraDiskFull
         expr: tessera_log_disk_full == 1
         for: 1m

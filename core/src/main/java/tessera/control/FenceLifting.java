@@ -48,8 +48,11 @@ public record FenceLifting(DirectoryMirror mirror, ForeignCalls calls, Clock clo
 
   /** The removal as such may be impossible, as when no server is free to take its place. */
   static Answer lifted(ServerId server, Answer.Invalid obstacle) {
-    return new Report.Accepted(
-        server + " no longer fences this side, but was not removed: " + obstacle.message());
+    String lifted = server + " no longer fences this side";
+    return obstacle.reason() == Answer.Invalid.Reason.NO_SUCH_SERVER
+        ? new Report.Accepted(lifted)
+        : new Answer.Invalid(
+            obstacle.reason(), lifted + ", but stays listed: " + obstacle.message());
   }
 
   private void strikeOff(ServerId server, OpenCommand command, Runnable then) {

@@ -43,7 +43,7 @@ public record AdminAction(
 
   Minimum minimum() {
     return switch (action) {
-      case "vouch", "accept-loss", "delete", BACKUP -> Minimum.ONE_DISK;
+      case "vouch", "accept-loss", "adopt", "delete", BACKUP -> Minimum.ONE_DISK;
       default -> Minimum.TWO_SERVERS;
     };
   }
@@ -86,6 +86,9 @@ public record AdminAction(
       action = new AdminAction(subject, "vouch", vouch.board(), "server=" + vouch.server().name());
     } else if (request instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
       action = new AdminAction(subject, "accept-loss", loss.board(), "lost=" + names(loss.lost()));
+    } else if (request instanceof Command.AdoptServers adopt && adopt.isConfirmed()) {
+      String details = "set-aside=" + adopt.setsAside() + " servers=" + names(adopt.servers());
+      action = new AdminAction(subject, "adopt", "", details);
     } else if (request instanceof BackupRequest.ListBoards
         || request instanceof BackupRequest.Export) {
       action = new AdminAction(subject, BACKUP, "", "");

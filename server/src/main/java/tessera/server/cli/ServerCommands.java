@@ -1,5 +1,7 @@
 package tessera.server.cli;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(name = "server", description = "Manages the fleet's servers.")
 public final class ServerCommands {
   private static final String DETACH = "Returns at once, and does not wait until it is empty.";
+  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(30);
 
   public static boolean isMeantBy(String[] args) {
     return args.length > 1 && args[0].equals("server") && !args[1].startsWith("-");
@@ -50,6 +53,29 @@ public final class ServerCommands {
       @Mixin RemoteOptions remote)
       throws InterruptedException {
     empty(server, "remove", detach, remote);
+  }
+
+  /** Exits with a failure unless it was confirmed, so that no script takes a dry run for real. */
+  @Command(
+      description = {
+        "Takes in servers that follow another directory, as after accept-loss or a restore.",
+        "Ask a server of the side that is to go on. Their other edits become kept copies."
+      })
+  int adopt(
+      @Parameters(paramLabel = "SERVER", arity = "1..*", split = ",") List<String> servers,
+      @Option(
+              names = "--set-aside",
+              description = "Keeps a later era on those servers as a copy, so this side's goes on.")
+          boolean setsAside,
+      @Option(names = "--yes", description = "Does it. Without this, it only lists the effects.")
+          boolean yes,
+      @Mixin RemoteOptions remote)
+      throws InterruptedException {
+    ObjectNode body = RemoteOptions.object().put("setAside", setsAside).put("confirm", yes);
+    JsonNode answer =
+        remote.send("POST", "/v1/adopt", body.putPOJO("servers", servers), ADOPTION_TIMEOUT);
+    remote.show(answer, FenceReport::printAdoption);
+    return yes ? 0 : 1;
   }
 
   private static void empty(String server, String verb, boolean detach, RemoteOptions remote)

@@ -64,6 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
     printTroubles(status.path("troubles"));
     HalfMoveTable.printPointer(status);
     CopyReport.print(status);
+    FenceReport.print(status);
     if (!status.path("changes").isEmpty()) {
       var changes = new TextTable("CHANGE", "OF", "REPLICAS LEFT");
       status

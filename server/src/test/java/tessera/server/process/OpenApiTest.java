@@ -77,6 +77,7 @@ class OpenApiTest {
     for (String verb : List.of("drain", "undrain", "remove")) {
       expect(200, "POST", "/v1/servers/s4/" + verb, "");
     }
+    expect(200, "POST", "/v1/adopt", "{'servers': ['s2']}");
     for (String path : List.of("/v1/status", "/v1/boards", "/v1/boards/doc/replicas")) {
       expect(200, "GET", path, "");
     }

@@ -23,6 +23,9 @@ public final class CommandParser {
 
   private static final int MAX_LOST_SERVERS = 4_096;
 
+  /** A keeper holds the list of each one's boards while it compares them with the directory. */
+  private static final int MAX_ADOPTED_SERVERS = 256;
+
   private CommandParser() {}
 
   static String board(@Nullable String id) {
@@ -57,6 +60,14 @@ public final class CommandParser {
     }
     List<ServerId> lost = message.servers.stream().distinct().map(CommandParser::server).toList();
     return new Command.AcceptLoss(lost, scope(message), message.confirm);
+  }
+
+  public static Command adopt(ClientRequest message) {
+    if (message.servers.isEmpty() || message.servers.size() > MAX_ADOPTED_SERVERS) {
+      throw malformed("\"servers\" must name from 1 to " + MAX_ADOPTED_SERVERS + " servers");
+    }
+    List<ServerId> named = message.servers.stream().distinct().map(CommandParser::server).toList();
+    return new Command.AdoptServers(named, message.setAside, message.confirm);
   }
 
   static BackupRequest archival(byte[] body) {

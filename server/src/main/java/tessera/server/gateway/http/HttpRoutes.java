@@ -121,6 +121,10 @@ public final class HttpRoutes {
               POST,
               "/v1/accept-loss",
               it -> CommandParser.acceptLoss(RequestJsonReader.readBody(it.call.body()))),
+          command(
+              POST,
+              "/v1/adopt",
+              it -> CommandParser.adopt(RequestJsonReader.readBody(it.call.body()))),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, "/healthz", Exchange::health),
           new Route(GET, READINESS_PATH, Exchange::readiness),
@@ -482,8 +486,8 @@ public final class HttpRoutes {
                   : HttpResponses.of(
                       ServiceBridge.refusal(
                           Answer.Refused.Reason.CATCHING_UP,
-                          "this server has yet to join the cluster, or to catch up;"
-                              + " a new cluster needs `tessera init`")));
+                          "this server has yet to join the cluster, or to catch up, or it is fenced:"
+                              + " see `tessera status`; a new cluster needs `tessera init`")));
     }
 
     void notAnUpgrade() {

@@ -46,6 +46,7 @@ public final class ClientRequest {
   public byte @Nullable [] initJson;
 
   public boolean confirm;
+  public boolean setAside;
 
   private @Nullable RequestDeniedException flaw;
 

@@ -60,6 +60,7 @@ public final class RequestJsonTarget implements Target {
           RequestValidator::timeoutMillis,
           CommandParser::resize,
           CommandParser::vouch,
+          CommandParser::adopt,
           CommandParser::acceptLoss);
 
   @Override
