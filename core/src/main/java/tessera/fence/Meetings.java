@@ -160,9 +160,10 @@ public final class Meetings implements ClusterCheck.Fencing {
   /** Ranks servers that another server of this cluster has just met. */
   void onTold(List<Standing> rivals) {
     int lifts = fence.record().lifts();
+    ClusterId own = adoption.cluster();
     probe.check(
         health -> {
-          if (lifts == fence.record().lifts()) {
+          if (lifts == fence.record().lifts() && own.equals(adoption.cluster())) {
             rivals.stream()
                 .filter(rival -> verdictOn(rival, health == Health.WORKS).fences())
                 .forEach(fence::raise);
