@@ -18,8 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
@@ -27,11 +25,12 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
 /**
- * Tests which side goes on for boards that moves have tied together on the side that was declared
- * lost. That side is D, E, G and H. The survivors are F for north, and I for east and south.
+ * Tests boards that moves have tied together on the side that was declared lost by mistake. That
+ * side is D, E, G and H. The survivors are F for north, and I for east and south. The stories end
+ * in a {@linkplain #meet meeting}, which checks the lists of half moves and the kept copies.
  */
 @SuppressWarnings("NullAway.Init") // Every story calls beginWith first.
-class TiedBoardsTest extends TwoSidesScenario {
+class TiedBoardsTest extends MovesAcrossLossScenario {
   private static final List<ServerId> LOST = List.of(D, E, G, H);
 
   private SimulatedBoard north;
@@ -43,7 +42,7 @@ class TiedBoardsTest extends TwoSidesScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 64})
-  void boardsThatAreTiedOnlyThroughAnotherFollowTheOneThatWasEdited(int keepers) {
+  void movesAmongSupersededErasAreOnNoBoard(int keepers) {
     beginWith(keepers);
     Stream.of(D, E, G, H).forEach(via -> edit("known to " + via, via, north, east, south));
     part();
@@ -53,7 +52,7 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("chosen")).containsExactly("north");
     assertThat(boardsWith("first")).isEmpty();
     assertThat(boardsWith("second")).isEmpty();
   }
@@ -74,12 +73,12 @@ class TiedBoardsTest extends TwoSidesScenario {
     fleet.runFor(AGES);
     meet();
 
-    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("chosen")).containsExactly("north");
     assertThat(boardsWith("first")).isEmpty();
   }
 
   @Test
-  void allKeepTheirWorkingSideIfNoneWasEditedOnTheOther() {
+  void suchMovesAreOnNoBoardEvenIfNoSurvivorWasEdited() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -87,12 +86,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("first")).containsExactly(north, east);
-    assertThat(boardsWith("second")).containsExactly(east, south);
+    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("second")).isEmpty();
   }
 
   @Test
-  void aMoveThatBothSidesHaveTiesNothing() {
+  void aMoveThatBothSidesHaveStaysWhole() {
     beginWith(64);
     edit("early", D, north, east);
     part();
@@ -101,12 +100,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("early")).containsExactly(north, east);
-    assertThat(boardsWith("late")).containsExactly(east, south);
+    assertThat(boardsWith("early")).containsExactly("east", "north");
+    assertThat(boardsWith("late")).isEmpty();
   }
 
   @Test
-  void aBoardKeepsItsWorkingSideIfOnlyItsOwnSurvivorMissedTheMove() {
+  void aMoveThatOnlyOneSurvivorMissedIsListed() {
     beginWith(64);
     fleet.isolate(I);
     edit("early", D, north, east);
@@ -119,11 +118,11 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("early")).containsExactly(north, east);
+    assertThat(boardsWith("early")).containsExactly("north");
   }
 
   @Test
-  void aBoardFollowsOneThatChoseLongBefore() {
+  void aMoveIsOnNoBoardThoughOneIsSupersededLongBeforeTheOther() {
     beginWith(64);
     part();
     edit("chosen", F, north);
@@ -139,7 +138,7 @@ class TiedBoardsTest extends TwoSidesScenario {
   }
 
   @Test
-  void aBoardDoesNotFollowAnUneditedSurvivorWhoseRivalIsStillAway() {
+  void aMoveIsOnNoBoardIfTheRivalOfAnUneditedSurvivorReturnsLater() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -147,12 +146,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meetEastBeforeNorth();
 
-    assertThat(boardsWith("first")).containsExactly(north, east);
-    assertThat(boardsWith("plain")).containsExactly(east);
+    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("plain")).isEmpty();
   }
 
   @Test
-  void aBoardFollowsAnEditedSurvivorWhoseRivalIsStillAway() {
+  void aMoveIsOnNoBoardIfTheRivalOfAnEditedSurvivorReturnsLater() {
     beginWith(64);
     part();
     edit("chosen", F, north);
@@ -160,12 +159,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meetEastBeforeNorth();
 
-    assertThat(boardsWith("chosen")).containsExactly(north);
+    assertThat(boardsWith("chosen")).containsExactly("north");
     assertThat(boardsWith("first")).isEmpty();
   }
 
   @Test
-  void aBoardFollowsOneWhoseSurvivorDoesNotAnswer() {
+  void aMoveIsOnNoBoardThoughOneSurvivorIsDownAtTheMeeting() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -173,15 +172,17 @@ class TiedBoardsTest extends TwoSidesScenario {
     await(() -> north.on(F).replica().group().roster().size() == 3);
     fleet.crash(F);
 
-    meet();
-    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
     fleet.runFor(AGES);
+    fleet.restart(F);
+    meet();
 
     assertThat(boardsWith("first")).isEmpty();
   }
 
   @Test
-  void aSurvivorThatOnlyFinishesAMoveFromBeforeTheLossIsUnedited() {
+  void aSurvivorFinishesAMoveFromBeforeTheLoss() {
     beginWith(64);
     Submission move = submit("early", G, east, north);
     fleet.runUntil(() -> !north.on(F).replica().holds().isEmpty());
@@ -196,49 +197,44 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("plain")).containsExactly(north);
-    assertThat(boardsWith("early")).containsExactly(north, east);
-    assertThat(boardsWith("first")).containsExactly(north, east);
+    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("early")).containsExactly("east", "north");
+    assertThat(boardsWith("first")).isEmpty();
   }
 
   /**
    * A reminder may reach east's survivor before the sides have met, as in the next test. That
-   * depends on the moment of the meeting, so there are three, of which one must keep the hold.
+   * depends on the moment of the meeting, so there are three.
    */
   @Test
-  void aWorkingSideGoesOnIfItCanStillFinishAMoveThatItsSurvivorHasFinished() {
-    boolean wasHeld = false;
+  void aMoveThatASurvivorHasFinishedIsWholeThoughItsSupersededEraIsInDoubt() {
     for (int millis : List.of(0, 370, 740)) {
       partWithNorthInDoubt();
       fleet.runFor(Duration.ofMillis(millis));
 
       meet();
 
-      boolean isReleased =
-          Stream.of(D, E).anyMatch(id -> fleet.server(id).metric("holds_dropped_total") > 0);
-      assertThat(boardsWith("plain")).isEqualTo(isReleased ? List.of(east) : List.of(north, east));
-      assertThat(boardsWith("early")).containsExactly(north, east);
-      wasHeld |= !isReleased;
+      assertThat(boardsWith("early")).containsExactly("east", "north");
+      assertThat(boardsWith("plain")).isEmpty();
     }
-    assertThat(wasHeld).as("the working side has kept its hold at some meeting").isTrue();
   }
 
   /** East's survivor has closed its record, and takes the working side's hold for a duplicate. */
   @Test
-  void aSurvivorGoesOnIfTheDecidersSurvivorHasReleasedTheWorkingSidesHold() {
+  void suchAMoveIsWholeIfTheDecidersSurvivorHasReleasedTheSupersededHold() {
     partWithNorthInDoubt();
     reconnect(I, D, E);
     await(() -> north.on(D).replica().holds().isEmpty());
 
     meet();
 
-    assertThat(boardsWith("early")).containsExactly(north, east);
-    assertThat(boardsWith("plain")).contains(east);
+    assertThat(boardsWith("early")).containsExactly("east", "north");
+    assertThat(boardsWith("plain")).isEmpty();
   }
 
-  /** East's working side prevails, hears from north's survivor, and closes its record. */
+  /** East's superseded era meets the survivors before north's does. */
   @Test
-  void aSurvivorGoesOnIfTheDeciderHasTakenItsReport() {
+  void suchAMoveIsWholeIfTheDecidersSupersededEraRestarts() {
     partWithNorthInDoubt();
     fleet.network().heal();
     fleet.network().partition(List.of(D, E));
@@ -250,12 +246,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("early")).containsExactly(north, east);
+    assertThat(boardsWith("early")).containsExactly("east", "north");
   }
 
   /** The decider has closed its record, so north's working side could never get its share. */
   @Test
-  void aSurvivorGoesOnIfItAloneHasFinishedAMoveWithABoardThatHasOneSide() {
+  void aMoveWithABoardThatHasOneSideIsWholeIfTheSurvivorAloneHasFinishedIt() {
     beginWith(64);
     SimulatedBoard central = fleet.createBoard("central", A, B, C);
     fleet.runFor(NOTICED);
@@ -268,13 +264,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(stateOf("central", A)).contains("early");
-    assertThat(boardsWith("early")).containsExactly(north);
+    assertThat(boardsWith("early")).containsExactly("central", "north");
   }
 
   /** North's working side has applied nothing new, because an earlier move is in doubt there. */
   @Test
-  void aWorkingSideGoesOnIfItsOnlyNewShareIsStillWaitingForItsTurn() {
+  void aShareThatStillWaitsForItsTurnInASupersededEraIsOnNoBoard() {
     beginWith(64);
     SimulatedBoard central = fleet.createBoard("central", A, B, C);
     fleet.runFor(NOTICED);
@@ -292,13 +287,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("plain")).containsExactly(east);
-    assertThat(boardsWith("first")).containsExactly(north, east);
+    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("first")).isEmpty();
   }
 
-  /** A survey takes a round trip for each link of the chain, so one for each board is too slow. */
   @Test
-  void aLongChainOfBoardsChoosesOneSide() {
+  void theMovesAlongALongChainOfBoardsAreOnNone() {
     beginWith(64);
     List<SimulatedBoard> chain =
         IntStream.range(0, 250).mapToObj(i -> fleet.createBoard("quay-" + i, D, E, F)).toList();
@@ -316,11 +310,15 @@ class TiedBoardsTest extends TwoSidesScenario {
     fleet.runFor(AGES.multipliedBy(2));
 
     assertThat(chain).noneMatch(board -> stateOf(board.name(), A).contains("moved-"));
+    for (SimulatedBoard board : List.of(chain.get(0), chain.get(125), chain.get(249))) {
+      assertThat(show(board.name(), A).halfMoves()).isEmpty();
+      assertThat(show(board.name(), A).unchecked()).isEmpty();
+      assertThat(keptStatesOf(board.name(), A)).anyMatch(state -> state.contains("moved-"));
+    }
   }
 
-  /** Giving up east's working side would make the first move whole, and the second half. */
   @Test
-  void noEditIsGivenUpIfAMoveWouldBeHalfAppliedAnyway() {
+  void ofTwoMovesInARowOnlyThatWithABoardThatHasOneSideIsListed() {
     beginWith(64);
     part();
     edit("chosen", F, north);
@@ -329,14 +327,12 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("second")).containsExactly(east, west);
+    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("second")).containsExactly("west");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a board can keep only one side, and the other board of the move has no second",
-      withExceptions = AssertionError.class)
-  void aMoveWithABoardThatHasOneSideIsWhole() {
+  void aMoveWithABoardThatHasOneSideIsListedAndItsOtherShareIsKept() {
     beginWith(64);
     part();
     edit("chosen", F, north);
@@ -344,8 +340,8 @@ class TiedBoardsTest extends TwoSidesScenario {
 
     meet();
 
-    assertThat(boardsWith("chosen")).containsExactly(north);
-    assertThat(boardsWith("first").size()).isIn(0, 2);
+    assertThat(boardsWith("chosen")).containsExactly("north");
+    assertThat(boardsWith("first")).containsExactly("west");
   }
 
   private void beginWith(int keepers) {
@@ -389,32 +385,5 @@ class TiedBoardsTest extends TwoSidesScenario {
     fleet.network().partition(List.of(D, E));
     fleet.runFor(AGES);
     meet();
-  }
-
-  private void meet() {
-    fleet.runFor(NOTICED);
-    fleet.network().heal();
-    fleet.runFor(AGES);
-  }
-
-  private void edit(String berth, ServerId via, SimulatedBoard... boards) {
-    Submission edit = submit(berth, via, boards);
-    fleet.runUntil(edit::isAnswered);
-    assertThat(edit.lastAnswer()).isInstanceOf(Answer.Confirmed.class);
-  }
-
-  private Submission submit(String berth, ServerId via, SimulatedBoard... boards) {
-    String op = "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
-    return fleet
-        .planner("via " + via)
-        .via(via)
-        .withAttempts(1)
-        .submit(Stream.of(boards).map(board -> board.part(op)).toArray(SimulatedBoard.Part[]::new));
-  }
-
-  private List<SimulatedBoard> boardsWith(String berth) {
-    return Stream.of(north, east, south, west)
-        .filter(board -> stateOf(board.name(), A).contains('"' + berth + '"'))
-        .toList();
   }
 }

@@ -36,6 +36,7 @@ abstract class TwoSidesScenario extends FleetScenario {
   private int edited;
 
   void beginUnchecked(FleetLayout layout) {
+    additions.clear();
     fleet = SimulatedFleet.unchecked(2, layout);
     fleet.expectRivalOrders();
     fleet.foundCluster();

@@ -13,11 +13,9 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -30,10 +28,11 @@ import tessera.sim.fleet.Submission;
  * north's sequencer and its survivor, so it may have logged a step that they have not.
  */
 @SuppressWarnings("NullAway.Init") // Every story calls beginWithNorth first.
-class UnderWayAtTheCutTest extends TwoSidesScenario {
+class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
   private static final List<ServerId> LOST = List.of(D, E);
 
   private SimulatedBoard north;
+  private SimulatedBoard south;
 
   /**
    * The board whose name comes first decides. The other board has one side, or is forced too, and
@@ -56,63 +55,82 @@ class UnderWayAtTheCutTest extends TwoSidesScenario {
       part(move);
       meet();
 
-      assertThat(boardsWith("early", "north", name))
+      assertThat(boardsWith("early").size())
           .as("the boards that have the move after a cut at %d µs", micros)
-          .isIn(move.lastAnswer() instanceof Answer.Confirmed ? List.of(2L) : List.of(0L, 2L));
+          .isIn(move.lastAnswer() instanceof Answer.Confirmed ? List.of(2) : List.of(0, 2));
     }
   }
 
-  /** The decider has one side only, beside the lost servers, and those have no edit yet. */
+  /**
+   * No rule can close this race: the decider has one side only, beside the lost servers, and cannot
+   * know of the loss. The harm is one half move, which is listed.
+   */
   @Test
-  @ExpectedToFail(
-      value = "a side with nothing but an open vote gives way at once",
-      withExceptions = AssertionError.class)
-  void aVoteThatIsOnItsWayWhenTheSidesMeetIsHonoured() {
-    beginUnchecked(FleetLayout.of(9));
-    north = fleet.createBoard("north", F, D, E);
-    SimulatedBoard central = fleet.createBoard("central", G, H, I);
-    fleet.runFor(NOTICED);
-    fleet.network().partition(List.of(D, E, G, H, I));
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(LOST, "north", true), A);
+  void aVoteFromAnEraThatIsSupersededUnknownToTheDeciderLeavesAListedHalf() {
+    SimulatedBoard central = supersedeNorthBesideCentral();
     LOST.forEach(server -> fleet.network().delay(server, G, Duration.ofMillis(100).toNanos()));
     fleet.runFor(NOTICED);
 
-    submit(G, north.part(equip("early")), central.part(equip("early")));
+    submit("early", G, north, central);
     fleet.runUntil(() -> !north.on(D).replica().holds().isEmpty());
     fleet.runFor(Duration.ofMillis(5));
     LOST.forEach(server -> fleet.network().repair(server, F));
     meet();
 
-    assertThat(boardsWith("early", "north", "central")).isIn(0L, 2L);
+    assertThat(boardsWith("early")).containsExactly("central");
+    assertThat(north.on(F).replica().holds()).isEmpty();
+    edit("late", G, north, central);
+    assertThat(boardsWith("late")).containsExactly("central", "north");
+    assertThat(show("north", A).halfMoves()).hasSize(1);
   }
 
-  /** A share that both of north's sides have is no reason to keep the working one. */
+  /** Central hears of the loss while it waits for south, whose members H and I are far apart. */
   @Test
-  void suchAMoveDoesNotKeepABoardFromFollowingAnother() {
+  void aDeciderThatKnowsAVoteToBeSupersededAbortsTheMove() {
+    SimulatedBoard central = supersedeNorthBesideCentral();
+    fleet.network().delay(H, I, Duration.ofMillis(800).toNanos());
+    fleet.network().delay(I, H, Duration.ofMillis(800).toNanos());
+    fleet.runFor(AGES);
+
+    Submission move = submit("early", G, north, central, south);
+    fleet.runUntil(() -> !north.on(D).replica().holds().isEmpty());
+    fleet.runFor(Duration.ofMillis(5));
+    for (ServerId server : List.of(A, B, C)) {
+      List.of(G, H, I).forEach(other -> fleet.network().repair(server, other));
+    }
+    fleet.runUntil(move::isAnswered);
+    meet();
+
+    assertThat(move.lastAnswer())
+        .isInstanceOfSatisfying(
+            Answer.Rejected.class,
+            rejected -> assertThat(rejected.message()).contains("has had a loss since it voted"));
+    assertThat(boardsWith("early")).isEmpty();
+  }
+
+  @Test
+  void aMoveAmongSupersededErasIsOnNoBoardWhateverWasUnderWayAtTheCut() {
     for (int micros = 0; micros <= 3_000; micros += 150) {
       beginWithNorth();
       SimulatedBoard east = fleet.createBoard("east", C, D, E);
       part(beginMove(fleet.createBoard("central", A, B, C), micros));
-      fleet.runUntil(submit(A, east.part(equip("chosen")))::isConfirmed);
-      fleet.runUntil(submit(D, east.part(equip("late")), north.part(equip("late")))::isAnswered);
+      edit("chosen", A, east);
+      fleet.runUntil(submit("late", D, east, north)::isAnswered);
 
       meet();
 
-      assertThat(boardsWith("early", "north", "central")).as("at %d µs", micros).isIn(0L, 2L);
-      assertThat(boardsWith("late", "north", "east")).as("at %d µs", micros).isZero();
+      assertThat(boardsWith("early").size()).as("at %d µs", micros).isIn(0, 2);
+      assertThat(boardsWith("late")).as("at %d µs", micros).isEmpty();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each side has confirmed an edit that the other lacks, and only one can go on",
-      withExceptions = AssertionError.class)
   void anEditThatOnlyTheSurvivorHadLoggedStaysIfItsResendWasConfirmed() {
     beginWithNorth();
+    fleet.runFor(NOTICED);
     await(() -> F.equals(north.on(F).replica().group().sequencer()));
     fleet.network().partition(LOST);
-    Submission edit = submit(F, north.part(equip("early")));
+    Submission edit = submit("early", F, north);
 
     part(edit);
     meet();
@@ -122,27 +140,36 @@ class UnderWayAtTheCutTest extends TwoSidesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a share that was finished in an earlier era counts as an edit",
-      withExceptions = AssertionError.class)
   void aSecondLossCostsNoEditThatTheFirstWouldHaveSpared() {
     for (int micros = 0; micros <= 3_000; micros += 150) {
-      boolean isSpared = keepsWorkingSide(micros, false);
-
-      assertThat(!isSpared || keepsWorkingSide(micros, true)).as("at %d µs", micros).isTrue();
+      assertThat(boardsWithMoveAfter(2, micros))
+          .as("at %d µs", micros)
+          .isEqualTo(boardsWithMoveAfter(1, micros));
     }
   }
 
-  private boolean keepsWorkingSide(int micros, boolean isForcedTwice) {
+  private List<String> boardsWithMoveAfter(int losses, int micros) {
     beginWithNorth();
     part(beginMove(fleet.createBoard("east", C, D, E), micros));
-    if (isForcedTwice) {
+    if (losses == 2) {
       fleet.restart(F);
       fleet.runFor(NOTICED);
       fleet.server(F).inNextTurn(() -> north.on(F).replica().group().acceptLoss(List.of(F), 0));
     }
     meet();
-    return stateVia(A).contains("working");
+    return boardsWith("early");
+  }
+
+  private SimulatedBoard supersedeNorthBesideCentral() {
+    beginUnchecked(FleetLayout.of(9));
+    north = fleet.createBoard("north", F, D, E);
+    SimulatedBoard central = fleet.createBoard("central", G, H, I);
+    south = fleet.createBoard("south", H, I, F);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E, G, H, I));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(LOST, "north", true), A);
+    return central;
   }
 
   private void beginWithNorth() {
@@ -150,23 +177,11 @@ class UnderWayAtTheCutTest extends TwoSidesScenario {
     north = fleet.createBoard("north", F, D, E);
   }
 
-  private Submission submit(ServerId via, SimulatedBoard.Part... parts) {
-    return fleet.planner("via " + via).via(via).withAttempts(1).submit(parts);
-  }
-
-  private static String equip(String berth) {
-    return "{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}";
-  }
-
   private Submission beginMove(SimulatedBoard other, int micros) {
     fleet.runFor(NOTICED);
-    Submission move = submit(A, north.part(equip("early")), other.part(equip("early")));
+    Submission move = submit("early", A, north, other);
     fleet.runFor(Duration.ofNanos(micros * 1_000L));
     return move;
-  }
-
-  private long boardsWith(String berth, String... boards) {
-    return Stream.of(boards).filter(board -> stateOf(board, A).contains(berth)).count();
   }
 
   private void part(Submission underWay) {
@@ -176,11 +191,5 @@ class UnderWayAtTheCutTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     underWay.resendVia(A);
     assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
-  }
-
-  private void meet() {
-    fleet.runFor(NOTICED);
-    fleet.network().heal();
-    fleet.runFor(AGES);
   }
 }
