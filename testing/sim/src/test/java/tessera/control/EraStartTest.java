@@ -156,7 +156,7 @@ class EraStartTest extends NorthScenario {
     fleet.server(F).inNextTurn(() -> groups.disown(groupOn(F).id()));
     fleet.runFor(NOTICED);
     fleet.network().heal();
-    fleet.restart(D); // A new session, as after an adoption, opens the replica again.
+    fleet.restart(D, E); // An adoption too ends the sessions, with the news that waits in them.
     fleet.runUntil(() -> north.isOn(F) && groupOn(F).status() == Group.Status.MEMBER);
 
     fleet.server(F).inNextTurn(tell);
