@@ -120,12 +120,8 @@ final class LossAcceptance {
     ofDirectory = rescue;
     if (loss.isConfirmed()) {
       command.onTimeoutSay(halfDone("the time ran out"));
-      whenDirectoryWorks(
-          () -> {
-            long untilNanos = clock.nanos() + MILLISECONDS.toNanos(diagnosis.surveyMillis(1, 3));
-            awaitOffers(
-                List.copyOf(before.answered()), untilNanos, () -> surveyAgain(before, hasWorked));
-          });
+      long untilNanos = clock.nanos() + MILLISECONDS.toNanos(diagnosis.surveyMillis(1, 3));
+      awaitOffers(List.copyOf(before.answered()), untilNanos, () -> surveyAgain(before, hasWorked));
     } else {
       recoverBoards(before);
     }
@@ -136,12 +132,9 @@ final class LossAcceptance {
         .formatted(why);
   }
 
-  private void whenDirectoryWorks(Runnable then) {
-    Runnable again = () -> command.retry(() -> whenDirectoryWorks(then));
+  private void whenMirrored(Runnable then) {
     directory.catchUp(
-        command.deadlineNanos(),
-        () -> (mirror.directory().awaitsId() ? again : then).run(),
-        unused -> again.run());
+        command.deadlineNanos(), then, unused -> command.retry(() -> whenMirrored(then)));
   }
 
   /** The survivor may lack some boards and their latest rosters, until the servers offer them. */
@@ -150,7 +143,7 @@ final class LossAcceptance {
         servers,
         areComplete -> {
           if (areComplete || clock.nanos() >= untilNanos) {
-            whenDirectoryWorks(then);
+            whenMirrored(then);
           } else {
             command.retry(() -> awaitOffers(servers, untilNanos, then));
           }

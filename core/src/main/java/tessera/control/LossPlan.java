@@ -14,7 +14,6 @@ import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryChange.IssueEras;
 import tessera.group.api.GroupId;
-import tessera.group.api.Roster;
 
 /**
  * What {@code accept-loss} would do to the boards that a survey has found stalled. Each board gets
@@ -129,7 +128,7 @@ final class LossPlan {
         new IssueEras.Issue(
             board.group(),
             board.roster().epoch(),
-            Roster.eraOf(stall.epoch()),
+            stall.highestEra(),
             survivors,
             stall.leftOutBy(survivors, best),
             survey.incarnationOf(best.server()),

@@ -57,6 +57,18 @@ class BoardErasTest {
   }
 
   @Test
+  void aRosterThatAnEarlierReleaseForcedDoesNotEndAnIssuedEra() {
+    issue(of(north, 0));
+    var forced = new Roster(3L << 20, north.roster().servers().subList(2, 3), false);
+
+    fleet.apply(
+        new DirectoryChange.Report(
+            List.of(new DirectoryChange.Report.Installed(north.group(), forced))));
+
+    assertThat(rosterOf(north).era()).isOne();
+  }
+
+  @Test
   void theErasRunOut() {
     issue(of(north, BoardEras.MAX_ERA - 1));
     BoardEntry last = fleet.board(north.name());
