@@ -43,10 +43,14 @@ final class Nemesis {
    * known.
    */
   void finishOrders() {
+    var operator = new RecoveringOperator(fleet);
+    operator.adoptLateServers();
     new SupplantedLogs(context).attend();
     MajorityLossFault.rescueTheHalfEmpty(context);
     fleet.runUntil(() -> !context.deletions.areUnderWay());
+    operator.adoptLateServers();
     MajorityLossFault.putBackAfterRecovery(context);
+    operator.adoptLateServers();
   }
 
   private void onTurn() {

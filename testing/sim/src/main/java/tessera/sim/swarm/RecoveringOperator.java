@@ -12,6 +12,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.group.api.Roster;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
@@ -54,6 +55,26 @@ final class RecoveringOperator {
     repeatUntilNo(this::complaint, () -> treat(via, List.of()));
   }
 
+  /** Adopts the servers that have missed a recovery of the directory, and cannot join alone. */
+  void adoptLateServers() {
+    if (Roster.eraOf(fleet.directory().epoch()) > 0) {
+      fleet.runFor(BETWEEN_COMMANDS);
+      repeatUntilNo(
+          () -> Optional.of(lateServers()).filter(late -> !late.isEmpty()).map(Object::toString),
+          () -> adopt(lateServers(), memberOfDirectory()));
+    }
+  }
+
+  private List<ServerId> lateServers() {
+    return fleet.ask(new Command.Status(), memberOfDirectory()) instanceof Report.Fleet status
+        ? status.unadopted().stream().map(Report.Foreigner::name).toList()
+        : List.of();
+  }
+
+  private ServerId memberOfDirectory() {
+    return fleet.directory().sequencer().orElse(fleet.directory().roster().get(0));
+  }
+
   private void repeatUntilNo(Supplier<Optional<String>> complaint, Runnable treatment) {
     long limitNanos = fleet.world().nanos() + PATIENCE.toNanos();
     for (var said = complaint.get(); said.isPresent(); said = complaint.get()) {
@@ -69,9 +90,7 @@ final class RecoveringOperator {
     }
     List<ServerId> foreign = status.unadopted().stream().map(Report.Foreigner::name).toList();
     if (!foreign.isEmpty() && away.isEmpty() && hasDirectory(via)) {
-      if (order(new Command.AdoptServers(foreign, false, true), via) instanceof Answer.Invalid) {
-        order(new Command.AdoptServers(foreign, true, true), via);
-      }
+      adopt(foreign, via);
     } else if (lacksMajority(status)) {
       List<ServerId> lost = Stream.concat(away.stream(), foreign.stream()).distinct().toList();
       vouchFor(fleet.serverIds().stream().filter(id -> !lost.contains(id)).toList(), via);
@@ -81,6 +100,12 @@ final class RecoveringOperator {
       fleet.serverIds().stream()
           .filter(id -> !fleet.server(id).service().isReady())
           .forEach(id -> order(new Command.Undrain(id), via));
+    }
+  }
+
+  private void adopt(List<ServerId> servers, ServerId via) {
+    if (order(new Command.AdoptServers(servers, false, true), via) instanceof Answer.Invalid) {
+      order(new Command.AdoptServers(servers, true, true), via);
     }
   }
 
