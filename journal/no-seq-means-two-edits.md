@@ -45,13 +45,13 @@ A board that is beyond the range, as after a restore, still jumps to the time. I
 | Use the time of the board's creation. | **Chosen.** It needs no new state, and covers clusters that were restored earlier. It is the time that a majority of the board's servers have reached, since one fast clock would make every backup come from the future. |
 
 A recovered directory starts a new board just below the eras that it issues. Either start is recorded as a jump from 0, so `history?after=0` works as before, and a client of the former board gets 410 or a snapshot.
-A backup reads a board that was made meanwhile from its first edit. It took such a jump for a loss and began another round, so it is now told where the board starts.
+A backup reads a board that was made meanwhile from its first edit. It took such a jump for a loss and began another round, so it is now told where the board starts. At first it believed that even for a copy from before a loss at `seq` 0, and seed 24 of `BackupSwarmTest` found a backup that could not be rebuilt.
 
 ## The checks
 
 The first attempt translated answers back before the simulator's checkers saw them, so they could not see a reused number. `ReferenceHistory` now derives the new numbers from the view by itself.
 `OneEditPerSeq` compares all that clients were shown, and forgets nothing at a loss. Few seeds lose an edit at the very number of a survivor's, so it also forbids showing any number that only survivors have applied.
-`NumbersAfterALossTest` shows that these checks can fail, and `AcceptedLossTest`, `SurvivorsTailTest` and `NamesAfterARestoreTest` have the named scenarios.
+`NumbersAfterALossTest` shows that these checks can fail, and `AcceptedLossTest`, `SurvivorsTailTest`, `NumbersAfterARecoveryTest` and `NamesAfterARestoreTest` have the named scenarios.
 
 ## What is left
 

@@ -296,11 +296,13 @@ public final class Backup {
         Answer.class,
         failed,
         answer -> {
-          if (answer instanceof Answer.Reached start) {
-            boardBackup.onStartsAt(start.seq());
-          } else {
+          if (!(answer instanceof Answer.Reached start)) {
             var page = expect(Answer.Edits.class, answer, "board " + boardBackup.name()).events();
             boardBackup.onRead(page, archive.applyAsInt(ArchiveRecords.ofPage(page)));
+          } else if (!boardBackup.onStartsAt(start.seq())) {
+            copyAgain(boardBackup, "a loss of " + boardBackup.name() + " was accepted");
+            failed.run();
+            return;
           }
           read(boardBackup, seq, hasEnough, failed, then);
         });

@@ -98,9 +98,13 @@ final class BoardBackup {
     return readSeq;
   }
 
-  /** Notes that the board's first edit follows this {@code seq}. */
-  void onStartsAt(long seq) {
+  /**
+   * Notes that the board's first edit follows this {@code seq}. Returns false if the copy is from
+   * before it, because a loss has been accepted since.
+   */
+  boolean onStartsAt(long seq) {
     readSeq = seq;
+    return copySeq >= seq;
   }
 
   void onRead(List<Event.Edit> edits, int record) {

@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,14 +22,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.api.RestoreImage;
+import tessera.backup.BackupArchive;
+import tessera.backup.ClusterClient;
 import tessera.base.ServerId;
 import tessera.group.api.GroupSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedOperator;
 import tessera.sim.fleet.Submission;
 
 /**
@@ -242,6 +248,39 @@ class SurvivorsTailTest extends FleetScenario {
     fleet.runFor(NOTICED);
 
     assertThat(ask(new Request.History("north", 0, 10), A)).isInstanceOf(Answer.Edits.class);
+  }
+
+  @Test
+  void aBackupCopiesAnUneditedBoardAgainAfterALoss() {
+    begin(1, 6);
+    board = fleet.createBoard("north", D, E, F);
+    var operator = new SimulatedOperator(fleet, 1);
+    var paused = new ArrayList<Runnable>();
+    ClusterClient pausingAfterTheCopy =
+        (request, answer) ->
+            operator.ask(
+                request,
+                given -> {
+                  if (request instanceof BackupRequest.Copy && paused.isEmpty()) {
+                    paused.add(() -> answer.accept(given));
+                  } else {
+                    answer.accept(given);
+                  }
+                });
+    var taken = new ArrayList<BackupArchive>();
+    operator.backUp(pausingAfterTheCopy, 1, taken::add);
+    fleet.runUntil(() -> !paused.isEmpty());
+    fleet.wipe(E, F);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    confirm(board, D);
+
+    paused.get(0).run();
+    fleet.runUntil(() -> !taken.isEmpty());
+
+    assertThat(SimulatedOperator.imagesIn(taken.get(0)).values())
+        .extracting(RestoreImage::seq)
+        .containsExactly(ERA + 1);
   }
 
   @Test
