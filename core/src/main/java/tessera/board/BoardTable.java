@@ -17,6 +17,7 @@ import tessera.board.history.BoardCounters;
 import tessera.board.history.HistoryBudget;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
+import tessera.group.api.EraAware;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
@@ -92,6 +93,13 @@ public final class BoardTable {
    */
   public Collection<Board> all() {
     return Collections.unmodifiableCollection(byId.values());
+  }
+
+  /** Returns the frozen replicas that have a state, other than the directory's. */
+  public List<Board> frozen() {
+    return byId.values().stream()
+        .filter(it -> it.group().isFrozen() && it.isCreated() && !(it.state() instanceof EraAware))
+        .toList();
   }
 
   /** Erases a dissolved group's history, ends its watches, and answers its requests. */

@@ -162,8 +162,7 @@ public final class Salvage {
     view = installed.number();
     era = installed.roster().era();
     if (machine != null) {
-      machine.onView(installed.roster());
-      machine.jumpAt(installed, jumps);
+      machine.onView(installed, jumps);
     }
   }
 

@@ -71,8 +71,7 @@ record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines
             if (holders.isEmpty()) {
               copies.sort(
                   Comparator.comparing(Report.KeptCopy::original)
-                      .thenComparing(Report.KeptCopy::server)
-                      .thenComparing(Report.KeptCopy::setAsideAt));
+                      .thenComparing(Report.KeptCopy::server));
               done.accept(copies);
             }
           });

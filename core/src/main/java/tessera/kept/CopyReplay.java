@@ -19,6 +19,7 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.PreparedEdit;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.store.SetAsideCursor;
+import tessera.routing.RoutingRefusals;
 
 /**
  * One pass through a kept copy, from its checkpoint to its end. It remembers only what the request
@@ -69,8 +70,10 @@ final class CopyReplay {
       } else if (step instanceof SetAsideCursor.Piece piece) {
         open.reader().accept(piece.bytes(), piece.isOfCheckpoint());
         return;
+      } else if (step instanceof SetAsideCursor.End end) {
+        finish(open, open.reader().finish(end.isWhole()));
       } else {
-        finish(open, open.reader().finish(((SetAsideCursor.End) step).isWhole()));
+        failure = RoutingRefusals.catchingUp(name + " was moved on its disk while it was read");
       }
     } catch (RuntimeException e) {
       // Damage, a missing app or a failing one must not stop the server's other boards.

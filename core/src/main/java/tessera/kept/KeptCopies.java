@@ -22,6 +22,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.discovery.BoardResolver;
+import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.store.SetAsideCopies;
 import tessera.routing.RoutingRefusals;
@@ -34,6 +35,10 @@ import tessera.runtime.Clock;
  * <p>A replica that was declared lost is a kept copy from the moment when it is set aside. Each is
  * then read through once, which tells its {@code seq} and lets a {@link RedundancyCheck} begin.
  * Only a release is stored, so a restart repeats both for the copies that are left.
+ *
+ * <p>A frozen replica counts as one too, under another name, and is read from its own log. Its
+ * state in memory would not do: that lacks the entries which it has logged but not delivered, and a
+ * restarted replica may not show it at all.
  */
 public final class KeptCopies {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCopies.class);
@@ -54,6 +59,7 @@ public final class KeptCopies {
 
   private final ServerId self;
   private final SetAsideCopies setAside;
+  private final FrozenLogs frozen;
   private final RedundancyCheck redundancy;
   private final Consumer<Runnable> afterSync;
   private final TimeoutQueue deadlines;
@@ -72,6 +78,7 @@ public final class KeptCopies {
   public KeptCopies(
       ServerId self,
       SetAsideCopies setAside,
+      FrozenLogs frozen,
       List<App> apps,
       RedundancyCheck redundancy,
       LongSupplier roomBytes,
@@ -81,6 +88,7 @@ public final class KeptCopies {
       Metrics metrics) {
     this.self = self;
     this.setAside = setAside;
+    this.frozen = frozen;
     this.redundancy = redundancy;
     this.afterSync = afterSync;
     this.deadlines = deadlines;
@@ -95,19 +103,51 @@ public final class KeptCopies {
   }
 
   public Report.Copies list() {
+    updateFrozen("");
     return new Report.Copies(byName.values().stream().map(this::describe).toList());
   }
 
   boolean has(String name) {
-    return byName.containsKey(name);
+    return find(name) != null;
+  }
+
+  private @Nullable Kept find(String name) {
+    Kept known = byName.get(name);
+    if (known == null ? KeptCopyName.mayBeOn(name, self) : known.copy.isInPlace()) {
+      updateFrozen(KeptCopyName.originalIn(name));
+    }
+    return byName.get(name);
+  }
+
+  /** Looks at the replicas of the boards whose names begin so. */
+  private void updateFrozen(String prefix) {
+    Map<String, GroupId> now = frozen.byName(prefix);
+    byName
+        .values()
+        .removeIf(
+            kept ->
+                kept.copy.isInPlace()
+                    && kept.copy.name().startsWith(prefix)
+                    && !now.containsKey(kept.name));
+    now.forEach(
+        (name, group) -> {
+          if (!byName.containsKey(name)) {
+            add(new Kept(name, frozen.describe(group)));
+          }
+        });
   }
 
   /** Serves a read, a request for history or a deletion. It answers exactly once. */
   void serve(String name, Request request, Consumer<Answer> answer) {
-    Kept kept = byName.get(name);
+    Kept kept = find(name);
     if (kept == null) {
       // Until its release is on disk, a crash would bring the copy back.
       afterSync.accept(() -> answer.accept(BoardResolver.noSuchBoard(name)));
+    } else if (request instanceof Command.Delete && kept.copy.isInPlace()) {
+      answer.accept(
+          new Answer.Invalid(
+              Answer.Invalid.Reason.NOT_POSSIBLE,
+              name + " is a frozen replica, from which its board may yet have to go on"));
     } else if (request instanceof Command.Delete) {
       release(kept, SetAsideCopy.Cause.DELETED);
       afterSync.accept(() -> answer.accept(deleted(name)));
@@ -153,10 +193,13 @@ public final class KeptCopies {
 
   private void onSetAside(SetAsideCopy copy) {
     String identity = copy.number() + "/" + copy.group().number() + "/" + copy.wallMillis();
-    var kept = new Kept(KeptCopyName.of(self, identity, copy.name()), copy);
-    if (!isOfDirectory(copy)) {
+    add(new Kept(KeptCopyName.of(self, identity, copy.name()), copy));
+  }
+
+  private void add(Kept kept) {
+    if (!isOfDirectory(kept.copy)) {
       byName.put(kept.name, kept);
-      LOG.info("Copy {} can be read as the board {}", copy.number(), kept.name);
+      LOG.info("A superseded replica of {} can be read as {}", kept.copy.name(), kept.name);
     }
     unexamined.add(kept);
     if (unexamined.size() == 1) {
@@ -174,7 +217,7 @@ public final class KeptCopies {
     if (isOfDirectory(kept.copy)) {
       setAside.release(kept.copy, SetAsideCopy.Cause.REDUNDANT);
     }
-    if (has(kept.name) && kept.summary == null) {
+    if (byName.containsKey(kept.name) && kept.summary == null) {
       submit(kept, new Request.Barrier(kept.name), unused -> onExamined());
     } else {
       onExamined();
@@ -192,8 +235,10 @@ public final class KeptCopies {
     Kept kept = byName.get(name);
     if (kept != null && kept.summary == null) {
       kept.summary = summary.withoutEdits();
-      redundancy.begin(
-          kept.copy.name(), summary, () -> release(kept, SetAsideCopy.Cause.REDUNDANT));
+      if (!kept.copy.isInPlace()) {
+        redundancy.begin(
+            kept.copy.name(), summary, () -> release(kept, SetAsideCopy.Cause.REDUNDANT));
+      }
     }
   }
 
@@ -214,7 +259,7 @@ public final class KeptCopies {
         summary == null ? null : summary.seq(),
         summary == null ? null : summary.historyAfter(),
         kept.copy.bytes(),
-        kept.copy.wallMillis());
+        kept.copy.isInPlace() ? null : kept.copy.wallMillis());
   }
 
   /** Passes on the reader's answer or, if that takes too long, a refusal. */

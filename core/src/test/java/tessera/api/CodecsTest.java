@@ -35,7 +35,7 @@ class CodecsTest {
   private static final Report.Entry ENTRY =
       new Report.Entry("north", "json", "", true, "moving", 3, SOME, List.of(S1));
   private static final Report.KeptCopy COPY =
-      new Report.KeptCopy("recovered-7.north", "north", S1, "json", 9L, null, 700, 1_799);
+      new Report.KeptCopy("recovered-7.north", "north", S1, "json", 9L, null, 700, 1_799L);
   private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4, 5);
   private static final Report.Replica REPLICA =
       new Report.Replica(

@@ -184,6 +184,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public long extentsVersion() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public Iterator<Extent> walkExtents() {
     throw new UnsupportedOperationException();
   }

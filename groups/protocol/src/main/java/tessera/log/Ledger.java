@@ -129,6 +129,9 @@ public interface Ledger {
     return extents;
   }
 
+  /** Returns a number that changes whenever the ledger's extents cease to be valid. */
+  long extentsVersion();
+
   /** Finds the {@link #extents} one by one. It is valid for as long as they are. */
   Iterator<Extent> walkExtents();
 

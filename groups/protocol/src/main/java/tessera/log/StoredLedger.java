@@ -244,6 +244,11 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
+  public long extentsVersion() {
+    return contents.basePosition();
+  }
+
+  @Override
   public Iterator<Extent> walkExtents() {
     ContentCursor cursor = carrier.cursorOver(contents);
     return new Iterator<>() {

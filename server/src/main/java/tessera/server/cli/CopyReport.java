@@ -24,8 +24,8 @@ final class CopyReport {
       System.out.println();
       table.print();
       System.out.println(
-          "These replicas were superseded by an accepted loss, and wait to be set aside. Until then,"
-              + " read one with `?atLeast=0` on its own server.");
+          "These replicas were superseded by an accepted loss. Each is listed as a kept copy, which"
+              + " gets another name once the replica is set aside.");
     }
   }
 
@@ -44,17 +44,16 @@ final class CopyReport {
 
   /** Returns the rest of a sentence, if the server's disk may have the only copy of some edits. */
   static Optional<String> whyNotToWipe(String name, JsonNode status) {
-    long kept =
+    long copies =
         status
             .path("servers")
             .valueStream()
             .filter(server -> server.path("name").asString().equals(name))
             .mapToLong(CopyReport::keptBy)
             .sum();
-    long copies = kept + countOn(name, status.path("frozen"));
     if (copies > 0) {
       return Optional.of(
-          ("it has %d kept or frozen copies, with edits that their boards may lack. Do not wipe it"
+          ("it has %d kept copies, with edits that their boards may lack. Do not wipe it"
                   + " before you have read and deleted them: see `tessera status`")
               .formatted(copies));
     }

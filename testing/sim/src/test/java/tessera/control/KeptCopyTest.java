@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -323,6 +324,57 @@ class KeptCopyTest extends TwoSidesScenario {
         .isInstanceOfSatisfying(
             Answer.Found.class,
             it -> assertThat(new String(it.snapshot().stateJson(), UTF_8)).contains("lost"));
+  }
+
+  /** After its restart, D has not applied the last edit, and cannot tell that it was confirmed. */
+  @Test
+  void aFrozenReplicaThatHasRestartedIsReadFromItsLogUntilItIsSetAside() {
+    makeBoard();
+    confirmWithoutF("lost");
+    acceptLossOfTwo();
+    fleet.runFor(NOTICED);
+    List<ServerId> successors = board.on(F).view().roster().servers();
+    successors.forEach(server -> fleet.network().cut(D, server));
+    ServerId via =
+        Stream.of(A, B, C).filter(id -> !successors.contains(id)).findFirst().orElseThrow();
+    fleet.restart(D);
+    await(() -> !status(via).frozen().isEmpty());
+
+    Report.KeptCopy frozen = status(via).keptCopies().get(0);
+    assertThat(board.on(D).seq()).isOne();
+    assertThat(frozen.setAsideAt()).isNull();
+    assertConfirmedEditsAreKept(via);
+    assertTurnedDown(new Command.Delete(frozen.board()), via, NOT_POSSIBLE, "frozen");
+    fleet.restart(D);
+    assertThat(historyOf(frozen, 0, D)).hasSize(2);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(status(via).frozen()).isEmpty();
+    assertThat(status(via).keptCopies()).hasSize(1).noneMatch(copy -> copy.setAsideAt() == null);
+    assertConfirmedEditsAreKept(via);
+  }
+
+  /** The directory goes on from A, and D stays with the servers that were declared lost. */
+  @Test
+  void aFencedServerListsReadsAndDeletesItsCopy() {
+    makeBoard();
+    Report.KeptCopy copy = loseAndReturn("lost");
+    fleet.crash(B, C);
+    fleet.network().partition(List.of(D));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(B, C, D, E), ".directory", true), A);
+    fleet.runFor(NOTICED);
+    // A side of its own keeps D from joining by itself.
+    order(new Command.AcceptLoss(status(D).silent(), ".directory", true), D);
+
+    fleet.network().heal();
+    await(() -> status(D).fenced().contains(D));
+
+    assertThat(status(D).keptCopies()).extracting(Report.KeptCopy::board).contains(copy.board());
+    assertThat(stateOf(copy.board(), D)).contains("lost");
+    order(new Command.Delete(copy.board()), D);
+    assertTurnedDown(read(copy), D, NO_SUCH_BOARD, copy.board());
   }
 
   private void makeBoard() {

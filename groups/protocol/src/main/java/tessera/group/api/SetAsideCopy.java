@@ -70,6 +70,15 @@ public record SetAsideCopy(
     return copies;
   }
 
+  /** Describes the log of a frozen replica, which can be read like a copy before it is one. */
+  public static SetAsideCopy inPlace(GroupId group, String name, long bytes) {
+    return new SetAsideCopy(0, group, name, Cause.DECLARED_LOST, 0, 0, bytes, false, 0, true);
+  }
+
+  public boolean isInPlace() {
+    return number == 0;
+  }
+
   public SetAsideCopy dividedInto(int count) {
     return new SetAsideCopy(
         number, group, name, cause, wallMillis, hour, bytes, isPacked, count, wasIntact);

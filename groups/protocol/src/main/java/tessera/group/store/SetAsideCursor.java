@@ -12,7 +12,7 @@ import tessera.log.Log;
 /**
  * Reads a copy that was set aside in small pieces, without blocking, while its server runs. The log
  * may divide the copy meanwhile. Each extent then becomes the part with the same index, so the
- * cursor goes on where it was.
+ * cursor goes on where it was. It also reads the log of a frozen replica, where that lies.
  */
 public final class SetAsideCursor {
   /** The result of one read. */
@@ -24,10 +24,14 @@ public final class SetAsideCursor {
   /** The copy ends here. If it is not whole, the rest is damaged or erased. */
   public record End(boolean isWhole) implements Step {}
 
+  /** The log has rewritten a frozen replica, which must be read again from its beginning. */
+  public record Moved() implements Step {}
+
   private final SetAsideCopy copy;
   private final Log log;
   private final SetAsideParts parts;
   private @Nullable Iterator<Extent> extents;
+  private long extentsVersion;
   private int index;
 
   SetAsideCursor(SetAsideCopy copy, Log log, SetAsideParts parts) {
@@ -38,6 +42,10 @@ public final class SetAsideCursor {
 
   /** Reads the next step. It calls back once, and within this call only at the end. */
   public void next(Consumer<Step> done) {
+    if (copy.isInPlace()) {
+      readExtent(log.ledger(Log.Namespace.GROUP, copy.group().number()), done);
+      return;
+    }
     SetAsideCopy now = copy.nowIn(log).orElse(null);
     if (now == null) {
       done.accept(new End(false));
@@ -52,8 +60,11 @@ public final class SetAsideCursor {
   private void readExtent(Ledger ledger, Consumer<Step> done) {
     if (extents == null) {
       extents = ledger.walkExtents();
+      extentsVersion = ledger.extentsVersion();
     }
-    if (extents.hasNext()) {
+    if (extentsVersion != ledger.extentsVersion()) {
+      done.accept(new Moved());
+    } else if (extents.hasNext()) {
       Extent extent = extents.next();
       ledger.read(extent, bytes -> done.accept(stepOf(bytes, extent.isOfCheckpoint())));
     } else {
