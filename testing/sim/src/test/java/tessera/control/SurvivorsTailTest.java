@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,17 +129,12 @@ class SurvivorsTailTest extends FleetScenario {
   void aConfirmedMoveIsRepeatedWithTheVotersNewNumber() {
     makeBoardsWithTheDeciderOn(A, B, C);
     Submission move = fleet.planner("pia").via(A).submit(decider.part(), board.part());
-    fleet.runUntil(
-        () -> board.on(D).seq() == 2 || board.on(E).seq() == 2 || board.on(F).seq() == 2);
-    ServerId survivor = board.on(F).seq() == 2 ? E : F;
-    List<ServerId> lost = Stream.of(D, E, F).filter(server -> !server.equals(survivor)).toList();
     fleet.runUntil(move::isConfirmed);
-    fleet.network().partition(List.of(survivor));
+    fleet.wipe(E, F);
+    fleet.restart(D); // Its log has the commit, but does not yet say that it is safe.
     fleet.runFor(NOTICED);
-    fleet.wipe(lost.toArray(ServerId[]::new));
-    fleet.network().heal();
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(lost, "north", true), A);
+    assertThat(board.on(D).seq()).isEqualTo(1);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
     fleet.runFor(NOTICED);
 
     assertThat(move.seqOn(board)).isEqualTo(2);
