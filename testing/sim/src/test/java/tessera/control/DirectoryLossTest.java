@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -264,15 +263,11 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(seqOf("rotterdam", D)).isEqualTo(firstSeq + 1);
   }
 
-  /**
-   * The checkers expect a survivor to be on the latest roster, so this scenario checks for itself.
-   */
+  /** The operator must name every absent server, since the directory cannot wait for any other. */
   @Test
-  @ExpectedToFail(
-      value = "the directory cannot wait for servers that it has never heard of",
-      withExceptions = AssertionError.class)
-  void aBoardOnServersThatTheSurvivorNeverHeardOfIsNotDenied() {
-    begin(6, 3);
+  void aBoardOnServersThatNobodyNamedIsDeniedOnlyUntilTheyReturn() {
+    fleet = SimulatedFleet.unchecked(6, FleetLayout.of(3));
+    fleet.foundCluster();
     stopC();
     Stream.generate(fleet::addServer)
         .limit(3)
@@ -283,8 +278,13 @@ class DirectoryLossTest extends FleetScenario {
     goOnFromC();
     fleet.runFor(RECOVERY);
 
-    assertThat(ask(new Request.Read("rotterdam", OptionalLong.empty()), C))
-        .isInstanceOf(Answer.Refused.class);
+    var read = new Request.Read("rotterdam", OptionalLong.empty());
+    assertTurnedDown(read, C, Answer.Invalid.Reason.NO_SUCH_BOARD, "rotterdam");
+
+    fleet.heal();
+
+    await(() -> ask(read, C) instanceof Answer.Found);
+    assertThat(seqOf("rotterdam", C)).isOne();
   }
 
   @ParameterizedTest

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Reply;
@@ -91,12 +90,10 @@ class OverlappingRebuildsTest {
 
   /**
    * Both commands name every server that is lost, and s4 and s16 have never heard of each other.
+   * Nothing can keep both from succeeding.
    */
   @Test
-  @ExpectedToFail(
-      value = "no server that is left links the two parts of the fleet",
-      withExceptions = AssertionError.class)
-  void onlyOneGoesOnIfEveryServerThatKnewBothPartsOfTheFleetIsLost() {
+  void twoRebuildsThatNoServerLinksGetTwoIdsAndAtMostOneServesOnceTheyMeet() {
     Machines machines = found(new Machines(3), 16);
     int[] lost = IntStream.rangeClosed(1, 15).filter(number -> number != 4).toArray();
     IntStream.of(lost).forEach(number -> machines.get(number).kill());
@@ -105,7 +102,19 @@ class OverlappingRebuildsTest {
         new Command.AcceptLoss(
             IntStream.of(lost).mapToObj(Machines::name).toList(), ".directory", true);
 
-    assertThat(rebuildsThrough(machines, loss, 4, 16)).isLessThan(2);
+    assertThat(rebuildsThrough(machines, loss, 4, 16)).isEqualTo(2);
+    assertThat(machines.get(4).cluster()).isNotEqualTo(machines.get(16).cluster());
+
+    // s10 tells the first directory of s16.
+    machines.restart(10);
+    machines.runSeconds(10);
+    var adoption = new Command.AdoptServers(List.of(name(10)), false, true);
+    assertThat(machines.get(4).ask(adoption)).isInstanceOf(Report.Adoption.class);
+    machines.runSeconds(30);
+
+    assertThat(machines.get(16).ask(new Command.Status()))
+        .isInstanceOfSatisfying(
+            Report.Fleet.class, status -> assertThat(status.fenced()).contains(name(16)));
   }
 
   /** Two directories give one number to two boards, and a server may hear of both. */
