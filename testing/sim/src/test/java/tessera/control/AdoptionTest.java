@@ -92,27 +92,45 @@ final class AdoptionTest extends TwoSidesScenario {
 
     fleet.restart(victim);
     fleet.runFor(NOTICED);
-    repeatUntilTheDirectoryWorks(lossOf(A, B));
+    repeatUntilTheDirectoryWorks(lossOf(A, B), C);
 
     fleet.restart(A, B);
     assertOneClusterWith("before");
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, 10, 50})
-  void aRepeatedCommandFinishesTheJobAfterEveryServerHasLostPower(int millis) {
+  @ValueSource(ints = {0, 200, 400, 800, 2_000, 10_000, 50_000})
+  void aRepeatedCommandFinishesTheJobAfterEveryServerHasLostPower(int micros) {
     beginWithNorth();
     fleet.wipe(A, B);
     fleet.runFor(NOTICED);
     fleet.order(lossOf(A, B), G, 1);
     fleet.runUntil(() -> Step.SURVIVOR_HAS_THE_ID.isReached.test(fleet));
-    fleet.runFor(Duration.ofMillis(millis));
+    fleet.runFor(Duration.ofNanos(1_000L * micros));
 
     fleet.restart(C, D, E, F, G);
     fleet.runFor(NOTICED);
-    repeatUntilTheDirectoryWorks(lossOf(A, B));
+    repeatUntilTheDirectoryWorks(lossOf(A, B), C);
 
     fleet.restart(A, B);
+    assertOneClusterWith("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 400, 800, 1_500, 3_000, 6_000, 50_000})
+  void aRepeatedCommandFinishesARebuildWhoseServerCrashed(int micros) {
+    beginWithNorth();
+    fleet.wipe(A, B, C);
+    fleet.runFor(NOTICED);
+    fleet.order(lossOf(A, B, C), G, 1);
+    fleet.runUntil(() -> idOf(G).generation() > 0);
+    fleet.runFor(Duration.ofNanos(1_000L * micros));
+
+    fleet.restart(G);
+    fleet.runFor(NOTICED);
+    repeatUntilTheDirectoryWorks(lossOf(A, B, C), G);
+
+    fleet.restart(A, B, C);
     assertOneClusterWith("before");
   }
 
@@ -128,7 +146,7 @@ final class AdoptionTest extends TwoSidesScenario {
 
     fleet.wipe(C);
     fleet.runFor(NOTICED);
-    repeatUntilTheDirectoryWorks(lossOf(A, B, C));
+    repeatUntilTheDirectoryWorks(lossOf(A, B, C), G);
 
     fleet.restart(A, B, C);
     assertOneClusterWith("before");
@@ -219,11 +237,13 @@ final class AdoptionTest extends TwoSidesScenario {
   }
 
   /** A sole survivor that restarts after its era has begun waits for {@code vouch} instead. */
-  private void repeatUntilTheDirectoryWorks(Command.AcceptLoss loss) {
+  private void repeatUntilTheDirectoryWorks(Command.AcceptLoss loss, ServerId survivor) {
+    Answer answer = null;
     for (int tries = 0; isDirectoryStalled(); tries++) {
-      assertThat(tries).as("repeats").isLessThan(2);
-      if (!(ask(loss, G) instanceof Report)) {
-        ask(new Command.Vouch(C, DirectoryApp.NAME, true), G);
+      assertThat(tries).as("repeats, the last with %s", answer).isLessThan(2);
+      answer = ask(loss, G);
+      if (!(answer instanceof Report)) {
+        ask(new Command.Vouch(survivor, DirectoryApp.NAME, true), G);
       }
       fleet.runFor(NOTICED);
     }
