@@ -1,5 +1,7 @@
 # A survivor's hold for another move was taken for its share of a confirmed one
 
+Boards no longer compare their shared edits to choose a side. [Moves across a loss](moves-across-a-loss.md) replaces this entry.
+
 ## How it showed
 
 Servers that were declared lost by mistake confirmed moves between two boards. The survivor of the second board was edited, and voted for one more move just as the sides met.

@@ -1,5 +1,7 @@
 # A side gave way while its vote was on the way, and the move was half applied
 
+A decider now aborts a move whose vote it knows to be superseded, and the remaining race is listed. [Moves across a loss](moves-across-a-loss.md) replaces this entry.
+
 ## How it showed
 
 In simulator seed 20000500166, servers that had been declared lost by mistake voted for a move. The sides met before the decision, and theirs was set aside. The decider, which had only one side, then committed on that vote.

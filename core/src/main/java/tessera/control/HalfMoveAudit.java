@@ -227,7 +227,10 @@ public final class HalfMoveAudit {
     isDone = true;
     deadline.cancel();
     awaited.forEach(
-        name -> unchecked.add(new Unchecked(name, "the time ran out; a longer timeout may help")));
+        name ->
+            unchecked.add(
+                new Unchecked(
+                    name, "the time ran out; a longer timeoutMs in the HTTP request may help")));
     List<Unchecked> shown = new ArrayList<>(unchecked.stream().limit(MAX_UNCHECKED_SHOWN).toList());
     if (unchecked.size() > shown.size()) {
       shown.add(

@@ -23,6 +23,9 @@ public final class BoardCommands {
   /** One command may recover the directory, and then wait for thousands of boards. */
   private static final Duration RESCUE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** After a loss, the search for half-applied moves may ask every board. */
+  private static final Duration SHOW_TIMEOUT = Duration.ofSeconds(30);
+
   @Command(description = "Makes a board, unless it exists.", sortOptions = false)
   void create(
       @Parameters(paramLabel = "BOARD") String board,
@@ -91,7 +94,9 @@ public final class BoardCommands {
           "Shows a board's view, how far each replica has come, and any half-applied moves.")
   void show(@Parameters(paramLabel = "BOARD") String board, @Mixin RemoteOptions remote)
       throws InterruptedException {
-    remote.show(remote.get(pathOf(board) + "/replicas"), BoardCommands::printReplicas);
+    remote.show(
+        remote.send("GET", pathOf(board) + "/replicas", RemoteOptions.object(), SHOW_TIMEOUT),
+        BoardCommands::printReplicas);
   }
 
   @Command(description = "Prints a board's events as they come.")

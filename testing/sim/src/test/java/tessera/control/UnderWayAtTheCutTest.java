@@ -18,7 +18,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.EditId;
+import tessera.api.Eras;
+import tessera.api.MultiBoardStep;
+import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.board.machine.BoardMessage;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
@@ -106,6 +111,35 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
             Answer.Rejected.class,
             rejected -> assertThat(rejected.message()).contains("has had a loss since it voted"));
     assertThat(boardsWith("early")).isEmpty();
+  }
+
+  /** Such a hold is left when an adoption sets the decider's later era aside. */
+  @Test
+  void aHoldForAnEraThatIsGoneEndsOnlyOnTheDirectorysWord() {
+    beginWithNorth();
+    fleet.createBoard("east", D, E, F);
+    Submission plain = fleet.planner("ines").submit(north);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(A, B, C));
+    var ask =
+        new MultiBoardStep.Ask(
+            "north",
+            new EditId("s", "c", 1),
+            fleet.server(F).wallMillis(),
+            List.of("east", "north"),
+            1,
+            ((Request.Edit) plain.request()).parts().get(0).opsJson(),
+            Eras.FIRST.with("east", 65));
+    byte[] message = new BoardMessage.Asked(ask).toBytes();
+    fleet.server(F).inNextTurn(() -> north.on(F).replica().group().multicast(message));
+
+    fleet.runFor(AGES);
+    assertThat(north.on(F).replica().holds()).hasSize(1);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(north.on(F).replica().holds()).isEmpty();
+    assertThat(north.on(F).seq()).isOne();
   }
 
   @Test
