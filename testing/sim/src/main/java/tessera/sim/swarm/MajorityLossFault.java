@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedServer;
 
@@ -190,16 +192,33 @@ final class MajorityLossFault {
    * been cancelled.
    */
   private void acceptLoss(SimulatedBoard board, long epoch) {
+    acceptLoss(board, epoch, lost);
+  }
+
+  private void acceptLoss(SimulatedBoard board, long epoch, List<ServerId> named) {
     if (board.epoch() == epoch && !board.isDeleted()) {
       ServerId via =
           context.random.pick(
               context.fleet.serverIds().stream().filter(each -> !lost.contains(each)).toList());
-      context.fleet.order(new Command.AcceptLoss(lost, nameOf(board), true), via, 1);
+      Submission order =
+          context.fleet.order(new Command.AcceptLoss(named, nameOf(board), true), via, 1);
       vouchIfSoleAndRestarted(board);
-      context.fleet.world().after(ORDER_GAP_NANOS, () -> acceptLoss(board, epoch));
+      context
+          .fleet
+          .world()
+          .after(ORDER_GAP_NANOS, () -> acceptLoss(board, epoch, stillLost(named, order)));
     } else {
       attendSoleSurvivor(board);
     }
+  }
+
+  /** A lost disk may reappear before the era has begun. The refusal then says to leave it out. */
+  private static List<ServerId> stillLost(List<ServerId> named, Submission order) {
+    return order.isAnswered() && order.lastAnswer() instanceof Answer.Invalid refusal
+        ? named.stream()
+            .filter(id -> !refusal.message().contains("has a copy on " + id + ","))
+            .toList()
+        : named;
   }
 
   /** Vouches for a sole survivor whenever it has restarted, until its board has grown again. */
