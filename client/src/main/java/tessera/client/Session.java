@@ -170,7 +170,8 @@ public final class Session implements AutoCloseable {
 
   /**
    * Streams a snapshot and then every edit, across failures, with no gap or repeat between
-   * snapshots. A session has one watch of a board: a second ends the first, as {@code replaced}.
+   * snapshots. A session has one watch of a board: a second ends the first, as {@code replaced}. A
+   * listener that throws ends its watch too, as {@code listener_failed}.
    */
   public Watch watch(String board, Consumer<Event> listener) {
     return subscribe(board, Subscription.FROM_SNAPSHOT, listener);

@@ -165,7 +165,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
         mark().forget();
       }
       cancel();
-      tell(new Event.Ended(board, reason, message));
+      offer(new Event.Ended(board, reason, message));
     }
   }
 
@@ -266,12 +266,26 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
     }
   }
 
-  /** A listener's bug must not take down a connection that others share. */
+  /** A listener that went on after a failure would have a gap that it cannot see. */
   private void tell(Event event) {
+    Throwable failure = ended ? null : offer(event);
+    if (failure != null) {
+      giveUp("listener_failed", "the listener threw " + failure);
+    }
+  }
+
+  /** Returns what the listener throws, which must not take down a connection that others share. */
+  private @Nullable Throwable offer(Event event) {
     try {
       listener.accept(event);
-    } catch (RuntimeException e) {
-      LOG.error("A watcher of {} failed", board, e);
+      return null;
+    } catch (Throwable failure) {
+      if (LOG.isErrorEnabled()) {
+        LOG.error("A watcher of {} failed, and its watch ends", board, failure);
+      } else {
+        failure.printStackTrace(); // The program has no logging.
+      }
+      return failure;
     }
   }
 }

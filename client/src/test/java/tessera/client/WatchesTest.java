@@ -35,6 +35,39 @@ final class WatchesTest {
   }
 
   @Test
+  void aListenerThatThrowsIsToldOfNoLaterEditAndCanResume() {
+    accept();
+    var heard = new ArrayList<Event>();
+    world.session.watch(
+        "west",
+        0,
+        event -> {
+          heard.add(event);
+          if (heard.size() >= 2) {
+            throw new AssertionError("the database is down");
+          }
+        });
+    ScriptedEnvironment.Socket socket = accept();
+
+    for (int seq = 1; seq <= 3; seq++) {
+      socket.say("'type':'edit','board':'west','seq':" + seq);
+    }
+
+    assertThat(heard)
+        .hasSize(3)
+        .last()
+        .isEqualTo(
+            new Event.Ended(
+                "west",
+                "listener_failed",
+                "the listener threw java.lang.AssertionError: the database is down"));
+    world.requests.clear();
+    world.session.watch("west", 1, this::onEvent);
+    accept().say("'type':'edit','board':'west','seq':2");
+    assertThat(told).containsExactly("2");
+  }
+
+  @Test
   void viewsAreToldAgainAfterARestoreHasNumberedThemAnew() {
     ScriptedEnvironment.Socket socket = accept();
     socket.say("'type':'snapshot','board':'east','seq':4,'view':8");
