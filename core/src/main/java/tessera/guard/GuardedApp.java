@@ -54,6 +54,11 @@ public final class GuardedApp implements App {
     return GuardedState.restore(app, ReplayLog.read(snapshot));
   }
 
+  /** Returns whether the output of {@link GuardedState#toBackup} is a log, and not JSON. */
+  public static boolean isReplayLog(byte[] saved) {
+    return ReplayLog.isInBackup(saved);
+  }
+
   /** Restores a state from the output of {@link GuardedState#toBackup} or {@link State#toJson}. */
   public State fromBackup(byte[] saved) {
     ReplayLog replayLog = onInput(() -> ReplayLog.fromBackup(saved, app));

@@ -67,9 +67,13 @@ final class ReplayLog {
 
   /** Reads the output of {@link GuardedState#toBackup}. It throws whatever the app throws. */
   static ReplayLog fromBackup(byte[] saved, App app) {
-    return saved.length > 0 && saved[0] == NOT_JSON
+    return isInBackup(saved)
         ? read(new Decoder(saved, 1, saved.length - 1))
         : new ReplayLog(saved, requireNonNull(app.restore(saved).hash()));
+  }
+
+  static boolean isInBackup(byte[] saved) {
+    return saved.length > 0 && saved[0] == NOT_JSON;
   }
 
   byte[] toBackup() {

@@ -1,5 +1,7 @@
 package tessera.server.backup;
 
+import tessera.backup.ArchiveFormat;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -23,33 +25,40 @@ import tessera.base.Formats;
 import tessera.base.MalformedException;
 
 /**
- * Reads a backup file. The file consists of {@link #MAGIC}, the {@link Formats#DISK} version,
+ * Reads a backup file. The file consists of {@link #MAGIC}, an {@link ArchiveFormat} version,
  * length-prefixed records of which the last is the manifest, and the SHA-256 of all that.
  */
 public final class BackupFile implements Closeable {
   static final byte[] MAGIC = "tessera backup\n".getBytes(US_ASCII);
 
   static final int BUFFER_BYTES = 1 << 20;
-  private static final int HEADER_BYTES = MAGIC.length + Integer.BYTES;
+  static final int HEADER_BYTES = MAGIC.length + Integer.BYTES;
   private static final int DIGEST_BYTES = 32;
 
-  private record Span(long offset, int length) {}
+  /** The place of a record in the file. */
+  record Span(long offset, int length) {
+    byte[] readFrom(FileChannel channel) {
+      try {
+        return read(channel, offset, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
 
-  private final Path path;
   private final FileChannel channel;
   private final List<Span> records = new ArrayList<>();
   private final long id;
   private final BackupManifest manifest;
 
   private BackupFile(Path path, FileChannel channel) throws IOException {
-    this.path = path;
     this.channel = channel;
     long end = channel.size() - DIGEST_BYTES;
-    if (end <= HEADER_BYTES || !Arrays.equals(read(0, MAGIC.length), MAGIC)) {
+    if (end <= HEADER_BYTES || !Arrays.equals(read(channel, 0, MAGIC.length), MAGIC)) {
       throw new BackupException(path + " is not a backup, or its beginning is damaged");
     }
-    byte[] digest = read(end, DIGEST_BYTES);
-    if (!Arrays.equals(digest, digestUpTo(end))) {
+    byte[] digest = read(channel, end, DIGEST_BYTES);
+    if (!Arrays.equals(digest, digestUpTo(end, channel))) {
       throw new BackupException(path + " is damaged or cut short: it fails its checksum");
     }
     int format = intAt(MAGIC.length);
@@ -73,6 +82,9 @@ public final class BackupFile implements Closeable {
    * @throws BackupException if the file is damaged
    */
   public static BackupFile open(Path path) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new BackupException(path + " is not a regular file; a backup is read more than once");
+    }
     FileChannel channel = FileChannel.open(path, READ);
     try {
       return new BackupFile(path, channel);
@@ -108,10 +120,10 @@ public final class BackupFile implements Closeable {
     channel.close();
   }
 
-  private byte[] digestUpTo(long end) throws IOException {
+  static byte[] digestUpTo(long end, FileChannel channel) throws IOException {
     MessageDigest digest = newDigest();
     for (long offset = 0; offset < end; offset += BUFFER_BYTES) {
-      digest.update(read(offset, (int) Math.min(BUFFER_BYTES, end - offset)));
+      digest.update(read(channel, offset, (int) Math.min(BUFFER_BYTES, end - offset)));
     }
     return digest.digest();
   }
@@ -128,22 +140,18 @@ public final class BackupFile implements Closeable {
   }
 
   private byte[] record(int number) {
-    try {
-      return read(records.get(number).offset(), records.get(number).length());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return records.get(number).readFrom(channel);
   }
 
   private int intAt(long offset) throws IOException {
-    return ByteBuffer.wrap(read(offset, Integer.BYTES)).getInt();
+    return ByteBuffer.wrap(read(channel, offset, Integer.BYTES)).getInt();
   }
 
-  private byte[] read(long offset, int length) throws IOException {
+  private static byte[] read(FileChannel channel, long offset, int length) throws IOException {
     var bytes = ByteBuffer.allocate(length);
     while (bytes.hasRemaining()) {
       if (channel.read(bytes, offset + bytes.position()) < 0) {
-        throw new EOFException(path + " has shrunk");
+        throw new EOFException("the file has shrunk");
       }
     }
     return bytes.array();

@@ -1,6 +1,5 @@
 package tessera.server.backup;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,34 +12,33 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.backup.ArchiveFormat;
 import tessera.backup.BackupManifest;
-import tessera.base.Formats;
+import tessera.server.backup.BackupFile.Span;
 
-/**
- * Writes a {@link BackupFile} to a temporary file beside the target, which only its owner can read.
- * A backup that fails therefore leaves the previous one intact.
- */
+/** Writes a {@link BackupFile} as a draft, which reaches its destination only when it is whole. */
 public final class BackupWriter implements Closeable {
-  private final Path target;
-  private final Path folder;
+  private final BackupDestination destination;
   private final Path draft;
   private final FileChannel channel;
-  private final MessageDigest digest = BackupFile.newDigest();
   private final DataOutputStream out;
-  private int records;
+  private final List<Span> records = new ArrayList<>();
+  private long end = BackupFile.HEADER_BYTES;
 
   public BackupWriter(Path target) throws IOException {
-    this.target = target;
-    this.folder = target.toAbsolutePath().resolveSibling(".");
-    this.draft = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
+    this.destination = BackupDestination.of(target);
+    this.draft = destination.newDraft();
     draft.toFile().deleteOnExit();
-    this.channel = FileChannel.open(draft, WRITE);
-    var file = new DigestOutputStream(Channels.newOutputStream(channel), digest);
-    this.out = new DataOutputStream(new BufferedOutputStream(file, BackupFile.BUFFER_BYTES));
-    out.write(BackupFile.MAGIC);
-    out.writeInt(Formats.DISK_WRITTEN);
+    this.channel = FileChannel.open(draft, READ, WRITE).position(end);
+    this.out =
+        new DataOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(channel), BackupFile.BUFFER_BYTES));
+  }
+
+  public BackupDestination destination() {
+    return destination;
   }
 
   /** Appends a record, and returns its number. */
@@ -48,28 +46,36 @@ public final class BackupWriter implements Closeable {
     try {
       out.writeInt(record.length);
       out.write(record);
-      return records++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    records.add(new Span(end + Integer.BYTES, record.length));
+    end += Integer.BYTES + record.length;
+    return records.size() - 1;
   }
 
-  /** Completes the draft on the disk, and reads it back. */
+  /**
+   * Completes the draft on the disk, and reads it back. The header comes last, because its version
+   * depends on the records.
+   */
   public BackupFile finish(BackupManifest manifest) throws IOException {
     append(manifest.toBytes());
     out.flush();
-    out.write(digest.digest());
+    channel.position(0);
+    out.write(BackupFile.MAGIC);
+    out.writeInt(ArchiveFormat.of(manifest, number -> records.get(number).readFrom(channel)));
+    out.flush();
+    channel.position(end);
+    out.write(BackupFile.digestUpTo(end, channel));
     out.flush();
     channel.force(true);
     return BackupFile.open(draft);
   }
 
-  /** Atomically renames the finished draft to the target. */
-  public void publish() throws IOException {
-    Files.move(draft, target, ATOMIC_MOVE);
-    try (FileChannel entries = FileChannel.open(folder, READ)) {
-      entries.force(true);
-    }
+  /** Hands the finished draft to the destination, and returns its size. */
+  public long publish() throws IOException {
+    destination.publish(draft);
+    return channel.size();
   }
 
   @Override

@@ -44,6 +44,10 @@ final class ArchiveOptions {
       throw new StartupException("--parallel must be from 1 to " + MAX_WIDTH);
     }
     JsonNode cluster = remote.get("/v1/cluster");
+    if (!cluster.has("id")) {
+      throw new StartupException(
+          "the cluster runs a release of disk format 7 or earlier; use that release's command");
+    }
     return new HttpCluster(
         remote.url(),
         cluster.path("id").asString(),

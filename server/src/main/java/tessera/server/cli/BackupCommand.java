@@ -1,8 +1,8 @@
 package tessera.server.cli;
 
+import tessera.server.backup.BackupDestination;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ import tessera.server.runtime.StartupException;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole.")
+  @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole; - is the standard output.")
   Path file;
 
   @Mixin RemoteOptions remote;
@@ -44,19 +44,15 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     List<App> apps = AppLoader.with(appJars);
-    if (Files.isDirectory(file)) {
-      throw new StartupException(file + " is a folder; name the file to write");
-    }
-    try (HttpCluster cluster = options.connect(remote);
-        var writer = new BackupWriter(file)) {
+    try (var writer = new BackupWriter(file);
+        HttpCluster cluster = options.connect(remote)) {
       BackupManifest manifest =
           cluster.await(done -> new Backup(cluster, writer::append, options.width, done).start());
       int unchecked;
       try (BackupFile written = writer.finish(manifest)) {
         unchecked = rebuildAllKnown(written.archive(apps));
       }
-      writer.publish();
-      report(manifest.boards().size(), unchecked, Files.size(file));
+      report(manifest.boards().size(), unchecked, writer.publish(), writer.destination());
       return 0;
     } catch (BackupException e) {
       throw new StartupException("no backup was made: " + e.getMessage());
@@ -75,13 +71,16 @@ final class BackupCommand implements Callable<Integer> {
     return (int) all.stream().filter(board -> !archive.hasAppOf(board)).count();
   }
 
-  private void report(int boards, int unchecked, long bytes) {
+  private void report(int boards, int unchecked, long bytes, BackupDestination destination) {
+    if (destination instanceof BackupDestination.StandardOutput) {
+      System.setOut(System.err); // The report would otherwise become part of the backup.
+    }
     remote.say(
         RemoteOptions.object()
             .put("boards", boards)
             .put("unchecked", unchecked)
             .put("bytes", bytes),
-        "Backed up %d boards to %s, in %,d bytes.".formatted(boards, file, bytes)
+        "Backed up %d boards to %s, in %,d bytes.".formatted(boards, destination, bytes)
             + (unchecked == 0
                 ? " Each was rebuilt from the file, and has its hash."
                 : " " + unchecked + " were not rebuilt as a check, for want of their --app."));

@@ -1,5 +1,6 @@
 package tessera.server.backup;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -100,6 +101,18 @@ class BackupFileTest {
 
     assertThat(path).hasBinaryContent(before);
     assertThat(dir.toFile().list()).containsExactly("backup");
+  }
+
+  @Test
+  void theHeaderHasTheOldestFormatThatCanReadTheRecords(@TempDir Path dir) throws IOException {
+    byte[] replayLog = {0, 1};
+
+    assertThat(formatOf(write(dir, APP, STATE, HASH))).isEqualTo(9);
+    assertThat(formatOf(write(dir, APP, replayLog, HASH))).isEqualTo(10);
+  }
+
+  private static int formatOf(Path file) throws IOException {
+    return ByteBuffer.wrap(Files.readAllBytes(file)).getInt(BackupFile.MAGIC.length);
   }
 
   /** If this fails, backups that were made earlier can no longer be read. */

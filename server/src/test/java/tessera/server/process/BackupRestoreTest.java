@@ -91,6 +91,21 @@ class BackupRestoreTest {
     }
   }
 
+  @Test
+  void aBackupOnTheStandardOutputHasNothingElseInIt(@TempDir Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.found();
+      Http http = cluster.server("s1").http;
+      assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isIn(200, 201);
+
+      LaunchedProcess backup = run(cluster, "backup", "-");
+
+      assertThat(backup.exitCode()).isZero();
+      assertThat(backup.err()).contains("Backed up 1 boards to the standard output");
+      succeed(LaunchedProcess.in(dir, "verify", "--backup=" + backup.outFile()));
+    }
+  }
+
   private static void seqsGoOnBeyondAllThatWereGiven(Http http) throws Exception {
     String edit = "{'client':'new','n':%d,'boards':{'b0':[%s]}}";
     long seq = Long.parseLong(http.insist("GET", "/v1/boards/b0", "").field("seq"));

@@ -1,0 +1,27 @@
+package tessera.backup;
+
+import java.util.function.IntFunction;
+import tessera.guard.GuardedApp;
+
+/**
+ * Chooses the version in a backup's header. It is that of the oldest disk format whose builds can
+ * read the records, and not the writer's own. The command of a new release can then back up an old
+ * cluster, and the old release can restore that backup.
+ */
+public final class ArchiveFormat {
+  /** The manifest lists retired names, and a {@code json} array has its present hash. */
+  private static final int PLAIN = 9;
+
+  /** The state of a user's app may be a replay log. No earlier server hands one over. */
+  private static final int WITH_REPLAY_LOGS = 10;
+
+  private ArchiveFormat() {}
+
+  public static int of(BackupManifest manifest, IntFunction<byte[]> records) {
+    boolean hasReplayLog =
+        manifest.boards().stream()
+            .map(board -> ArchiveRecords.copyIn(records.apply(board.records().get(0))))
+            .anyMatch(copy -> GuardedApp.isReplayLog(copy.stateJson()));
+    return hasReplayLog ? WITH_REPLAY_LOGS : PLAIN;
+  }
+}
