@@ -29,16 +29,19 @@ public final class GracefulShutdown {
   private final FailureDetector liveness;
   private final ReplicaManager groups;
   private final BooleanSupplier hasMultiBoardEdits;
+  private final BooleanSupplier isRewritingLog;
   private final Clock clock;
 
   GracefulShutdown(
       FailureDetector liveness,
       ReplicaManager groups,
       BooleanSupplier hasMultiBoardEdits,
+      BooleanSupplier isRewritingLog,
       Clock clock) {
     this.liveness = liveness;
     this.groups = groups;
     this.hasMultiBoardEdits = hasMultiBoardEdits;
+    this.isRewritingLog = isRewritingLog;
     this.clock = clock;
   }
 
@@ -48,7 +51,7 @@ public final class GracefulShutdown {
   }
 
   /**
-   * Runs {@code stop} as soon as further waiting would help no group and no multi-board edit, or
+   * Runs {@code stop} as soon as further waiting would help no group, no multi-board edit and no log that is being rewritten, or
    * when the timeout expires.
    */
   public void finish(Runnable stop) {
@@ -58,7 +61,7 @@ public final class GracefulShutdown {
   private void poll(long beganNanos, Runnable stop) {
     long passing = groups.count(ShutdownImpact.PASSING);
     long waitedNanos = clock.nanos() - beganNanos;
-    if ((passing > 0 && waitedNanos < PATIENCE_NANOS)
+    if (((passing > 0 || isRewritingLog.getAsBoolean()) && waitedNanos < PATIENCE_NANOS)
         || (hasMultiBoardEdits.getAsBoolean() && waitedNanos < EDIT_PATIENCE_NANOS)) {
       clock.timer(() -> poll(beganNanos, stop)).setAfter(POLL_NANOS);
       return;

@@ -168,6 +168,9 @@ final class MemoryHistory implements Log, Ledger {
   public void onShrinkWanted(@Nullable BooleanSupplier shrinker) {}
 
   @Override
+  public void onRewriteWanted(@Nullable Runnable rewriter) {}
+
+  @Override
   public void onDivisionWanted(Runnable divider) {
     throw new UnsupportedOperationException();
   }

@@ -25,6 +25,8 @@ final class MarkFile implements Closeable {
   /** Is null until the file is open. */
   private @Nullable FileChannel channel;
 
+  private @Nullable FileIdentity identity;
+
   MarkFile(Path directory) {
     this.path = directory.resolve(NAME);
   }
@@ -38,13 +40,20 @@ final class MarkFile implements Closeable {
         SegmentFiles.writeFully(channel, ByteBuffer.allocate(bytes), 0);
       }
       channel.force(false);
+      identity = FileIdentity.of(path);
     } catch (IOException e) {
       if (!SegmentFiles.isOutOfRoom(e)) {
         throw e;
       }
       close();
       channel = null;
+      identity = null;
     }
+  }
+
+  /** Its content is not checked, because recovery does without marks that are lost or old. */
+  boolean isInPlace() throws IOException {
+    return identity == null || identity.isInPlace();
   }
 
   /** Returns nothing if there is no such file, and zeros if the sector cannot be read. */

@@ -22,7 +22,7 @@ import tessera.runtime.Disk;
  */
 public final class ReadOnlyDisk implements Disk {
   private final List<byte[]> marks = new ArrayList<>();
-  private final TreeMap<Long, Path> files = new TreeMap<>();
+  private final TreeMap<Long, Path> files;
   private final TreeMap<Long, Set<Integer>> unreadable = new TreeMap<>();
 
   public ReadOnlyDisk(Path directory) throws IOException {
@@ -30,14 +30,7 @@ public final class ReadOnlyDisk implements Disk {
     for (int slot = 0; slot < MARK_SLOTS; slot++) {
       marks.add(MarkFile.read(directory, slot));
     }
-    try (var paths = Files.newDirectoryStream(directory)) {
-      for (Path path : paths) {
-        var name = SegmentFiles.SEGMENT.matcher(path.getFileName().toString());
-        if (name.matches()) {
-          files.put(Long.parseLong(name.group(1)), path);
-        }
-      }
-    }
+    files = SegmentFiles.list(directory);
   }
 
   @Override

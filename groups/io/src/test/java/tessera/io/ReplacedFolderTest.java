@@ -31,12 +31,13 @@ final class ReplacedFolderTest {
   }
 
   @Test
-  void aWriteIntoADeletedSegmentIsNotReportedAsSynced() throws Exception {
+  void aWriteIntoADeletedSegmentIsReportedOnlyOnceTheFileIsBack() throws Exception {
     try (FileDisk disk = openWithOneSegment()) {
       Files.delete(folder().resolve(SEGMENT));
       disk.write(1, 0, new byte[] {1}, () -> events.add("synced"));
 
-      assertThat(nextEvent()).contains(FAILURE);
+      assertThat(nextEvent()).isEqualTo("synced");
+      assertThat(Files.readAllBytes(folder().resolve(SEGMENT))).hasSize(4096).startsWith(1, 0);
     }
   }
 
@@ -63,25 +64,24 @@ final class ReplacedFolderTest {
   /** The periodic check runs on a thread of its own, beside the one that deletes segments. */
   @Test
   void aFileThatTheServerItselfDeletesIsNotMissed() throws Exception {
-    var identities = new OpenFileIdentities();
-    var deleter =
-        new FutureTask<Void>(
-            () -> {
-              for (int i = 0; i < 5_000; i++) {
-                Path file = Files.createFile(parent.resolve(i + ".log"));
-                identities.onOpened(file);
-                identities.onClosed(file);
-                Files.delete(file);
-              }
-              return null;
-            });
-    new Thread(deleter).start();
-    try {
-      while (!deleter.isDone()) {
-        identities.checkAll();
+    try (SegmentFiles files = SegmentFiles.open(folder())) {
+      var deleter =
+          new FutureTask<Void>(
+              () -> {
+                for (int i = 0; i < 5_000; i++) {
+                  files.create(i, 0);
+                  files.delete(i);
+                }
+                return null;
+              });
+      new Thread(deleter).start();
+      try {
+        while (!deleter.isDone()) {
+          assertThat(files.areSound()).isTrue();
+        }
+      } finally {
+        deleter.get();
       }
-    } finally {
-      deleter.get();
     }
   }
 

@@ -80,6 +80,13 @@ public interface Ledger {
   void onCheckpointWanted(@Nullable Runnable checkpointer);
 
   /**
+   * Works like {@link #onCheckpointWanted}, for when the disk has lost this ledger's content. The
+   * callback must write a checkpoint from memory without waiting for a sync, since none is reported
+   * until it has. An owner that sets none is asked for an ordinary checkpoint.
+   */
+  void onRewriteWanted(@Nullable Runnable rewriter);
+
+  /**
    * Works like {@link #onCheckpointWanted}, for an owner that answers by dividing the ledger with
    * {@link #referTo}. That writes next to nothing, so it is also asked on a full disk.
    */

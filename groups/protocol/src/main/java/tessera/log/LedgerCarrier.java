@@ -148,7 +148,7 @@ final class LedgerCarrier {
     }
 
     private void endStep(Step step) {
-      writer.afterSync(
+      writer.afterOwnSync(
           () -> {
             costInFlight -= step.cost();
             startSteps();

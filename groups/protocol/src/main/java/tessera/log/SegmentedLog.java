@@ -28,6 +28,7 @@ public final class SegmentedLog implements Log {
   private final LogReader reader;
   private final LedgerCarrier carrier;
   private final SegmentReclaimer reclaimer;
+  private final LedgerRewriter rewriter;
 
   private SegmentedLog(
       Disk disk,
@@ -54,6 +55,8 @@ public final class SegmentedLog implements Log {
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
     reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, settings, clock, metrics);
+    rewriter = new LedgerRewriter(writer, pins, settings, clock, metrics);
+    disk.onLoss(rewriter::onLost);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
     metrics.gauge("log_disk_full", "1 while the disk is full.", () -> isDiskFull() ? 1 : 0);
@@ -195,10 +198,16 @@ public final class SegmentedLog implements Log {
   }
 
   /**
-   * Returns how long the log has been waiting for a write or a spare segment, or 0 if it is not.
+   * Returns how long the log has been waiting for a write, a spare segment or its own rewriting, or 0 if it is not.
    */
   public long pendingForNanos() {
-    return Math.max(writer.pendingForNanos(), segments.outrunForNanos());
+    long forDiskNanos = Math.max(writer.pendingForNanos(), segments.outrunForNanos());
+    return Math.max(forDiskNanos, rewriter.runningForNanos());
+  }
+
+  /** Returns whether some of the log's content is in memory only, because the disk has lost it. */
+  public boolean isRewriting() {
+    return rewriter.isRunning();
   }
 
   private void wakeReclaimer() {

@@ -36,6 +36,7 @@ final class StoredLedger implements Ledger {
   private final SegmentPins pins;
   private final SegmentAllocator segments;
   private @Nullable Runnable checkpointer;
+  private @Nullable Runnable rewriter;
   private @Nullable BooleanSupplier shrinker;
   private boolean isDivisible;
   private LedgerCarrier.@Nullable Copy copy;
@@ -164,6 +165,11 @@ final class StoredLedger implements Ledger {
   public void onCheckpointWanted(@Nullable Runnable checkpointer) {
     this.checkpointer = checkpointer;
     isDivisible = false;
+  }
+
+  @Override
+  public void onRewriteWanted(@Nullable Runnable rewriter) {
+    this.rewriter = rewriter;
   }
 
   @Override
@@ -339,6 +345,15 @@ final class StoredLedger implements Ledger {
     }
   }
 
+  /** Works like {@link #moveForward}, when the disk may have lost the present base. */
+  void rewrite() {
+    if (rewriter != null && needsCheckpointToMove()) {
+      rewriter.run();
+    } else {
+      moveForward();
+    }
+  }
+
   /** Records how this recovery resolved a flaw, so that later recoveries reach the same result. */
   void recordDamage(long lastChangeKept) {
     if (needsCheckpointToMove()) {
@@ -385,6 +400,10 @@ final class StoredLedger implements Ledger {
 
   long key() {
     return key;
+  }
+
+  long basePosition() {
+    return contents.basePosition();
   }
 
   long baseBytes() {

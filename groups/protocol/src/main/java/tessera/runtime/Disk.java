@@ -1,5 +1,6 @@
 package tessera.runtime;
 
+import java.util.function.LongConsumer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -91,6 +92,13 @@ public interface Disk {
 
   /** Reads bytes that were synced earlier. Unreadable bytes are returned as zeros. */
   void read(long segment, int offset, int length, Consumer<byte[]> done);
+
+  /**
+   * Sets the listener that is told of each segment in which another program has destroyed synced
+   * bytes. Those are then read as zeros, and the segment can be written as before. A loss in the
+   * segment that is being written is told before that write is reported as synced.
+   */
+  default void onLoss(LongConsumer listener) {}
 
   /** Durably removes a segment. */
   void delete(long segment, Runnable done);

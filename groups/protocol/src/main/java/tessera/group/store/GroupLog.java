@@ -381,6 +381,7 @@ public final class GroupLog extends RingBuffer<LogEntry> {
     forgetSpilledFrom(0);
     clearMemory();
     ledger.onCheckpointWanted(null);
+    ledger.onRewriteWanted(null);
     ledger.onShrinkWanted(null);
     ledger.erase();
   }

@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import java.util.function.LongConsumer;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
@@ -121,6 +122,11 @@ final class ObservedDisk implements Disk {
   @Override
   public void read(long segment, int offset, int length, Consumer<byte[]> done) {
     disk.read(segment, offset, length, bytes -> inbox.accept(() -> done.accept(bytes)));
+  }
+
+  @Override
+  public void onLoss(LongConsumer listener) {
+    disk.onLoss(segment -> inbox.accept(() -> listener.accept(segment)));
   }
 
   @Override

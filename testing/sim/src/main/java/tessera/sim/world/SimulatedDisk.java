@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.base.Invariants.invariant;
 
@@ -68,6 +69,7 @@ public final class SimulatedDisk implements Disk {
   private final OperationQueue reads = new OperationQueue();
   private final List<OperationQueue> queues = List.of(writes, directory, reads);
   private Extent lastWrite = Extent.NONE;
+  private LongConsumer lossListener = segment -> {};
   private long crashes;
   private boolean stalled;
   private long extraNanos;
@@ -240,6 +242,7 @@ public final class SimulatedDisk implements Disk {
   /** Cuts the power: work under way is left half done, and its callbacks never run. */
   public void crash() {
     crashes++;
+    lossListener = segment -> {};
     queues.forEach(OperationQueue::interrupt);
   }
 
@@ -382,6 +385,22 @@ public final class SimulatedDisk implements Disk {
     file.put(size, new byte[cut], 0, cut);
     file.size = size;
     file.syncedEnd = Math.min(file.syncedEnd, size);
+  }
+
+  @Override
+  public void onLoss(LongConsumer listener) {
+    lossListener = listener;
+  }
+
+  /**
+   * Destroys a segment from this offset on under a running log, as a clean-up job or an old copy of
+   * the file would, and tells the log as a real disk does.
+   */
+  public void destroy(long segment, int offset) {
+    int size = sizeOf(segment);
+    truncate(segment, offset);
+    file(segment).size = size;
+    lossListener.accept(segment);
   }
 
   /** Whether any damage is still there. */

@@ -1,0 +1,163 @@
+package tessera.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One open segment, which can tell whether another program has emptied, shortened or overwritten
+ * it. Its size alone would not show that, since a copy of the file has the same size. But no
+ * earlier copy has the latest write, so a few bytes of that are kept and compared.
+ *
+ * <p>One thread writes, and any thread may read and check.
+ */
+final class SegmentFile implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
+
+  /** A batch begins with its log's salt and its own position, which lie within this many bytes. */
+  private static final int SAMPLE_BYTES = 64;
+
+  private static final int SEARCH_BYTES = 256 << 10;
+  private static final byte[] ZEROS = new byte[SEARCH_BYTES];
+
+  /** Bytes that the file must have. */
+  private record Sample(int offset, ByteBuffer bytes) {
+    boolean overlaps(int from, int length) {
+      return offset < from + length && from < offset + bytes.limit();
+    }
+
+    boolean isBlank() {
+      return bytes.equals(ByteBuffer.wrap(ZEROS, 0, bytes.limit()));
+    }
+  }
+
+  private final FileChannel channel;
+  private final FileIdentity identity;
+  private final int size;
+  private final Set<Integer> unreadable = new ConcurrentSkipListSet<>();
+  private volatile Sample first;
+  private volatile Sample latest;
+
+  /** Whether a write has found the sample of the write before it gone. */
+  private volatile boolean hasLostWrite;
+
+  /** Takes over the channel of a file whose bytes are all zeros from {@code blankFrom} on. */
+  SegmentFile(FileIdentity identity, FileChannel channel, int blankFrom) throws IOException {
+    this.channel = channel;
+    this.identity = identity;
+    this.size = Math.toIntExact(channel.size());
+    this.first = sampleAt(0);
+    this.latest = sampleAt(Math.max(0, endOfData(blankFrom) - SAMPLE_BYTES));
+  }
+
+  private Sample sampleAt(int offset) throws IOException {
+    return new Sample(offset, ByteBuffer.wrap(read(offset, Math.min(SAMPLE_BYTES, size - offset))));
+  }
+
+  private int endOfData(int blankFrom) throws IOException {
+    for (int end = blankFrom; end > 0; end -= SEARCH_BYTES) {
+      int length = Math.min(SEARCH_BYTES, end);
+      byte[] bytes = read(end - length, length);
+      if (!Arrays.equals(bytes, 0, length, ZEROS, 0, length)) {
+        int used = length;
+        while (bytes[used - 1] == 0) {
+          used--;
+        }
+        return end - length + used;
+      }
+    }
+    return 0;
+  }
+
+  Path path() {
+    return identity.path();
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean isBlank() {
+    return latest.isBlank();
+  }
+
+  /** Unreadable sectors, and bytes beyond the end, are returned as zeros. */
+  byte[] read(int offset, int length) throws IOException {
+    return SectorReader.read(channel::read, offset, length, this::onUnreadable);
+  }
+
+  private void onUnreadable(int offset) {
+    if (unreadable.isEmpty()) {
+      LOG.warn("The disk cannot read {} at offset {}", path(), offset);
+    }
+    unreadable.add(offset);
+  }
+
+  List<Integer> unreadableSectors() {
+    return List.copyOf(unreadable);
+  }
+
+  /** See {@link PageCacheRepair}. */
+  void matchDeviceToCache() throws IOException {
+    byte[] cached = read(0, size);
+    PageCacheRepair.repair(path(), cached, unreadableSectors(), channel);
+  }
+
+  /** Writes and syncs. The caller must then ask {@link #isSound} before it relies on that. */
+  void write(int offset, ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    byte[] start = new byte[Math.min(SAMPLE_BYTES, length)];
+    bytes.get(bytes.position(), start);
+    SegmentFiles.writeFully(channel, bytes, offset);
+    channel.force(false);
+
+    var written = new Sample(offset, ByteBuffer.wrap(start));
+    boolean replacesLatest = latest.overlaps(offset, length);
+    if (!replacesLatest && !has(latest)) {
+      hasLostWrite = true;
+    }
+    if (replacesLatest || !written.isBlank()) {
+      latest = written;
+    }
+    if (first.overlaps(offset, length)) {
+      first = written;
+    }
+  }
+
+  /** Returns whether the next start would find all that was written. */
+  boolean isSound() throws IOException {
+    return isInPlace() && isWhole();
+  }
+
+  boolean isInPlace() throws IOException {
+    return identity.isInPlace();
+  }
+
+  /** Returns whether the open file has all that was written, wherever its path leads. */
+  boolean isWhole() throws IOException {
+    return !hasLostWrite && channel.size() == size && has(latest);
+  }
+
+  /** Returns how many bytes are worth keeping. Those of another log would stop the next start. */
+  int remainingBytes() throws IOException {
+    boolean isForeign = !has(first) && !sampleAt(0).isBlank();
+    return isForeign ? 0 : (int) Math.min(size, channel.size());
+  }
+
+  private boolean has(Sample sample) throws IOException {
+    return ByteBuffer.wrap(read(sample.offset(), sample.bytes().limit())).equals(sample.bytes());
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}
