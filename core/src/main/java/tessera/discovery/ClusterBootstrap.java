@@ -84,7 +84,7 @@ public final class ClusterBootstrap {
     } else if (!seeds.silent().isEmpty()) {
       retry("waiting for the seeds at " + seeds.silent());
     } else {
-      var route = new Route(DirectoryApp.NAME, ServerRequestHandler.GROUP, seeds.answered());
+      var route = new Route(DirectoryApp.NAME, ServerRequestHandler.GROUP, seeds.founders());
       router.submit(route, request, deadlineNanos, this::onAsked);
     }
   }
@@ -106,7 +106,7 @@ public final class ClusterBootstrap {
     } else if (reply.answer() instanceof Answer.Invalid objection) {
       retry(objection.message());
     } else {
-      retry("waiting for all of the seeds " + seeds.answered().servers() + " to agree");
+      retry("waiting for all of the seeds " + seeds.founders().servers() + " to agree");
     }
   }
 

@@ -79,7 +79,7 @@ public final class SeedBootstrap {
       if (obstacle.isPresent()) {
         return RoutingRefusals.noMajority(self + " " + obstacle.get());
       }
-      groups.foundUnanimously(DirectoryApp.GROUP, seeds.answered());
+      groups.foundUnanimously(DirectoryApp.GROUP, seeds.founders());
     }
     return new Answer.Created(false);
   }
@@ -101,7 +101,7 @@ public final class SeedBootstrap {
   private Optional<String> obstacle() {
     if (!seeds.silent().isEmpty()) {
       return Optional.of("waits for the seeds at " + seeds.silent());
-    } else if (!seeds.answered().contains(self)) {
+    } else if (!seeds.founders().contains(self)) {
       return Optional.of("is not among its own seeds");
     }
     return seeds.ambiguity();

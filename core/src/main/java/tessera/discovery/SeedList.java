@@ -1,5 +1,10 @@
 package tessera.discovery;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.counting;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,22 +20,68 @@ import tessera.link.DatagramLinks;
 /**
  * The seed servers through which this server finds its cluster. They are configured by address, and
  * their names are learned when they answer.
+ *
+ * <p>A host name may stand for several servers, and all of them are greeted. Wherever most seeds
+ * must agree, the name counts as one seed, and its best informed server speaks for it. New servers
+ * that outnumber the old ones behind a name therefore still find the cluster.
  */
 public final class SeedList {
+  /** The list takes no more entries than this, and a directory no more replicas. */
+  public static final int MAX_SEEDS = 9;
+
   private final ServerEntry self;
-  private final List<Address> addresses;
+  private final Map<Address, SeedAddresses> listed = new LinkedHashMap<>();
   private final DatagramLinks links;
 
   public SeedList(ServerEntry self, List<Address> addresses, DatagramLinks links) {
     this.self = self;
-    this.addresses = addresses;
     this.links = links;
+    addresses.forEach(seed -> listed.put(seed, SeedAddresses.of(seed)));
     links.greetInTurn(addresses);
+  }
+
+  /** Takes note of what an entry of the list stands for now. */
+  public void onResolved(Address seed, SeedAddresses addresses) {
+    if (!addresses.equals(listed.replace(seed, addresses))) {
+      links.greetInTurn(allAddresses());
+    }
+  }
+
+  private List<Address> allAddresses() {
+    return listed.values().stream().flatMap(seed -> seed.all().stream()).distinct().toList();
+  }
+
+  /** Returns one address for each entry of the list. */
+  private List<Address> speakers() {
+    return listed.values().stream().map(this::speakerFor).toList();
+  }
+
+  /** Prefers another server, of the cluster that most of them name, and then of this one's. */
+  private Address speakerFor(SeedAddresses seed) {
+    if (seed.all().size() == 1) {
+      return seed.all().get(0);
+    }
+    List<Address> others = seed.all().stream().filter(address -> !isSelf(address)).toList();
+    Map<Long, Long> votes = others.stream().collect(groupingBy(this::clusterAt, counting()));
+    votes.remove(0L);
+    return others.stream()
+        .max(
+            Comparator.<Address>comparingLong(other -> votes.getOrDefault(clusterAt(other), 0L))
+                .thenComparing(other -> !links.isForeign(other))
+                .thenComparing(other -> links.serverAt(other) != null))
+        .orElse(seed.all().get(0));
+  }
+
+  /** A server may have named its cluster only within its session. */
+  private long clusterAt(Address address) {
+    ServerId server = links.serverAt(address);
+    long cluster = links.clusterAt(address);
+    return cluster != 0 || server == null ? cluster : links.clusterOf(server);
   }
 
   /** Greets all seeds at once, because the cluster cannot be founded without any of them. */
   void hurry() {
-    addresses.forEach(links::greet);
+    allAddresses().forEach(links::greet);
   }
 
   /** Returns the seeds with which there is a session, and then the {@link #inviters}. */
@@ -79,7 +130,12 @@ public final class SeedList {
 
   /** Whether an address is in the list, perhaps under another host name. */
   boolean include(Address address) {
-    return addresses.stream().map(this::resolved).toList().contains(resolved(address));
+    return allAddresses().stream().map(this::resolved).toList().contains(resolved(address));
+  }
+
+  /** Whether another seed is listed by exactly this address, or by a name that has it. */
+  boolean includeOtherAt(Address address) {
+    return (listed.containsKey(address) || allAddresses().contains(address)) && !isSelf(address);
   }
 
   Address resolved(Address address) {
@@ -106,26 +162,34 @@ public final class SeedList {
    * would then pass for all of them, and would found a second cluster.
    */
   Optional<String> ambiguity() {
-    if (answered().size() < addresses.size()) {
+    if (answered().size() < listed.size()) {
       return Optional.of(
           "finds only "
               + answered().servers()
               + " at "
-              + addresses
+              + listed.keySet()
               + ", but needs a different seed at each");
     }
-    return addresses.size() == 1 && !addresses.contains(self.address())
+    if (listed.size() == 1) {
+      SeedAddresses sole = listed.values().iterator().next();
+      if (!sole.canBeFoundedBy(answered().size())) {
+        return Optional.of(
+            "finds only %s at %s, but needs most of those servers, and three if there are as many"
+                .formatted(answered().servers(), sole.all()));
+      }
+    }
+    return answered().size() == 1 && !allAddresses().equals(List.of(self.address()))
         ? Optional.of("is a sole seed, and must be listed as " + self.address())
         : Optional.empty();
   }
 
   /** Identifies the list, whatever its order. It is never 0. */
   long digest() {
-    return addresses.stream().mapToLong(seed -> seed.toString().hashCode()).sum() << 1 | 1;
+    return listed.keySet().stream().mapToLong(seed -> seed.toString().hashCode()).sum() << 1 | 1;
   }
 
   List<Address> others() {
-    return addresses.stream().filter(seed -> !isSelf(seed)).toList();
+    return speakers().stream().filter(seed -> !isSelf(seed)).toList();
   }
 
   /**
@@ -134,7 +198,7 @@ public final class SeedList {
    */
   Roster answered() {
     return new Roster(
-        addresses.stream()
+        allAddresses().stream()
             .map(links::serverAt)
             .filter(Objects::nonNull)
             .distinct()
@@ -142,8 +206,13 @@ public final class SeedList {
             .toList());
   }
 
+  /** Returns the servers on which a new directory begins. */
+  Roster founders() {
+    return new Roster(answered().servers().stream().limit(MAX_SEEDS).toList());
+  }
+
   boolean includeThisServer() {
-    return addresses.stream().anyMatch(this::isSelf);
+    return allAddresses().stream().anyMatch(this::isSelf);
   }
 
   ServerId ownName() {
@@ -159,18 +228,21 @@ public final class SeedList {
   }
 
   List<Address> silent() {
-    return addresses.stream().filter(seed -> links.serverAt(seed) == null).toList();
+    return listed.entrySet().stream()
+        .filter(seed -> seed.getValue().all().stream().allMatch(it -> links.serverAt(it) == null))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<Address> foreign() {
-    return addresses.stream().filter(links::isForeign).toList();
+    return speakers().stream().filter(links::isForeign).toList();
   }
 
   /**
    * Whether any seed already belongs to a cluster, even if it holds no replica of the directory.
    */
   boolean knowOfACluster() {
-    return addresses.stream().anyMatch(seed -> links.clusterAt(seed) != 0);
+    return allAddresses().stream().anyMatch(seed -> links.clusterAt(seed) != 0);
   }
 
   /**
@@ -179,7 +251,7 @@ public final class SeedList {
    */
   boolean areMost(List<Address> some) {
     return !some.isEmpty()
-        && (some.size() > addresses.size() / 2 || some.size() == others().size());
+        && (some.size() > listed.size() / 2 || some.size() == others().size());
   }
 
   private boolean isSelf(Address seed) {

@@ -72,7 +72,7 @@ public final class ServerCaller implements DirectoryMirror.Listener {
     } else {
       down.remove(position.id());
     }
-    if (seeds.others().contains(position.server().address())) {
+    if (seeds.includeOtherAt(position.server().address())) {
       atSeedAddresses.add(position.id());
     } else {
       atSeedAddresses.remove(position.id());

@@ -1,5 +1,7 @@
 package tessera.io;
 
+import java.util.stream.Stream;
+import java.net.UnknownHostException;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
@@ -42,13 +44,28 @@ final class AddressResolver {
     long refreshAtNanos = System.nanoTime();
   }
 
-  AddressResolver(Executor owner) {
-    this(owner, address -> new InetSocketAddress(address.host(), address.port()));
+  /** Of a name's addresses, it prefers one of the family of the socket's own. */
+  AddressResolver(Executor owner, InetAddress own) {
+    this(owner, address -> lookUp(address, own));
   }
 
   AddressResolver(Executor owner, Function<Address, InetSocketAddress> lookup) {
     this.owner = owner;
     this.lookup = lookup;
+  }
+
+  private static InetSocketAddress lookUp(Address address, InetAddress own) {
+    try {
+      InetAddress[] all = InetAddress.getAllByName(address.host());
+      InetAddress chosen =
+          Stream.of(all)
+              .filter(host -> host.getAddress().length == own.getAddress().length)
+              .findFirst()
+              .orElse(all[0]);
+      return new InetSocketAddress(chosen, address.port());
+    } catch (UnknownHostException e) {
+      return InetSocketAddress.createUnresolved(address.host(), address.port());
+    }
   }
 
   private static ExecutorService newPool() {

@@ -60,7 +60,7 @@ final class UdpSocket implements Network, Closeable {
       channel.close();
       throw e;
     }
-    addresses = new AddressResolver(owner);
+    addresses = new AddressResolver(owner, address.getAddress());
     sender = new DatagramSender(channel);
   }
 

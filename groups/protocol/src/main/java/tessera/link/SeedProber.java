@@ -31,7 +31,8 @@ final class SeedProber {
   /** The latest claim that a server of some cluster has made on this one. */
   private record Claimant(long cluster, long nanos) {}
 
-  private record Seed(Address address, HandshakeBackoff hellos) {}
+  /** The number is never given to another seed, since an answer may come after this one has gone. */
+  private record Seed(int number, Address address, HandshakeBackoff hellos) {}
 
   /**
    * How long after it starts a server insists that a majority of its seeds agree on the cluster id.
@@ -84,6 +85,7 @@ final class SeedProber {
   private boolean isInHurry;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private int turn;
+  private int lastNumber;
   private long backloggedUntilNanos;
 
   /** How many seeds have had their turn, counting each time. The latest may yet answer. */
@@ -112,10 +114,22 @@ final class SeedProber {
 
   void add(Address address) {
     if (seeds.stream().noneMatch(seed -> seed.address().equals(address))) {
-      seeds.add(new Seed(address, new HandshakeBackoff()));
+      seeds.add(new Seed(++lastNumber, address, new HandshakeBackoff()));
       turn = random.nextInt(seeds.size());
       review();
     }
+  }
+
+  void retainOnly(List<Address> addresses) {
+    seeds.removeIf(seed -> !addresses.contains(seed.address()));
+  }
+
+  private @Nullable Address greetedWith(int greeting) {
+    return seeds.stream()
+        .filter(seed -> seed.number() == greeting)
+        .map(Seed::address)
+        .findAny()
+        .orElse(null);
   }
 
   /** Greets all seeds at once from now on. */
@@ -157,8 +171,8 @@ final class SeedProber {
    */
   void onAnswer(Hello hello, int greeting) {
     Occupant occupant = Occupant.of(hello, clock.nanos());
-    boolean isForSeed = greeting >= 1 && greeting <= seeds.size();
-    if (isForSeed && !occupants.containsKey(seeds.get(greeting - 1).address())) {
+    Address greeted = greetedWith(greeting);
+    if (greeted != null && !occupants.containsKey(greeted)) {
       // A seed's first answer lets the next one be greeted at once, with no longer a pause.
       pauseNanos = Math.max(FIRST_PAUSE_NANOS, pauseNanos / 2);
       review();
@@ -179,12 +193,12 @@ final class SeedProber {
           && former.cluster() != occupant.cluster()
           && occupant.cluster() != 0
           && former.cluster() != 0
-          && !isForSeed) {
-        sayHello.accept(seed.address(), seeds.indexOf(seed) + 1);
+          && greeted == null) {
+        sayHello.accept(seed.address(), seed.number());
       }
     }
-    if (isForSeed) {
-      Occupant former = occupants.put(seeds.get(greeting - 1).address(), occupant);
+    if (greeted != null) {
+      Occupant former = occupants.put(greeted, occupant);
       if (former != null && !former.server().equals(occupant.server())) {
         review();
       }
@@ -197,7 +211,7 @@ final class SeedProber {
     for (int i = 0; i < seeds.size(); i++) {
       Occupant former = occupants.get(seeds.get(i).address());
       if (former != null && former.server().equals(server) && !server.equals(self)) {
-        sayHello.accept(seeds.get(i).address(), i + 1);
+        sayHello.accept(seeds.get(i).address(), seeds.get(i).number());
         review();
       }
     }
@@ -209,9 +223,9 @@ final class SeedProber {
    * wins.
    */
   void onOwnGreeting(int greeting) {
-    if (greeting >= 1
-        && greeting <= seeds.size()
-        && occupants.putIfAbsent(seeds.get(greeting - 1).address(), Occupant.self(self, advertised))
+    Address greeted = greetedWith(greeting);
+    if (greeted != null
+        && occupants.putIfAbsent(greeted, Occupant.self(self, advertised))
             == null) {
       review();
     }
@@ -317,7 +331,7 @@ final class SeedProber {
       Seed seed = seeds.get(i);
       if (!isMet(seed)) {
         if (seed.hellos().tryNow(clock.nanos())) {
-          sayHello.accept(seed.address(), i + 1);
+          sayHello.accept(seed.address(), seed.number());
         }
         timer.setWithin(seed.hellos().dueNanos() - clock.nanos());
       }
@@ -329,7 +343,7 @@ final class SeedProber {
       turn = (turn + 1) % seeds.size();
       turnsTaken++;
       if (!isMet(seeds.get(turn))) {
-        sayHello.accept(seeds.get(turn).address(), turn + 1);
+        sayHello.accept(seeds.get(turn).address(), seeds.get(turn).number());
         timer.setAfter(random.nextLong(pauseNanos / 2, pauseNanos));
         boolean hasMetOne = seeds.stream().anyMatch(this::isMet);
         pauseNanos =

@@ -157,7 +157,7 @@ final class Machines {
     return new ServerId("s" + number);
   }
 
-  private static Address address(int number) {
+  static Address address(int number) {
     return new Address(NETWORK + number, 7400);
   }
 
