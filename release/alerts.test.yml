@@ -154,6 +154,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessera_log_segments_destroyed_total{job="tessera", instance="s1"}', values: '0 0 4x30'}
+      - {series: 'tessera_log_segments_destroyed_total{job="tessera", instance="s2"}', values: '0x30'}
+    alert_rule_test:
+      - alertname: TesseraLogDestroyed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "Another program has destroyed files of the log on s1"}
+
+  - interval: 1m
+    input_series:
       - {series: 'tessera_replicas_diverged_total{job="tessera", instance="s1"}', values: '0 0 1x30'}
       - {series: 'tessera_replicas_diverged_total{job="tessera", instance="s2"}', values: '0x30'}
     alert_rule_test:

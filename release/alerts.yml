@@ -92,6 +92,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage in its log"
 
+      - alert: TesseraLogDestroyed
+        expr: increase(tessera_log_segments_destroyed_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Another program has destroyed files of the log on {{ $labels.instance }}"
+
       - alert: TesseraReplicaDiverged
         expr: increase(tessera_replicas_diverged_total[1h]) > 0
         labels: {severity: ticket}
