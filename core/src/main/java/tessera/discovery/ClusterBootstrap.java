@@ -31,6 +31,7 @@ public final class ClusterBootstrap {
 
   private final Request.FoundCluster request;
   private final SeedList seeds;
+  private final ClusterPin pin;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final Router router;
@@ -44,6 +45,7 @@ public final class ClusterBootstrap {
   public ClusterBootstrap(
       Request.FoundCluster request,
       SeedList seeds,
+      ClusterPin pin,
       DirectoryMirror mirror,
       DirectoryClient directory,
       Router router,
@@ -54,6 +56,7 @@ public final class ClusterBootstrap {
       Consumer<Answer> answer) {
     this.request = request;
     this.seeds = seeds;
+    this.pin = pin;
     this.mirror = mirror;
     this.directory = directory;
     this.router = router;
@@ -70,6 +73,7 @@ public final class ClusterBootstrap {
       return;
     }
     seeds.hurry();
+    Optional<String> pinned = pin.objectionTo(request);
     if (mirror.directory().cluster() != 0) {
       Optional<String> doubt = mirror.directory().whyIncomplete();
       if (!isRestore()) {
@@ -79,6 +83,10 @@ public final class ClusterBootstrap {
       } else {
         setRestoring(true, this::catchUp); // The cluster may have been founded by init.
       }
+    } else if (pinned.isPresent()) {
+      // It may be about to join its cluster, which would then count as founded already.
+      String why = seeds.ownName() + " " + pinned.get();
+      retry(new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why));
     } else if (!seeds.foreign().isEmpty()) {
       retry("the seeds at " + seeds.foreign() + " belong to another cluster");
     } else if (!seeds.silent().isEmpty()) {
@@ -149,10 +157,14 @@ public final class ClusterBootstrap {
   }
 
   private void retry(String obstacle) {
+    retry(inDoubt ? new Answer.Unknown(obstacle) : RoutingRefusals.noMajority(obstacle));
+  }
+
+  private void retry(Answer atDeadline) {
     if (deadlines.nanos() + 2 * POLL_NANOS < deadlineNanos) {
       deadlines.after(POLL_NANOS, this::step);
     } else {
-      answer.accept(inDoubt ? new Answer.Unknown(obstacle) : RoutingRefusals.noMajority(obstacle));
+      answer.accept(atDeadline);
     }
   }
 }

@@ -136,6 +136,9 @@ public final class ClusterCheck {
       inquiry = new Inquiry(clusters);
       LOG.warn("The seeds at {} belong to another cluster; check --seeds", foreign);
     }
+    if (identity.cluster() == 0) {
+      return; // This server is pinned, and waits for its own cluster.
+    }
     if (seeds.areMost(foreign.stream().filter(inquiry::disprovesOwnCluster).toList())) {
       timer.cancel();
       reclamation.endForGood(

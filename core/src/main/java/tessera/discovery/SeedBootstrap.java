@@ -27,6 +27,7 @@ public final class SeedBootstrap {
   private final ServerId self;
   private final ServerIdentity identity;
   private final SeedList seeds;
+  private final ClusterPin pin;
   private final ReplicaManager groups;
   private final BoardTable boards;
   private final Clock clock;
@@ -36,6 +37,7 @@ public final class SeedBootstrap {
       ServerId self,
       ServerIdentity identity,
       SeedList seeds,
+      ClusterPin pin,
       ReplicaManager groups,
       BoardTable boards,
       Clock clock,
@@ -43,6 +45,7 @@ public final class SeedBootstrap {
     this.self = self;
     this.identity = identity;
     this.seeds = seeds;
+    this.pin = pin;
     this.groups = groups;
     this.boards = boards;
     this.clock = clock;
@@ -57,7 +60,7 @@ public final class SeedBootstrap {
   public Answer tryFounding(Request.FoundCluster request) {
     // This holds even if the group exists. A seed that died in the first founding forms it again
     // with two that were wiped.
-    Optional<String> objection = identity.cluster() == 0 ? objectionTo(request) : Optional.empty();
+    Optional<String> objection = identity.cluster() == 0 ? pin.objectionTo(request).or(() -> objectionTo(request)) : Optional.empty();
     if (objection.isPresent()) {
       // A refusal would send the request on to the next seed, which may have no objection.
       return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, self + " " + objection.get());
@@ -93,7 +96,7 @@ public final class SeedBootstrap {
       return Optional.of(
           "is listed in a cluster that still runs on "
               + claimant
-              + ": let it rejoin that cluster, or stop all of that cluster's servers first");
+              + ", or to which that server is pinned: let it rejoin that cluster, or stop all of that cluster's servers first");
     }
     return clock.nanos() < listeningNanos ? Optional.of("has only just started") : Optional.empty();
   }

@@ -18,6 +18,7 @@ import tessera.log.LogSettings;
  * @param secret the cluster's secret, from which the links derive their keys
  * @param apps the kinds of board that clients may create
  * @param heapBytes the size of the heap, which limits what its boards may take
+ * @param pinnedCluster an id of the only cluster that it may belong to, or 0 for any
  */
 public record NodeConfig(
     ServerId name,
@@ -29,7 +30,8 @@ public record NodeConfig(
     LogSettings log,
     GroupSettings groups,
     FleetSettings fleet,
-    long heapBytes) {
+    long heapBytes,
+    long pinnedCluster) {
 
   /** The largest heap that a server takes unless it is told otherwise. */
   private static final long DEFAULT_HEAP_BYTES = 4L << 30;
@@ -61,7 +63,7 @@ public record NodeConfig(
       LogSettings log,
       GroupSettings groups,
       FleetSettings fleet) {
-    this(name, advertised, zone, seeds, secret, apps, log, groups, fleet, DEFAULT_HEAP_BYTES);
+    this(name, advertised, zone, seeds, secret, apps, log, groups, fleet, DEFAULT_HEAP_BYTES, 0);
   }
 
   /** Returns the settings that the group layer needs. */
@@ -71,10 +73,14 @@ public record NodeConfig(
 
   public NodeConfig with(FleetSettings other) {
     return new NodeConfig(
-        name, advertised, zone, seeds, secret, apps, log, groups, other, heapBytes);
+        name, advertised, zone, seeds, secret, apps, log, groups, other, heapBytes, pinnedCluster);
   }
 
   public NodeConfig withHeap(long bytes) {
-    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, bytes);
+    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, bytes, pinnedCluster);
+  }
+
+  public NodeConfig pinnedTo(long cluster) {
+    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, heapBytes, cluster);
   }
 }

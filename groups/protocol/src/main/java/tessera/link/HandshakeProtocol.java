@@ -102,7 +102,10 @@ final class HandshakeProtocol {
 
   /** Sends one hello to a server that is claimed, whether or not it seems to have a session. */
   void call(ServerId server, Address address) {
-    Claim claim = claims.apply(server, address);
+    call(server, address, claims.apply(server, address));
+  }
+
+  void call(ServerId server, Address address, Claim claim) {
     if (claim != Claim.NONE) {
       send(address, plainHello(server, linkTable.firstChallenge(), Echo.NONE).with(claim));
     }

@@ -1,5 +1,6 @@
 package tessera.link;
 
+import java.util.function.LongPredicate;
 import tessera.base.Address;
 import tessera.base.Encoder;
 import tessera.base.Member;
@@ -22,6 +23,7 @@ final class LocalEndpoint {
   private final byte[] sealed = new byte[Network.MAX_DATAGRAM_BYTES];
   private final Network network;
   private long cluster;
+  private LongPredicate isExcluded = other -> false;
 
   LocalEndpoint(Member self, Address advertised, Network network, LinkMetrics metrics) {
     this.self = self;
@@ -40,7 +42,12 @@ final class LocalEndpoint {
   }
 
   boolean isForeign(long otherCluster) {
-    return cluster != 0 && otherCluster != 0 && cluster != otherCluster;
+    return otherCluster != 0
+        && (cluster == 0 ? isExcluded.test(otherCluster) : cluster != otherCluster);
+  }
+
+  void neverJoin(LongPredicate clusters) {
+    isExcluded = clusters;
   }
 
   void send(Address to, byte[] datagram) {

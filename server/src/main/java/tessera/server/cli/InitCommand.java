@@ -11,7 +11,7 @@ import tessera.server.runtime.StartupException;
 
 @Command(
     name = "init",
-    description = "Founds the cluster on its seeds, unless it is founded.",
+    description = "Founds the cluster on its seeds, unless it is founded, and prints its id.",
     sortOptions = false)
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
@@ -42,11 +42,15 @@ final class InitCommand implements Callable<Integer> {
     authorities.trust();
     Duration patience = Duration.ofSeconds(Math.max(0, waitSeconds));
     String token = TokenCommand.operatorToken(secretFile.read(), patience.plusHours(1));
-    var response = new AdminClient(url, token, patience, this::remind).send("POST", "/v1/init", "");
+    var admin = new AdminClient(url, token, patience, this::remind);
+    var response = admin.send("POST", "/v1/init", "");
+    String id = admin.send("GET", "/v1/cluster", "").body().path("id").asString();
     System.out.println(
         response.status() == 201
             ? "The cluster is founded, and boards can be made."
             : "The cluster was founded already, and boards can be made.");
+    System.out.println("Pin every server to it, with --cluster or this in /etc/tessera/cluster:");
+    System.out.println("TESSERA_CLUSTER=" + id);
     return 0;
   }
 

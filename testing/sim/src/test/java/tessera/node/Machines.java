@@ -49,6 +49,7 @@ final class Machines {
   private IntBinaryOperator routing = (from, to) -> to;
 
   private final FleetSettings settings;
+  private final Map<Integer, Long> pins = new TreeMap<>();
 
   Machines(int keepers) {
     this.settings = FleetSettings.DEFAULT.withKeepers(keepers);
@@ -82,6 +83,11 @@ final class Machines {
   void startNamesake(List<Integer> seeds, int number, int original) {
     var disk = new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
     machines.put(number, new Machine(number, name(original), seeds, disk));
+  }
+
+  /** Pins whatever starts on those machines from now on. */
+  void pin(long cluster, int... numbers) {
+    Arrays.stream(numbers).forEach(number -> pins.put(number, cluster));
   }
 
   void restart(int... numbers) {
@@ -191,7 +197,7 @@ final class Machines {
                   List.of(new BerthPlanApp()),
                   LogSettings.small(),
                   GroupSettings.DEFAULT)
-              .with(settings);
+              .with(settings).pinnedTo(pins.getOrDefault(number, 0L));
       var stack =
           new GroupNode(
               config.forGroupNode(), this, disk, world.newRandom(), wallMillis(), lastWords::add);

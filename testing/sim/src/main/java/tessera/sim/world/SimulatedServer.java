@@ -112,7 +112,8 @@ public final class SimulatedServer {
         config.log(),
         config.groups(),
         config.fleet(),
-        config.heapBytes());
+        config.heapBytes(),
+        config.pinnedCluster());
   }
 
   boolean isReplaced() {

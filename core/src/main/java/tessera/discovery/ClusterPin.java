@@ -1,0 +1,141 @@
+package tessera.discovery;
+
+import tessera.base.ServerId;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.api.Event;
+import tessera.api.Request.FoundCluster;
+import tessera.base.Address;
+import tessera.directory.DirectoryMirror;
+import tessera.group.ServerIdentity;
+import tessera.link.Claim;
+import tessera.link.DatagramLinks;
+import tessera.runtime.Clock;
+
+/**
+ * Holds a server to the cluster that its operator has named. An empty disk says nothing, so this is
+ * all that tells a wiped seed from a new one, or a replacement from a stranger with the same name.
+ *
+ * <p>Only the lineage of the id is compared. A restore and a recovered directory keep that, and
+ * must not need every server's settings to change.
+ */
+public final class ClusterPin implements DirectoryMirror.Listener {
+  /** The data folder is of another cluster, so another start would not help. */
+  public static final class WrongFolderException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private WrongFolderException(String message) {
+      super(message);
+    }
+  }
+
+  /** A seed that has just started listens for longer than this before it founds a cluster. */
+  private static final long CLAIM_NANOS = MILLISECONDS.toNanos(250);
+
+  private final long pinned;
+  private final ServerIdentity identity;
+  private final SeedList seeds;
+  private final DatagramLinks links;
+  private final DirectoryMirror mirror;
+  private final Clock.Timer timer;
+  private final Consumer<String> fatal;
+
+  /** The first argument is an id that the cluster has or has had, or 0 for no pin. */
+  public ClusterPin(
+      long pinned,
+      ServerIdentity identity,
+      SeedList seeds,
+      DatagramLinks links,
+      DirectoryMirror mirror,
+      Clock clock,
+      Consumer<String> fatal) {
+    this.pinned = pinned;
+    this.identity = identity;
+    this.seeds = seeds;
+    this.links = links;
+    this.mirror = mirror;
+    this.timer = clock.timer(this::claimSeeds);
+    this.fatal = fatal;
+  }
+
+  /**
+   * Must be called before any replica is recovered.
+   *
+   * @throws WrongFolderException if the log is of another cluster
+   */
+  public void enforce() {
+    if (pinned == 0) {
+      return;
+    } else if (excludes(identity.cluster())) {
+      throw new WrongFolderException(
+          "the data folder belongs to cluster %x, but this server is pinned to %x; change --data or --cluster"
+              .formatted(identity.cluster(), pinned));
+    }
+    links.neverJoin(this::excludes);
+    mirror.addListener(this);
+    timer.setAfter(0);
+  }
+
+  private boolean excludes(long cluster) {
+    return cluster != 0 && ClusterIds.lineageOf(cluster) != ClusterIds.lineageOf(pinned);
+  }
+
+  /** Returns the lineage of the cluster that this request would found, or 0 for a new one. */
+  public int lineageFor(FoundCluster request) {
+    // The oldest backups do not name their cluster.
+    return isRestore(request) && request.lineage() == 0
+        ? ClusterIds.lineageOf(pinned)
+        : request.lineage();
+  }
+
+  /** Says why this server, which has no cluster, takes no part in that founding. */
+  Optional<String> objectionTo(FoundCluster request) {
+    if (pinned == 0 || (isRestore(request) && lineageFor(request) == ClusterIds.lineageOf(pinned))) {
+      return Optional.empty();
+    }
+    String remedy =
+        isRestore(request)
+            ? "but the backup is of another"
+            : "and has yet to find it: let it rejoin, or restore a backup of that cluster";
+    return Optional.of(
+        "is pinned to cluster %x, %s. For a new cluster, start it without --cluster"
+            .formatted(pinned, remedy));
+  }
+
+  private static boolean isRestore(FoundCluster request) {
+    return request.step() == FoundCluster.Step.BEGIN_RESTORE;
+  }
+
+  /**
+   * One seed founds a cluster for all of them, and need not be pinned itself. So an empty server
+   * claims the other seeds on behalf of its cluster, which makes them refuse all but a restore.
+   */
+  private void claimSeeds() {
+    if (identity.cluster() == 0) {
+      timer.setAfter(CLAIM_NANOS);
+      if (seeds.includeThisServer()) {
+        seeds.met().forEach(this::claim);
+      }
+    }
+  }
+
+  private void claim(ServerId seed) {
+    Address address = links.addressOf(seed);
+    if (address != null && links.clusterOf(seed) == 0) {
+      links.call(seed, address, Claim.LISTED);
+    }
+  }
+
+  /** A seed that is not pinned can still restore another cluster's backup onto this one. */
+  @Override
+  public void onAdvanced(Event event) {
+    long cluster = mirror.directory().cluster();
+    if (excludes(cluster)) {
+      fatal.accept(
+          "cluster %x was founded on this server, which is pinned to %x; empty its folder or change --cluster"
+              .formatted(cluster, pinned));
+    }
+  }
+}
