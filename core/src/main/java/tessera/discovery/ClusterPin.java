@@ -1,6 +1,5 @@
 package tessera.discovery;
 
-import tessera.base.ServerId;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import tessera.api.Event;
 import tessera.api.Request.FoundCluster;
 import tessera.base.Address;
+import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
 import tessera.group.ServerIdentity;
 import tessera.link.Claim;
@@ -92,7 +92,8 @@ public final class ClusterPin implements DirectoryMirror.Listener {
 
   /** Says why this server, which has no cluster, takes no part in that founding. */
   Optional<String> objectionTo(FoundCluster request) {
-    if (pinned == 0 || (isRestore(request) && lineageFor(request) == ClusterIds.lineageOf(pinned))) {
+    if (pinned == 0
+        || (isRestore(request) && lineageFor(request) == ClusterIds.lineageOf(pinned))) {
       return Optional.empty();
     }
     String remedy =

@@ -19,8 +19,8 @@ public record SeedAddresses(List<Address> all, int hosts) {
   }
 
   /**
-   * Returns whether this many of its servers may found a cluster. A name may list machines that have
-   * yet to start, so not all are needed. But two parts of its servers must not found one each.
+   * Returns whether this many of its servers may found a cluster. A name may list machines that
+   * have yet to start, so not all are needed. But two parts of its servers must not found one each.
    */
   boolean canBeFoundedBy(int servers) {
     return servers >= Math.min(hosts, Math.max(FEWEST_FOUNDERS, hosts / 2 + 1));

@@ -60,7 +60,10 @@ public final class SeedBootstrap {
   public Answer tryFounding(Request.FoundCluster request) {
     // This holds even if the group exists. A seed that died in the first founding forms it again
     // with two that were wiped.
-    Optional<String> objection = identity.cluster() == 0 ? pin.objectionTo(request).or(() -> objectionTo(request)) : Optional.empty();
+    Optional<String> objection =
+        identity.cluster() == 0
+            ? pin.objectionTo(request).or(() -> objectionTo(request))
+            : Optional.empty();
     if (objection.isPresent()) {
       // A refusal would send the request on to the next seed, which may have no objection.
       return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, self + " " + objection.get());

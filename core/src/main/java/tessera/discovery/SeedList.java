@@ -1,11 +1,12 @@
 package tessera.discovery;
 
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -250,8 +251,7 @@ public final class SeedList {
    * stop a healthy server.
    */
   boolean areMost(List<Address> some) {
-    return !some.isEmpty()
-        && (some.size() > listed.size() / 2 || some.size() == others().size());
+    return !some.isEmpty() && (some.size() > listed.size() / 2 || some.size() == others().size());
   }
 
   private boolean isSelf(Address seed) {

@@ -51,8 +51,8 @@ public final class GracefulShutdown {
   }
 
   /**
-   * Runs {@code stop} as soon as further waiting would help no group, no multi-board edit and no log that is being rewritten, or
-   * when the timeout expires.
+   * Runs {@code stop} as soon as further waiting would help no group, no multi-board edit and no
+   * log that is being rewritten, or when the timeout expires.
    */
   public void finish(Runnable stop) {
     poll(clock.nanos(), stop);

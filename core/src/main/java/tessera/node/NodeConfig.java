@@ -77,10 +77,12 @@ public record NodeConfig(
   }
 
   public NodeConfig withHeap(long bytes) {
-    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, bytes, pinnedCluster);
+    return new NodeConfig(
+        name, advertised, zone, seeds, secret, apps, log, groups, fleet, bytes, pinnedCluster);
   }
 
   public NodeConfig pinnedTo(long cluster) {
-    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, heapBytes, cluster);
+    return new NodeConfig(
+        name, advertised, zone, seeds, secret, apps, log, groups, fleet, heapBytes, cluster);
   }
 }

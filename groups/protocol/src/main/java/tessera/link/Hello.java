@@ -16,8 +16,7 @@ import tessera.base.Member;
  * @param versions the wire versions that the sender supports
  * @param cluster zero if the sender does not know its cluster yet
  * @param challenge what the recipient must echo to begin a session with the sender
- * @param greeting the number, from 1, of the recipient's address among the sender's seeds, or
- *     zero
+ * @param greeting the number, from 1, of the recipient's address among the sender's seeds, or zero
  * @param echo fields repeated from the hello that this one answers
  * @param inSession whether the sender has a session with the incarnation that it echoes
  * @param refusal why the sender will not begin one

@@ -31,7 +31,9 @@ final class SeedProber {
   /** The latest claim that a server of some cluster has made on this one. */
   private record Claimant(long cluster, long nanos) {}
 
-  /** The number is never given to another seed, since an answer may come after this one has gone. */
+  /**
+   * The number is never given to another seed, since an answer may come after this one has gone.
+   */
   private record Seed(int number, Address address, HandshakeBackoff hellos) {}
 
   /**
@@ -225,8 +227,7 @@ final class SeedProber {
   void onOwnGreeting(int greeting) {
     Address greeted = greetedWith(greeting);
     if (greeted != null
-        && occupants.putIfAbsent(greeted, Occupant.self(self, advertised))
-            == null) {
+        && occupants.putIfAbsent(greeted, Occupant.self(self, advertised)) == null) {
       review();
     }
   }

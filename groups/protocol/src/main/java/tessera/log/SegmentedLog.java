@@ -198,7 +198,8 @@ public final class SegmentedLog implements Log {
   }
 
   /**
-   * Returns how long the log has been waiting for a write, a spare segment or its own rewriting, or 0 if it is not.
+   * Returns how long the log has been waiting for a write, a spare segment or its own rewriting, or
+   * 0 if it is not.
    */
   public long pendingForNanos() {
     long forDiskNanos = Math.max(writer.pendingForNanos(), segments.outrunForNanos());

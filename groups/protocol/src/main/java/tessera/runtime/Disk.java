@@ -1,9 +1,9 @@
 package tessera.runtime;
 
-import java.util.function.LongConsumer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**

@@ -1,7 +1,5 @@
 package tessera.server.backup;
 
-import tessera.backup.ArchiveFormat;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -11,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.app.App;
+import tessera.backup.ArchiveFormat;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;

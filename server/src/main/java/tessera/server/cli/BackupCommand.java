@@ -1,6 +1,5 @@
 package tessera.server.cli;
 
-import tessera.server.backup.BackupDestination;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.server.apps.AppLoader;
+import tessera.server.backup.BackupDestination;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.BackupWriter;
 import tessera.server.backup.HttpCluster;
@@ -29,7 +29,9 @@ import tessera.server.runtime.StartupException;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole; - is the standard output.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Replaced only once the new backup is whole; - is the standard output.")
   Path file;
 
   @Mixin RemoteOptions remote;

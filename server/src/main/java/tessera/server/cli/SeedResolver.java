@@ -97,7 +97,8 @@ final class SeedResolver {
 
   private boolean canSendTo(InetAddress host) {
     InetAddress own = socket.getAddress();
-    return own.isAnyLocalAddress() || (own instanceof Inet4Address) == (host instanceof Inet4Address);
+    return own.isAnyLocalAddress()
+        || (own instanceof Inet4Address) == (host instanceof Inet4Address);
   }
 
   private boolean isServedHere(InetAddress host, int port) {

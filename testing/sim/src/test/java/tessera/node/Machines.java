@@ -197,7 +197,8 @@ final class Machines {
                   List.of(new BerthPlanApp()),
                   LogSettings.small(),
                   GroupSettings.DEFAULT)
-              .with(settings).pinnedTo(pins.getOrDefault(number, 0L));
+              .with(settings)
+              .pinnedTo(pins.getOrDefault(number, 0L));
       var stack =
           new GroupNode(
               config.forGroupNode(), this, disk, world.newRandom(), wallMillis(), lastWords::add);

@@ -1,11 +1,11 @@
 package tessera.sim.world;
 
-import java.util.function.LongConsumer;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import tessera.base.ServerId;
 import tessera.runtime.Disk;
 

@@ -1,6 +1,5 @@
 package tessera.sim.world;
 
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.base.Invariants.invariant;
 
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
