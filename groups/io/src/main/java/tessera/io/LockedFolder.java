@@ -29,6 +29,7 @@ final class LockedFolder implements Closeable {
   /** Looks into the folder that was opened, wherever it is now. */
   private final DirectoryStream<Path> opened;
 
+  @SuppressWarnings("StreamResourceLeak") // It is closed with this object.
   private LockedFolder(Path path, FileChannel lock) throws IOException {
     this.lock = lock;
     this.lockIdentity = FileIdentity.of(path.resolve(LOCK));

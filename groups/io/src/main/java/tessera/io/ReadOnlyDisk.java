@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -22,7 +23,7 @@ import tessera.runtime.Disk;
  */
 public final class ReadOnlyDisk implements Disk {
   private final List<byte[]> marks = new ArrayList<>();
-  private final TreeMap<Long, Path> files;
+  private final SortedMap<Long, Path> files;
   private final TreeMap<Long, Set<Integer>> unreadable = new TreeMap<>();
 
   public ReadOnlyDisk(Path directory) throws IOException {

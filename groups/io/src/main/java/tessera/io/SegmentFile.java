@@ -50,10 +50,10 @@ final class SegmentFile implements Closeable {
   private volatile boolean hasLostWrite;
 
   /** Takes over the channel of a file whose bytes are all zeros from {@code blankFrom} on. */
-  SegmentFile(FileIdentity identity, FileChannel channel, int blankFrom) throws IOException {
+  SegmentFile(FileIdentity identity, FileChannel channel, int size, int blankFrom) throws IOException {
     this.channel = channel;
     this.identity = identity;
-    this.size = Math.toIntExact(channel.size());
+    this.size = size;
     this.first = sampleAt(0);
     this.latest = sampleAt(Math.max(0, endOfData(blankFrom) - SAMPLE_BYTES));
   }

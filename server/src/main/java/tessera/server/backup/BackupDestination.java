@@ -80,8 +80,16 @@ public sealed interface BackupDestination {
 
   /** Gets no byte until the whole backup has been checked in the temporary folder. */
   record StandardOutput() implements BackupDestination {
+    private static final Path PATH = Path.of("/dev/stdout");
+    private static final int FILE_TYPE_BITS = 0170000;
+    private static final int CHARACTER_DEVICE = 0020000;
+
     @Override
     public Path newDraft() throws IOException {
+      if (Files.exists(PATH)
+          && ((int) Files.getAttribute(PATH, "unix:mode") & FILE_TYPE_BITS) == CHARACTER_DEVICE) {
+        throw new BackupException("the standard output is a terminal or a device; redirect it");
+      }
       return Files.createTempFile("tessera-backup.", ".partial");
     }
 
@@ -89,7 +97,7 @@ public sealed interface BackupDestination {
     public void publish(Path draft) throws IOException {
       var out = new FileOutputStream(FileDescriptor.out);
       Files.copy(draft, out);
-      if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+      if (Files.isRegularFile(PATH)) {
         out.getFD().sync();
       }
     }
