@@ -1,3 +1,5 @@
+A server whose files are deleted or replaced no longer stops: see [emptied log files](bug-emptied-log-files.md).
+
 # A server went on confirming edits into a folder that had been replaced under it
 
 ## How it showed

@@ -1,3 +1,5 @@
+What this entry leaves open is now prevented by [pinning the cluster](pinning-the-cluster.md).
+
 # A namesake joined the wrong cluster through the groups that it was offered
 
 ## How it showed

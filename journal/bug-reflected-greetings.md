@@ -1,3 +1,5 @@
+What this entry leaves open is now prevented by [pinning the cluster](pinning-the-cluster.md).
+
 # Reflected greetings kept a wiped server out, or let `init` found a second cluster
 
 ## How it showed

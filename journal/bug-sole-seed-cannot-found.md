@@ -1,3 +1,5 @@
+A sole seed is no longer recognised once, at its start: see [one name for all seeds](bug-one-name-for-all-seeds.md).
+
 # `init` was refused on a sole seed that was listed as `localhost`
 
 ## How it showed

@@ -1,3 +1,5 @@
+What this entry leaves open is now prevented by [pinning the cluster](pinning-the-cluster.md).
+
 # Wiped seeds never rejoined, and `init` then founded a second cluster
 
 ## How it showed

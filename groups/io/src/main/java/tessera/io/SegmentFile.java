@@ -50,7 +50,8 @@ final class SegmentFile implements Closeable {
   private volatile boolean hasLostWrite;
 
   /** Takes over the channel of a file whose bytes are all zeros from {@code blankFrom} on. */
-  SegmentFile(FileIdentity identity, FileChannel channel, int size, int blankFrom) throws IOException {
+  SegmentFile(FileIdentity identity, FileChannel channel, int size, int blankFrom)
+      throws IOException {
     this.channel = channel;
     this.identity = identity;
     this.size = size;
