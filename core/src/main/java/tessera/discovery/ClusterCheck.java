@@ -175,6 +175,9 @@ public final class ClusterCheck {
       inquiry = new Inquiry(clusters);
       LOG.warn("The seeds at {} belong to another cluster; check --seeds", foreign);
     }
+    if (identity.cluster() == 0) {
+      return; // This server is pinned, and waits for its own cluster.
+    }
     Inquiry current = inquiry;
     List<Address> telling =
         foreign.stream().filter(seed -> current.evidenceOf(seed) != Evidence.NONE).toList();

@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -12,6 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,13 +44,28 @@ final class AddressResolver {
     long refreshAtNanos = System.nanoTime();
   }
 
-  AddressResolver(Executor owner) {
-    this(owner, address -> new InetSocketAddress(address.host(), address.port()));
+  /** Of a name's addresses, it prefers one of the family of the socket's own. */
+  AddressResolver(Executor owner, InetAddress own) {
+    this(owner, address -> lookUp(address, own));
   }
 
   AddressResolver(Executor owner, Function<Address, InetSocketAddress> lookup) {
     this.owner = owner;
     this.lookup = lookup;
+  }
+
+  private static InetSocketAddress lookUp(Address address, InetAddress own) {
+    try {
+      InetAddress[] all = InetAddress.getAllByName(address.host());
+      InetAddress chosen =
+          Stream.of(all)
+              .filter(host -> host.getAddress().length == own.getAddress().length)
+              .findFirst()
+              .orElse(all[0]);
+      return new InetSocketAddress(chosen, address.port());
+    } catch (UnknownHostException e) {
+      return InetSocketAddress.createUnresolved(address.host(), address.port());
+    }
   }
 
   private static ExecutorService newPool() {

@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import tessera.base.ServerId;
 import tessera.runtime.Disk;
 
@@ -121,6 +122,11 @@ final class ObservedDisk implements Disk {
   @Override
   public void read(long segment, int offset, int length, Consumer<byte[]> done) {
     disk.read(segment, offset, length, bytes -> inbox.accept(() -> done.accept(bytes)));
+  }
+
+  @Override
+  public void onLoss(LongConsumer listener) {
+    disk.onLoss(segment -> inbox.accept(() -> listener.accept(segment)));
   }
 
   @Override
