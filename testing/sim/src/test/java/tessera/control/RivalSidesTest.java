@@ -1,5 +1,6 @@
 package tessera.control;
 
+import tessera.api.Report;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -26,7 +27,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
 
 /** The meetings of two sides that went wrong in random runs. */
-class RivalSidesTest extends TwoSidesScenario {
+class RivalSidesTest extends TwoDirectoriesScenario {
   private static final FleetSettings HASTY =
       new FleetSettings(NOTICED.toNanos() / 2, NOTICED.toNanos() / 3);
 
@@ -38,13 +39,15 @@ class RivalSidesTest extends TwoSidesScenario {
     order(new Command.AcceptLoss(List.of(A, B, F), Command.ALL_BOARDS, true), C);
     order(new Command.Drain(C), A);
     fleet.runFor(AGES);
-    assertThat(add("chosen", C)).isInstanceOf(Answer.Confirmed.class);
-    assertThat(add("working", A)).isInstanceOf(Answer.Confirmed.class);
+    confirm("chosen", C);
+    confirm("working", A);
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertEveryServerShows("before", "chosen");
+    assertOnlyTheseServe(List.of(C, D, E), "before", "chosen");
+    adopt(List.of(A, B, F), C);
+    assertReunitedWith("before", "chosen");
   }
 
   /** D's side lost F by its first command, and its roster only remembers the second. */
@@ -64,9 +67,8 @@ class RivalSidesTest extends TwoSidesScenario {
     order(new Command.AcceptLoss(List.of(E, F, G, H), "north", true), D);
     fleet.restart(G);
     await(() -> board.on(D).replica().group().roster().size() > 1);
-    order(new Command.AcceptLoss(List.of(A, B, C, D, E, G, H), "north", true), F);
-    fleet.runFor(NOTICED);
-    assertThat(add("chosen", F)).isInstanceOf(Answer.Confirmed.class);
+    goOnWithout(allBut(F), F);
+    confirm("chosen", F);
 
     fleet.network().repair(D, F);
     fleet.runFor(NOTICED);
@@ -74,10 +76,12 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.restart(E, H);
     fleet.runFor(AGES);
 
-    assertEveryServerShows("before", "chosen");
+    assertFenced(List.of(F));
+    adopt(allBut(F), F);
+    assertReunitedWith("before", "chosen");
   }
 
-  /** D joins the first side, whose other servers then yield to C's before D is heard of again. */
+  /** D joins the first side, whose other servers are then fenced by C's before D is heard of again. */
   @Test
   void aSoleSurvivorIsNotOverruledByASideThatNeverHadIt() {
     beginWithNorthOnTheSeeds(5);
@@ -86,27 +90,28 @@ class RivalSidesTest extends TwoSidesScenario {
     order(new Command.AcceptLoss(List.of(A, B, D), Command.ALL_BOARDS, true), C);
     order(new Command.Drain(C), A);
     fleet.runFor(AGES);
-    assertThat(add("earlier", C)).isInstanceOf(Answer.Confirmed.class);
-    assertThat(add("working", D)).isInstanceOf(Answer.Confirmed.class);
+    confirm("earlier", C);
+    confirm("working", D);
     fleet.network().heal();
     fleet.network().partition(List.of(D));
     fleet.runFor(AGES);
-    order(new Command.AcceptLoss(List.of(A, B, C, E), "north", true), D);
-    fleet.runFor(NOTICED);
-    assertThat(add("chosen", D)).isInstanceOf(Answer.Confirmed.class);
+    goOnWithout(allBut(D), D);
+    confirm("chosen", D);
 
     fleet.network().repair(A, D);
     fleet.runFor(NOTICED);
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertEveryServerShows("before", "chosen");
+    assertOnlyTheseServe(List.of(C, E), "before", "earlier");
+    adopt(allBut(D), D);
+    assertReunitedWith("before", "chosen");
   }
 
-  /** A vouch that does not get the board working is no choice. */
+  /** A vouch chooses no side. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aReplicaThatOverrulesASoleSurvivorInVainYieldsToIt(boolean isVouchedFor) {
+  void aLoneReplicaYieldsToASoleSurvivorOnlyWhenItIsAdopted(boolean isVouchedFor) {
     beginWithNorthOnTheSeeds(4);
     fleet.network().partition(List.of(C));
     fleet.runFor(NOTICED);
@@ -128,12 +133,16 @@ class RivalSidesTest extends TwoSidesScenario {
     }
     fleet.runFor(AGES);
 
-    assertThat(fleet.server(A).metric("set_aside_lost_copies")).isEqualTo(2);
+    assertFenced(List.of(A));
+    vouchFor(C);
+    adopt(List.of(A), C);
+    assertThat(stateVia(A)).contains("alone").doesNotContain("working");
+    assertConfirmedEditsAreKept(A);
   }
 
   /** D's watch of its own replica stalls while the seeds, which were out of reach, are avoided. */
   @Test
-  void aServerWhoseRebuiltDirectoryIsOverruledFollowsTheOtherOne() {
+  void aServerWhoseRebuiltDirectoryIsGivenUpFollowsTheOtherOne() {
     beginUnchecked(FleetLayout.of(4).with(HASTY));
     fleet.network().partition(List.of(D));
     fleet.runFor(AGES);
@@ -143,10 +152,10 @@ class RivalSidesTest extends TwoSidesScenario {
     List<ServerId> listed =
         requireNonNull(fleet.server(D).directory().boardOf(DirectoryApp.GROUP)).involved();
 
-    fleet.seeds().stream()
-        .filter(seed -> !listed.contains(seed))
-        .forEach(seed -> fleet.network().repair(D, seed));
+    List<ServerId> reached = fleet.seeds().stream().filter(seed -> !listed.contains(seed)).toList();
+    reached.forEach(seed -> fleet.network().repair(D, seed));
     fleet.runFor(AGES);
+    adopt(List.of(D), reached.get(0));
 
     assertThat(fleet.server(D).directory().roster())
         .isEqualTo(fleet.server(A).directory().roster());
@@ -166,25 +175,22 @@ class RivalSidesTest extends TwoSidesScenario {
 
     fleet.network().heal();
     fleet.runFor(AGES);
+    adopt(allBut(B), B);
 
     assertThat(status(A).directory()).hasSize(3).isEqualTo(status(B).directory());
   }
 
-  /** A accepts three losses and C one, so that both sides reach era 3. */
+  /** Both directories are of one generation, and so count their edits from the same number. */
   @Test
   void aServerThatComesToAnotherSideOfTheSameEraRegistersThere() {
     beginWithNorthOnTheSeeds(4);
     order(new Command.Drain(D), A);
     fleet.crash(B);
     fleet.network().partition(List.of(C, D));
-    for (ServerId side : List.of(C, A, A, A)) {
-      fleet.restart(side);
-      fleet.runFor(NOTICED);
-      for (ObservedReplica replica : fleet.server(side).replicas()) {
-        fleet.server(side).inNextTurn(() -> replica.group().acceptLoss(List.of(side), 0));
-      }
-      fleet.runFor(NOTICED);
-    }
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    goOnWithout(List.of(B, C, D), A);
+    fleet.wipe(B);
     fleet.restart(D);
     fleet.runFor(AGES);
     for (int edits = 0; edits < 10; edits++) {
@@ -195,13 +201,15 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.crash(C);
     fleet.network().heal();
     fleet.runFor(AGES);
+    adopt(List.of(D), A);
 
-    assertThat(fleet.server(D).isUp()).isTrue();
+    assertThat(fleet.server(D).service().isReady()).isTrue();
+    assertThat(fleet.server(D).identity().cluster()).isEqualTo(fleet.server(A).identity().cluster());
   }
 
-  /** C reaches era 3 by one loss, and B by two. A shows C the side in between. */
+  /** C recovers the directory once, and B twice. A shows C the side in between. */
   @Test
-  void aReplicaThatIsAlreadyOutrankedStillTellsALaterSideOfItsOwnEra() {
+  void aServerThatIsAlreadyFencedStillMeetsALaterSide() {
     beginWithNorthOnTheSeeds(3);
     fleet.crash(A, B);
     fleet.runFor(NOTICED);
@@ -212,7 +220,6 @@ class RivalSidesTest extends TwoSidesScenario {
     order(new Command.AcceptLoss(List.of(C), DirectoryApp.NAME, true), A);
     fleet.runFor(NOTICED);
 
-    // C stalls before its side can list anyone as down, and so never searches for a rival.
     fleet.network().partition(List.of(B));
     fleet.network().repair(A, C);
     fleet.runFor(AGES);
@@ -222,12 +229,15 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertThat(fleet.server(C).metric("set_aside_lost_copies")).isOne();
+    assertThat(status(B).unadopted()).extracting(Report.Foreigner::name).containsExactly(A, C);
+    assertFenced(List.of(A, B, C));
+    adopt(List.of(A, C), B);
+    assertReunitedWith("before");
     assertThat(status(B).directory()).hasSize(3);
   }
 
   @Test
-  void twoSidesThatShareNoServerMeetWhileTheDirectoryIsDown() {
+  void twoSidesThatShareNoServerMeetWhileTheirSeedsAreDown() {
     beginUnchecked(FleetLayout.of(6));
     fleet.createBoard("north", D, E, F);
     add("before", D);
@@ -236,19 +246,20 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.network().partition(List.of(F));
     fleet.restart(D, E);
     fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(A, B, C, F), "north", true), D);
-    fleet.runFor(NOTICED);
-    assertThat(add("first", D)).isInstanceOf(Answer.Confirmed.class);
-    order(new Command.AcceptLoss(List.of(A, B, C, D, E), "north", true), F);
-    fleet.runFor(NOTICED);
-    assertThat(add("second", F)).isInstanceOf(Answer.Confirmed.class);
+    goOnWithout(List.of(A, B, C, F), D);
+    confirm("first", D);
+    goOnWithout(List.of(A, B, C, D, E), F);
+    confirm("second", F);
 
     fleet.crash(D, E);
     fleet.network().heal();
     fleet.restart(D, E);
     fleet.runFor(AGES);
 
-    assertThat(stateVia(D)).contains("second");
+    assertOnlyTheseServe(List.of(D, E), "first");
+    adopt(List.of(D, E), F);
+    assertThat(stateVia(D)).contains("second").doesNotContain("first");
+    assertConfirmedEditsAreKept(D);
   }
 
   /** Each side of the directory records its own side of the board, and then stops. */
@@ -270,16 +281,14 @@ class RivalSidesTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     fleet.restart(D, E, F, G); // That drops the notices which have waited on the links.
     fleet.runFor(AGES);
-    assertThat(add("first", D)).isInstanceOf(Answer.Confirmed.class);
-    assertThat(add("second", F)).isInstanceOf(Answer.Confirmed.class);
+    confirm("first", D);
+    confirm("second", F);
 
     fleet.network().heal();
     fleet.runFor(AGES);
-    Answer answer = add("third", D);
 
-    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
-    assertThat(stateVia(F)).contains("second");
-    assertThat(stateVia(F).contains("third")).isEqualTo(answer instanceof Answer.Confirmed);
+    assertOnlyTheseServe(List.of(D, E), "first");
+    assertThat(stateAtLeast(F)).contains("second");
   }
 
   private boolean hasRecordedLoss(ServerId server, SimulatedBoard board) {

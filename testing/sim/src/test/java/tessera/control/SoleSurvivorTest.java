@@ -34,12 +34,7 @@ import tessera.sim.world.SimulatedDisk;
  * Tests which copy speaks for a board after an accepted loss, when disks and servers come back. The
  * checkers know one order for each board, so the scenarios with two check for themselves.
  */
-class SoleSurvivorTest extends FleetScenario {
-  private static final Duration NOTICED = Duration.ofSeconds(3);
-  private static final Duration AGES = Duration.ofSeconds(20);
-
-  private int edited;
-
+class SoleSurvivorTest extends TwoDirectoriesScenario {
   @Test
   void anOldDiskOfASoleSurvivorConfirmsNothingAndRejoins() {
     SimulatedBoard board = goOnFromF();
@@ -79,23 +74,24 @@ class SoleSurvivorTest extends FleetScenario {
   void aSoleSurvivorDoesNotApplyAnEditFromLongAgo() {
     goOnFromF();
     long longAgo = fleet.server(F).wallMillis() - Duration.ofMinutes(6).toMillis();
+    var part = new Request.Part("north", "[{\"op\":\"equip\",\"addBerths\":[\"late\"]}]".getBytes(UTF_8));
 
-    assertThat(ask(addition("late", longAgo), F)).isInstanceOf(Answer.Refused.class);
+    assertThat(ask(new Request.Edit("s", "c", 1, longAgo, 0, List.of(part)), F)).isInstanceOf(Answer.Refused.class);
   }
 
-  /** C holds the directory too, and its era is the highest that a roster of three allows. */
+  /** C holds the directory too, so it returns with one of its own. */
   @ParameterizedTest
   @ValueSource(strings = {"accept-loss", "vouch", "accept-loss, all restart", "vouch, not removed"})
   void aFormerSoleSurvivorThatReturnsRollsNothingBack(String story) {
     beginUnchecked(3);
     fleet.createBoard("north", A, B, C);
-    add("before", A);
+    confirm("before", A);
     fleet.runFor(NOTICED);
     fleet.crash(A, B);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
     fleet.runFor(NOTICED);
-    add("alone", C);
+    confirm("alone", C);
     fleet.crash(C);
     fleet.restart(A, B);
     fleet.runFor(NOTICED);
@@ -111,7 +107,7 @@ class SoleSurvivorTest extends FleetScenario {
       order(new Command.Remove(C), A);
     }
     fleet.runFor(Duration.ofSeconds(10));
-    add("after", A);
+    confirm("after", A);
 
     if (story.endsWith("all restart")) {
       fleet.restart(A, B, D);
@@ -119,9 +115,12 @@ class SoleSurvivorTest extends FleetScenario {
     fleet.restart(C);
     fleet.runFor(AGES);
 
-    for (ServerId via : fleet.serverIds()) {
+    for (ServerId via : allBut(C)) {
       assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
     }
+    assertFenced(List.of(C));
+    adopt(List.of(C), A);
+    assertReunitedWith("before", "after");
     assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
     assertThat(status(C).servers())
         .hasSize(4)
@@ -131,80 +130,72 @@ class SoleSurvivorTest extends FleetScenario {
 
   @Test
   void aSoleSurvivorThatWasReplacedByServersThatHadOnlyPausedRollsNothingBack() {
-    beginUnchecked(6);
-    SimulatedBoard board = fleet.requestBoard("north", 3, List.of());
-    await(board::isCreated);
-    add("before", A);
-    fleet.runFor(NOTICED);
-    List<ServerId> roster = board.roster();
-    ServerId survivor = roster.get(2);
-    List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(survivor)).toList();
-    fleet.network().partition(List.of(survivor));
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(others, "north", true), survivor);
-    fleet.runFor(NOTICED);
+    ServerId survivor = goOnFromOneThatIsCutOff();
     fleet.crash(survivor);
     fleet.network().heal();
     fleet.runFor(Duration.ofSeconds(60));
-    add("after", roster.get(0));
+    ServerId other = allBut(survivor).get(0);
+    confirm("after", other);
 
     fleet.restart(survivor);
     fleet.runFor(AGES);
 
-    for (ServerId via : fleet.serverIds()) {
-      assertThat(stateVia(via)).contains("before", "after");
-    }
+    assertOnlyTheseServe(allBut(survivor), "before", "after");
+    adopt(List.of(survivor), other);
+    assertReunitedWith("before", "after");
   }
 
   @Test
-  void aSoleSurvivorKeepsItsEditsIfThoseThatReplacedItHaveConfirmedNone() {
-    beginUnchecked(6);
-    SimulatedBoard board = fleet.requestBoard("north", 3, List.of());
-    await(board::isCreated);
-    add("before", A);
-    fleet.runFor(NOTICED);
-    ServerId survivor = board.roster().get(2);
-    List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(survivor)).toList();
-    fleet.network().partition(List.of(survivor));
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(others, "north", true), survivor);
-    fleet.runFor(NOTICED);
-    add("alone", survivor);
+  void aSoleSurvivorKeepsItsEditsIfItAdoptsThoseThatReplacedIt() {
+    ServerId survivor = goOnFromOneThatIsCutOff();
+    confirm("alone", survivor);
     fleet.crash(survivor);
     fleet.network().heal();
     fleet.runFor(Duration.ofSeconds(60));
 
     fleet.restart(survivor);
     fleet.runFor(AGES);
-    ask(new Command.Vouch(survivor, "north", true), A);
-    fleet.runFor(AGES);
+    vouchFor(survivor);
 
-    for (ServerId via : fleet.serverIds()) {
-      assertThat(stateVia(via)).contains("before", "alone");
-    }
+    assertOnlyTheseServe(allBut(survivor), "before");
+    adopt(allBut(survivor), survivor);
+    assertReunitedWith("before", "alone");
   }
 
+  private ServerId goOnFromOneThatIsCutOff() {
+    beginUnchecked(6);
+    SimulatedBoard board = fleet.requestBoard("north", 3, List.of());
+    await(board::isCreated);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    ServerId survivor = board.roster().get(2);
+    fleet.network().partition(List.of(survivor));
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(survivor), survivor);
+    return survivor;
+  }
+
+  /** Their directory works and is the descendant, and a removal chooses no side. */
   @Test
   void survivorsThatWereRemovedRollNothingBack() {
     beginUnchecked(10);
     fleet.createBoard("north", D, E, F, G, H);
-    add("before", D);
+    confirm("before", D);
     fleet.runFor(NOTICED);
     fleet.network().partition(List.of(G, H));
     fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(status(G).silent(), "north", true), G);
-    fleet.runFor(NOTICED);
+    goOnWithout(allBut(G, H), G);
     order(new Command.Remove(G), A);
     order(new Command.Remove(H), A);
     fleet.runFor(AGES);
-    add("after", D);
+    confirm("after", D);
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    for (ServerId via : fleet.serverIds()) {
-      assertThat(stateVia(via)).contains("before", "after");
-    }
+    assertOnlyTheseServe(List.of(G, H), "before");
+    adopt(List.of(G, H), A);
+    assertReunitedWith("before", "after");
   }
 
   /** No server is on a roster of both sides, and each side takes the other's servers for down. */
@@ -212,19 +203,19 @@ class SoleSurvivorTest extends FleetScenario {
   void twoSidesThatShareNoServerMeetOnAWholeNetwork() {
     beginUnchecked(7);
     fleet.createBoard("north", D, E, F);
-    add("before", D);
+    confirm("before", D);
     fleet.runFor(NOTICED);
     fleet.crash(B, E, F);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(B, E, F), Command.ALL_BOARDS, true), D);
     fleet.runFor(AGES.multipliedBy(2));
-    add("first", D);
+    confirm("first", D);
     fleet.crash(A, C, D, G);
     fleet.restart(B, E, F);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(A, C, D, G), Command.ALL_BOARDS, true), B);
     fleet.runFor(AGES.multipliedBy(2));
-    add("second", E);
+    confirm("second", E);
     fleet.crash(B, E, F);
     fleet.restart(A, C, D, G);
     fleet.runFor(AGES);
@@ -232,33 +223,26 @@ class SoleSurvivorTest extends FleetScenario {
     fleet.restart(B, E, F);
     fleet.runFor(AGES);
 
-    for (ServerId via : fleet.serverIds()) {
-      assertThat(stateVia(via)).as("through %s", via).contains("before", "second");
-    }
+    assertOnlyTheseServe(List.of(B, E, F), "before", "second");
+    adopt(List.of(A, C, D, G), B);
+    assertReunitedWith("before", "second");
   }
 
-  /** A accepts three losses and C one, so that both sides reach era 3. */
+  /** Both directories are of one generation, so both give the board the same era. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void twoSidesInOneEraMeet(boolean isCChosenLast) {
+  void twoSidesInOneEraMeet(boolean isCChosen) {
     beginUnchecked(3);
     fleet.createBoard("north", A, B, C);
-    add("before", A);
+    confirm("before", A);
     fleet.runFor(NOTICED);
     fleet.crash(B);
     fleet.network().partition(List.of(C));
     fleet.runFor(NOTICED);
-    for (ServerId side : isCChosenLast ? List.of(A, A, A, C) : List.of(C, A, A, A)) {
-      fleet.restart(side);
-      fleet.runFor(NOTICED);
-      // By commands, A's rosters would have to grow and be lost again each time.
-      for (ObservedReplica replica : fleet.server(side).replicas()) {
-        fleet.server(side).inNextTurn(() -> replica.group().acceptLoss(List.of(side), 0));
-      }
-      fleet.runFor(NOTICED);
-    }
-    add("west", A);
-    add("east", C);
+    goOnWithout(List.of(A, B), C);
+    goOnWithout(List.of(B, C), A);
+    confirm("west", A);
+    confirm("east", C);
     fleet.runFor(AGES);
 
     fleet.network().heal();
@@ -266,15 +250,16 @@ class SoleSurvivorTest extends FleetScenario {
     fleet.restart(B);
     fleet.runFor(AGES);
 
-    for (ServerId via : fleet.serverIds()) {
-      assertThat(stateVia(via)).contains("before", isCChosenLast ? "east" : "west");
-      assertThat(fleet.server(via).service().isReady()).isTrue();
-    }
+    assertFenced(List.of(A, B, C));
+    ServerId chosen = isCChosen ? C : A;
+    adopt(allBut(chosen), chosen);
+    assertReunitedWith("before", isCChosen ? "east" : "west");
+    assertThat(fleet.servers()).allMatch(server -> server.service().isReady());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"vouch", "accept-loss"})
-  void aRescueGoesOnFromTheLaterChoiceThoughAFormerSoleSurvivorHasReturned(String rescue) {
+  void aRescueGoesOnFromItsOwnSideThoughAFormerSoleSurvivorHasReturned(String rescue) {
     goOnFromCAndThenFromAAndB();
     fleet.restart(A, B, C);
     fleet.runFor(NOTICED);
@@ -283,154 +268,82 @@ class SoleSurvivorTest extends FleetScenario {
         new Command.Vouch(C, Command.ALL_BOARDS, true),
         A,
         Answer.Invalid.Reason.NOT_POSSIBLE,
-        "has since gone on without the copy on C");
+        "C does not answer");
     if (rescue.equals("vouch")) {
-      order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
-      order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
+      vouchFor(A, B);
     } else {
       fleet.crash(B);
       fleet.runFor(NOTICED);
-      order(new Command.AcceptLoss(List.of(B), Command.ALL_BOARDS, true), C);
+      order(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, true), A);
       fleet.restart(B);
     }
     fleet.runFor(AGES);
 
-    for (ServerId via : fleet.serverIds()) {
-      assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
-    }
+    assertFenced(List.of(C));
+    adopt(List.of(B, C), A);
+    assertReunitedWith("before", "after");
   }
 
   @Test
   void aRemovalThatIsCarriedOutLateDoesNotOutrankALossThatWasAcceptedSince() {
     beginUnchecked(9);
     fleet.createBoard("north", D, E, F, G, H);
-    add("before", D);
+    confirm("before", D);
     fleet.runFor(NOTICED);
     fleet.pause(D, E, F, G);
     order(new Command.Remove(G), A);
-    fleet.network().partition(List.of(H));
-    fleet.runFor(NOTICED);
+    giveDirectoryTo(H);
     order(new Command.AcceptLoss(status(H).silent(), "north", true), H);
     fleet.runFor(NOTICED);
-    add("survivor", H);
+    confirm("survivor", H);
     fleet.resume(D, E, F, G);
     fleet.runFor(Duration.ofSeconds(10));
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertThat(stateVia(A)).contains("before", "survivor");
+    assertNorthGoesOnWith("before", "survivor");
   }
 
-  /** C was vouched for last, but by a clock that is a minute behind. */
+  /** C was vouched for last, by a clock that is a minute behind. Neither fact decides anything. */
   @ParameterizedTest
   @ValueSource(strings = {"B returns", "A is chosen", "C is chosen"})
-  void aLoneReplicaOfTheLaterChoiceIsNotLeftOutForGood(String ending) {
-    goOnFromCAndThenFromAAndB();
-    fleet.crash(A, B);
-    fleet.server(C).setClock(-Duration.ofMinutes(1).toMillis());
-    fleet.restart(C);
-    fleet.runFor(NOTICED);
-    order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
+  void aLoneReplicaOfTheOtherSideIsNotLeftOutForGood(String ending) {
+    meetALoneAWithC();
 
-    fleet.restart(A);
-    fleet.runFor(AGES);
-
-    assertWaitsForTheOperator(C, List.of(C));
     if (ending.equals("B returns")) {
       fleet.restart(B);
       fleet.runFor(NOTICED);
-      order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
-      order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
+      vouchFor(A, B);
+      fleet.runFor(NOTICED);
+      assertOnlyTheseServe(List.of(A, B), "after");
+      adopt(List.of(C), A);
     } else if (ending.equals("A is chosen")) {
-      order(new Command.AcceptLoss(List.of(B), Command.ALL_BOARDS, true), A);
+      order(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, true), A);
+      adopt(List.of(C), A);
     } else {
-      fleet.crash(A);
-      order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
-      fleet.restart(A);
+      adopt(List.of(A), C);
     }
-    fleet.runFor(AGES);
 
+    String chosen = ending.equals("C is chosen") ? "alone" : "after";
     for (ServerId via : List.of(A, C)) {
-      assertThat(stateVia(via)).contains(ending.equals("C is chosen") ? "alone" : "after");
+      assertThat(stateVia(via)).contains(chosen);
     }
     fleet.restart(B);
     fleet.runFor(AGES);
+    adopt(List.of(B), A);
+    assertReunitedWith("before", chosen);
     assertThat(fleet.server(A).replicas())
         .hasSize(2)
         .allMatch(replica -> replica.group().status() == Group.Status.MEMBER);
   }
 
-  /** The first side has grown onto servers that the second has never had on its roster. */
   @Test
-  void everyMemberOfTheEarlierChoiceWaitsOnceALoneReplicaOfTheLaterIsBack() {
-    List<ServerId> first = meetALoneReplicaOfTheLaterChoiceOnD();
-    fleet.restart(first.toArray(ServerId[]::new));
-    fleet.runFor(AGES);
+  void aSoleSurvivorGoesOnAfterTheLoneReplicaOfTheOtherSideWasWiped() {
+    meetALoneAWithC();
 
-    for (ServerId via : first) {
-      assertWaitsForTheOperator(via, first);
-    }
-  }
-
-  @Test
-  void aMemberThatRestartsAfterTheLoneReplicaIsGoneWaitsWithTheOthersForOneVouch() {
-    List<ServerId> first = meetALoneReplicaOfTheLaterChoiceOnD();
-    fleet.crash(D);
-    fleet.runFor(NOTICED);
-    fleet.restart(F);
-    fleet.runFor(AGES);
-
-    first.forEach(via -> assertWaitsForTheOperator(via, List.of()));
-    order(new Command.Vouch(F, "north", true), F);
-    fleet.runFor(NOTICED);
-
-    first.forEach(via -> add("through " + via, via));
-  }
-
-  /** Returns the roster of the earlier choice. */
-  private List<ServerId> meetALoneReplicaOfTheLaterChoiceOnD() {
-    beginUnchecked(6);
-    SimulatedBoard board = fleet.createBoard("north", D, E, F);
-    add("before", D);
-    fleet.runFor(NOTICED);
-    fleet.crash(D, E);
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
-    fleet.runFor(AGES.multipliedBy(2));
-    List<ServerId> first = board.on(F).replica().group().roster().servers();
-    assertThat(first).hasSize(3);
-    fleet.network().partition(List.of(D, E));
-    fleet.restart(D, E);
-    fleet.runFor(NOTICED);
-    order(new Command.Vouch(D, "north", true), D);
-    order(new Command.Vouch(E, "north", true), D);
-    fleet.runFor(NOTICED);
-    add("second", D);
-    fleet.crash(E);
-
-    fleet.network().heal();
-    fleet.runFor(AGES);
-    return first;
-  }
-
-  @Test
-  void oneVouchLetsTheEarlierChoiceGoOnAfterTheLoneReplicaOfTheLaterWasWiped() {
-    goOnFromCAndThenFromAAndB();
-    fleet.crash(A, B);
-    fleet.server(C).setClock(-Duration.ofMinutes(1).toMillis());
-    fleet.restart(C);
-    fleet.runFor(NOTICED);
-    order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
-    fleet.runFor(NOTICED);
-    fleet.restart(A);
-    fleet.runFor(AGES);
     fleet.wipe(A);
     fleet.restart(A);
-    fleet.runFor(AGES);
-
-    assertWaitsForTheOperator(A, List.of());
-    order(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
     fleet.runFor(AGES);
 
     for (ServerId via : List.of(A, C)) {
@@ -441,40 +354,79 @@ class SoleSurvivorTest extends FleetScenario {
     }
   }
 
-  private void assertWaitsForTheOperator(ServerId via, List<ServerId> overruled) {
-    assertThat(ask(new Request.Read("north", OptionalLong.empty()), via))
-        .isInstanceOf(Answer.Refused.class);
-    assertThat(ask(addition("doomed", fleet.server(via).wallMillis()), via))
-        .isInstanceOf(Answer.Refused.class);
-    assertThat(status(via).troubles())
-        .filteredOn(trouble -> trouble.board().equals("north"))
-        .singleElement()
-        .satisfies(it -> assertThat(it.overruled()).containsExactlyInAnyOrderElementsOf(overruled));
+  private void meetALoneAWithC() {
+    goOnFromCAndThenFromAAndB();
+    fleet.crash(A, B);
+    fleet.server(C).setClock(-Duration.ofMinutes(1).toMillis());
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+    vouchFor(C);
+    fleet.restart(A);
+    fleet.runFor(AGES);
+    assertOnlyTheseServe(List.of(C), "alone");
   }
 
+  /** The new era has grown onto servers that the old one has never had on its roster. */
+  @ParameterizedTest
+  @ValueSource(strings = {"all restart", "one restarts after the lone replica is gone"})
+  void aLaterVouchForTheOldEraStopsNoMemberOfTheNewOne(String story) {
+    beginUnchecked(6);
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    confirm("before", D);
+    fleet.runFor(NOTICED);
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runFor(AGES.multipliedBy(2));
+    List<ServerId> members = board.on(F).replica().group().roster().servers();
+    assertThat(members).hasSize(3);
+    fleet.network().partition(List.of(D, E));
+    fleet.restart(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.Vouch(D, "north", true), D);
+    order(new Command.Vouch(E, "north", true), D);
+    fleet.runFor(NOTICED);
+    confirm("second", D);
+    fleet.crash(E);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    if (story.equals("all restart")) {
+      fleet.restart(members.toArray(ServerId[]::new));
+    } else {
+      fleet.crash(D);
+      fleet.runFor(NOTICED);
+      fleet.restart(F);
+    }
+    fleet.runFor(AGES);
+
+    confirm("third", F);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+    assertNorthGoesOnWith("before", "third");
+  }
+
+  /** They cannot know that they were declared lost, so the harm can only be bounded. */
   @Test
-  @ExpectedToFail(
-      value = "servers behind a partition cannot know that they were declared lost",
-      withExceptions = AssertionError.class)
-  void serversThatWereDeclaredLostAndRestartTogetherLoseNoEdit() {
+  void serversThatWereDeclaredLostAndRestartBehindAPartitionKeepTheirEditInACopy() {
     beginUnchecked(8);
     fleet.createBoard("north", D, E, F, G, H);
-    add("before", D);
+    confirm("before", D);
     fleet.runFor(NOTICED);
     fleet.crash(D, E, F, G);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(D, E, F, G), "north", true), A);
     fleet.runFor(NOTICED);
-    add("survivor", H);
+    confirm("survivor", H);
     fleet.network().partition(List.of(D, E, F, G));
     fleet.restart(D, E, F, G);
     fleet.runFor(NOTICED);
-    Answer answer = ask(addition("returned", fleet.server(D).wallMillis()), D);
+    confirm("returned", D);
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertThat(stateVia(A).contains("returned")).isEqualTo(answer instanceof Answer.Confirmed);
+    assertNorthGoesOnWith("before", "survivor");
   }
 
   /** Returns as soon as F works alone. The directory lets the board grow a moment later. */
@@ -495,44 +447,25 @@ class SoleSurvivorTest extends FleetScenario {
   private void goOnFromCAndThenFromAAndB() {
     beginUnchecked(3);
     fleet.createBoard("north", A, B, C);
-    add("before", A);
+    confirm("before", A);
     fleet.runFor(NOTICED);
     fleet.crash(A, B);
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
     fleet.runFor(NOTICED);
-    add("alone", C);
+    confirm("alone", C);
     fleet.crash(C);
     fleet.restart(A, B);
     fleet.runFor(NOTICED);
     order(new Command.Vouch(A, Command.ALL_BOARDS, true), A);
     order(new Command.Vouch(B, Command.ALL_BOARDS, true), A);
     fleet.runFor(NOTICED);
-    add("after", A);
+    confirm("after", A);
     fleet.runFor(NOTICED);
   }
 
   private void beginUnchecked(int servers) {
     var settings = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), 64);
-    fleet = SimulatedFleet.unchecked(2, FleetLayout.of(servers).with(settings));
-    fleet.expectRivalOrders();
-    fleet.foundCluster();
-  }
-
-  private void add(String berth, ServerId via) {
-    assertThat(ask(addition(berth, fleet.server(via).wallMillis()), via))
-        .isInstanceOf(Answer.Confirmed.class);
-  }
-
-  private Request addition(String berth, long atMillis) {
-    String ops = "[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]";
-    var part = new Request.Part("north", ops.getBytes(UTF_8));
-    return new Request.Edit("s", "c", ++edited, atMillis, 0, List.of(part));
-  }
-
-  private String stateVia(ServerId via) {
-    Answer answer = ask(new Request.Read("north", OptionalLong.empty()), via);
-    assertThat(answer).as("through %s", via).isInstanceOf(Answer.Found.class);
-    return new String(((Answer.Found) answer).snapshot().stateJson(), UTF_8);
+    beginUnchecked(FleetLayout.of(servers).with(settings));
   }
 }

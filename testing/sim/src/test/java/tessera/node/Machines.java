@@ -220,6 +220,19 @@ final class Machines {
       return ask(new Request.Read(board, OptionalLong.empty()));
     }
 
+    Answer book(String board, String call) {
+      String ops =
+          "[{\"op\":\"book\",\"call\":{\"id\":\"%s\",\"berth\":\"B1\",\"start\":0,\"end\":5}}]";
+      var part = new Request.Part(board, ops.formatted(call).getBytes(UTF_8));
+      return ask(new Request.Edit("ines", call, 1, wallMillis(), 0, List.of(part)));
+    }
+
+    boolean isFenced() {
+      return isRunning()
+          && read("north") instanceof Answer.Refused refused
+          && refused.message().contains("is fenced");
+    }
+
     SimulatedDisk.Image copyDisk() {
       return disk.image();
     }

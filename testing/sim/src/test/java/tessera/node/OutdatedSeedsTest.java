@@ -113,7 +113,7 @@ final class OutdatedSeedsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void survivorsOfARealRestoreStillStop(boolean byAlias) {
+  void survivorsOfARealRestoreAreStillFenced(boolean byAlias) {
     found(byAlias ? ALIASES : SEEDS);
     SEEDS.forEach(seed -> empty(seed, new Command.Drain(name(seed))));
     machines.cutOff(1, 2, 3);
@@ -122,11 +122,11 @@ final class OutdatedSeedsTest {
 
     machines.heal();
 
-    awaitAllStopped(IntStream.rangeClosed(4, 9).boxed().toList());
+    awaitAllFenced(IntStream.rangeClosed(4, 9).boxed().toList());
   }
 
   @Test
-  void survivorsWithoutADirectoryStopWhateverTheNewSeedsAreCalled() {
+  void survivorsWithoutADirectoryAreFencedWhateverTheNewSeedsAreCalled() {
     found(SEEDS);
     SEEDS.forEach(seed -> empty(seed, new Command.Drain(name(seed))));
     List<Integer> lost = numbers().filter(this::holdsDirectory).boxed().toList();
@@ -135,7 +135,7 @@ final class OutdatedSeedsTest {
 
     assertThat(beginRestore()).isEqualTo(FOUNDED);
 
-    awaitAllStopped(numbers().filter(number -> !lost.contains(number)).boxed().toList());
+    awaitAllFenced(numbers().filter(number -> !lost.contains(number)).boxed().toList());
   }
 
   /** A backup of an earlier format does not say which cluster it is from. */
@@ -147,7 +147,7 @@ final class OutdatedSeedsTest {
 
     assertThat(machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0))).isEqualTo(FOUNDED);
 
-    awaitAllStopped(numbers().boxed().toList());
+    awaitAllFenced(numbers().boxed().toList());
   }
 
   @ParameterizedTest
@@ -213,6 +213,12 @@ final class OutdatedSeedsTest {
     restartFleet();
     machines.runSeconds(10);
     machines.awaitReady(numbers().toArray());
+  }
+
+  private void awaitAllFenced(List<Integer> survivors) {
+    machines.await(
+        "all are fenced",
+        () -> survivors.stream().allMatch(number -> machines.get(number).isFenced()));
   }
 
   private void awaitAllStopped(List<Integer> survivors) {

@@ -1,5 +1,8 @@
 package tessera.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import tessera.base.ServerId;
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,7 +32,7 @@ import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
-/** Tests that a board has one cluster, and that every server finds it or stops. */
+/** Tests that a board has one cluster, and that every server finds it, stops or is fenced. */
 final class WhichClusterTest {
   private static final List<Integer> SEEDS = List.of(1, 2, 3);
   private static final Answer FOUNDED = new Answer.Created(true);
@@ -160,7 +163,7 @@ final class WhichClusterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void survivorsStopOnceTheyHearOfTheRestoredCluster(boolean holdTheDirectory) {
+  void survivorsAreFencedOnceTheyHearOfTheRestoredCluster(boolean holdTheDirectory) {
     foundSix();
     if (holdTheDirectory) {
       moveDirectoryOffSeeds(false);
@@ -172,7 +175,7 @@ final class WhichClusterTest {
     machines.heal();
     machines.runSeconds(5);
 
-    assertStopped(4, 5, 6);
+    assertFenced(4, 5, 6);
     machines.awaitReady(1, 2, 3);
   }
 
@@ -184,13 +187,13 @@ final class WhichClusterTest {
     assertThat(beginRestore()).isEqualTo(FOUNDED);
     machines.runSeconds(5);
 
-    assertStopped(4, 5, 6);
+    assertFenced(4, 5, 6);
   }
 
   /** They have sessions with the empty seeds, which merely fall silent at the founding. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void survivorsThatMetTheNewSeedsBeforeTheRestoreStopForGood(boolean listsHostNames) {
+  void survivorsThatMetTheNewSeedsBeforeTheRestoreAreFencedForGood(boolean listsHostNames) {
     machines.startEmpty(SEEDS, 1, 2, 3, 7, 8, 9);
     assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
     machines.awaitReady(1, 2, 3, 7, 8, 9);
@@ -199,8 +202,6 @@ final class WhichClusterTest {
     machines.startEmpty(SEEDS.stream().map(seed -> offset + seed).toList(), 5);
     machines.awaitReady(5);
     machines.runSeconds(20);
-    var finalWords = new ArrayList<String>();
-    machines.get(5).node.reclamation().endWith(finalWords::add);
     IntStream.of(7, 8, 9).forEach(number -> machines.get(number).kill());
     SEEDS.forEach(number -> machines.startNamesake(SEEDS, number, 20 + number));
     machines.runSeconds(20);
@@ -208,12 +209,71 @@ final class WhichClusterTest {
     assertThat(beginRestore()).isEqualTo(FOUNDED);
     machines.runSeconds(50);
 
-    assertThat(finalWords).singleElement().asString().contains("another cluster");
+    assertThat(machines.get(5).isFenced()).isTrue();
+    machines.cutOff(5);
+    machines.restart(5);
+    assertThat(machines.get(5).isFenced()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredClusterAdoptsSurvivorsAndKeepsTheirBoardsAsCopies(boolean namesTheLineage) {
+    foundSix();
+    assertThat(machines.get(4).book("north", "after-the-backup")).isInstanceOf(Answer.Confirmed.class);
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    if (namesTheLineage) {
+      beginRestore();
+    } else {
+      machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
+    }
+    machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0));
+    assertThat(machines.get(1).create("north", 1, 2, 3)).isEqualTo(FOUNDED);
+    machines.heal();
+    machines.runSeconds(10);
+    List<ServerId> survivors = List.of(name(4), name(5), name(6));
+    assertThat(statusAt(1).unadopted())
+        .allMatch(it -> it.fenced() && it.relation().equals("backup_source"))
+        .extracting(Report.Foreigner::name)
+        .isEqualTo(survivors);
+
+    assertThat(machines.get(1).ask(new Command.AdoptServers(survivors, true, true)))
+        .isInstanceOfSatisfying(
+            Report.Adoption.class,
+            it -> assertThat(it.effects()).hasSize(3).allMatch(e -> e.effect().equals("set_aside")));
+
+    machines.awaitReady(1, 2, 3, 4, 5, 6);
+    machines.runSeconds(5);
+    assertThat(stateOf(machines.get(4).read("north"))).doesNotContain("after-the-backup");
+    assertThat(statusAt(2).keptCopies())
+        .isNotEmpty()
+        .allMatch(it -> stateOf(machines.get(2).read(it.board())).contains("after-the-backup"));
+  }
+
+  /** The restore was a mistake, and the operator takes the old cluster back into service. */
+  @Test
+  void survivorsGoOnOnceTheRestoredServersAreOffAndRemovedOrWiped() {
+    foundSix();
+    moveDirectoryOffSeeds(false);
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(beginRestore()).isEqualTo(FOUNDED);
+    machines.heal();
+    machines.runSeconds(10);
+
+    SEEDS.forEach(number -> machines.get(number).kill());
+    machines.startEmpty(SEEDS, 1, 2);
+    machines.runSeconds(10);
+    assertFenced(4, 5, 6);
+    assertThat(machines.get(4).ask(new Command.Remove(name(3)))).isInstanceOf(Report.class);
+    machines.runSeconds(10);
+
+    assertRejoined(1, 2, 4, 5, 6);
   }
 
   /** A backup of an earlier format does not say which cluster it is from. */
   @Test
-  void survivorsStopIfAnyOtherClusterHasTakenThePlaceOfTheirDirectory() {
+  void survivorsAreFencedIfAnyOtherClusterHasTakenThePlaceOfTheirDirectory() {
     foundSix();
     machines.cutOff(4, 5, 6);
     machines.startEmpty(SEEDS, 1, 2, 3);
@@ -222,7 +282,7 @@ final class WhichClusterTest {
     machines.heal();
     machines.runSeconds(5);
 
-    assertStopped(4, 5, 6);
+    assertFenced(4, 5, 6);
   }
 
   @ParameterizedTest
@@ -459,7 +519,7 @@ final class WhichClusterTest {
   /** Neither cluster's id shows that the one was restored from the other. */
   @ParameterizedTest
   @CsvSource({"false, true", "true, false", "true, true"})
-  void survivorsStopAfterARestoreFromAnOlderBackupOrOneThatFollowsInit(
+  void survivorsAreFencedAfterARestoreFromAnOlderBackupOrOneThatFollowsInit(
       boolean followsInit, boolean holdTheDirectory) {
     foundSix();
     if (holdTheDirectory) {
@@ -476,7 +536,7 @@ final class WhichClusterTest {
     machines.heal();
     machines.runSeconds(5);
 
-    assertStopped(4, 5, 6);
+    assertFenced(4, 5, 6);
     machines.awaitReady(1, 2, 3);
   }
 
@@ -757,6 +817,26 @@ final class WhichClusterTest {
     for (int number : numbers) {
       assertThat(machines.get(number).cluster()).isEqualTo(machines.get(5).cluster());
       assertThat(machines.get(number).read("north")).isInstanceOf(Answer.Found.class);
+    }
+  }
+
+  private Report.Fleet statusAt(int number) {
+    return (Report.Fleet) machines.get(number).ask(new Command.Status());
+  }
+
+  private static String stateOf(Answer read) {
+    return new String(((Answer.Found) read).snapshot().stateJson(), UTF_8);
+  }
+
+  private void assertFenced(int... numbers) {
+    for (int number : numbers) {
+      Machines.Machine survivor = machines.get(number);
+      assertThat(survivor.isFenced()).as("whether s%d is fenced", number).isTrue();
+      assertThat(survivor.isReady()).isFalse();
+      assertThat(survivor.book("north", "late")).isInstanceOf(Answer.Refused.class);
+      assertThat(survivor.create("south", 4, 5, 6)).isInstanceOf(Answer.Refused.class);
+      assertThat(survivor.ask(new Request.Read("north", OptionalLong.of(0))))
+          .isInstanceOf(Answer.Found.class);
     }
   }
 
