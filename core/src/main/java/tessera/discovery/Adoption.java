@@ -157,7 +157,12 @@ public final class Adoption {
     ClusterId own = cluster();
     if (own.id() != target.id()) {
       for (Holding holding : held()) {
-        if (holding.isForeign(holding.era(), own, target) || setAside.contains(holding.group())) {
+        // Members that are adopted together would keep their old directory working under the new
+        // id.
+        boolean isReplaced = holding.group().equals(DirectoryApp.GROUP) && !members.isEmpty();
+        if (isReplaced
+            || holding.isForeign(holding.era(), own, target)
+            || setAside.contains(holding.group())) {
           groups.disown(holding.group());
         } else if (holding.isForeign(holding.heardEra(), own, target)) {
           groups.thaw(holding.group());
@@ -199,7 +204,7 @@ public final class Adoption {
 
   /** Keeps the promise, if it was given to that cluster. */
   public void onClusterMet(long id) {
-    if (id == identity.promised().id()) {
+    if (id != 0 && id == identity.promised().id()) {
       join(identity.promised());
     }
   }

@@ -17,10 +17,14 @@ class VerdictTest {
   private static final ClusterId CHILD = FIRST.descendant(1, 2);
   private static final Map<String, ClusterId> FAMILY =
       Map.of(
-          "first", FIRST,
-          "child", CHILD,
-          "sibling", FIRST.descendant(1, 3),
-          "grandchild", CHILD.descendant(2, 4));
+          "first",
+          FIRST,
+          "child",
+          CHILD,
+          "sibling",
+          FIRST.descendant(1, 3),
+          "grandchild",
+          CHILD.descendant(2, 4));
 
   @ParameterizedTest
   @CsvSource({

@@ -1,6 +1,5 @@
 package tessera.control;
 
-import tessera.api.Report;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -17,8 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.Roster;
@@ -81,7 +80,9 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     assertReunitedWith("before", "chosen");
   }
 
-  /** D joins the first side, whose other servers are then fenced by C's before D is heard of again. */
+  /**
+   * D joins the first side, whose other servers are then fenced by C's before D is heard of again.
+   */
   @Test
   void aSoleSurvivorIsNotOverruledByASideThatNeverHadIt() {
     beginWithNorthOnTheSeeds(5);
@@ -105,7 +106,7 @@ class RivalSidesTest extends TwoDirectoriesScenario {
 
     assertOnlyTheseServe(List.of(C, E), "before", "earlier");
     adopt(allBut(D), D);
-    assertReunitedWith("before", "chosen");
+    assertReunitedWith("before", "working", "chosen");
   }
 
   /** A vouch chooses no side. */
@@ -204,7 +205,8 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     adopt(List.of(D), A);
 
     assertThat(fleet.server(D).service().isReady()).isTrue();
-    assertThat(fleet.server(D).identity().cluster()).isEqualTo(fleet.server(A).identity().cluster());
+    assertThat(fleet.server(D).identity().cluster())
+        .isEqualTo(fleet.server(A).identity().cluster());
   }
 
   /** C recovers the directory once, and B twice. A shows C the side in between. */
@@ -256,7 +258,7 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     fleet.restart(D, E);
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(List.of(D, E), "first");
+    assertFenced(List.of(F));
     adopt(List.of(D, E), F);
     assertThat(stateVia(D)).contains("second").doesNotContain("first");
     assertConfirmedEditsAreKept(D);

@@ -13,11 +13,9 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -26,8 +24,6 @@ import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.fleet.SimulatedFleet;
-import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedDisk;
 
 /**
@@ -74,9 +70,11 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
   void aSoleSurvivorDoesNotApplyAnEditFromLongAgo() {
     goOnFromF();
     long longAgo = fleet.server(F).wallMillis() - Duration.ofMinutes(6).toMillis();
-    var part = new Request.Part("north", "[{\"op\":\"equip\",\"addBerths\":[\"late\"]}]".getBytes(UTF_8));
+    var part =
+        new Request.Part("north", "[{\"op\":\"equip\",\"addBerths\":[\"late\"]}]".getBytes(UTF_8));
 
-    assertThat(ask(new Request.Edit("s", "c", 1, longAgo, 0, List.of(part)), F)).isInstanceOf(Answer.Refused.class);
+    assertThat(ask(new Request.Edit("s", "c", 1, longAgo, 0, List.of(part)), F))
+        .isInstanceOf(Answer.Refused.class);
   }
 
   /** C holds the directory too, so it returns with one of its own. */

@@ -16,7 +16,9 @@ abstract class TwoDirectoriesScenario extends TwoSidesScenario {
   private int probes;
 
   void confirm(String berth, ServerId via) {
-    assertThat(add(berth, via)).as("%s through %s", berth, via).isInstanceOf(Answer.Confirmed.class);
+    assertThat(add(berth, via))
+        .as("%s through %s", berth, via)
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   /** Recovers the directory on this side, and then the board. */

@@ -1,8 +1,6 @@
 package tessera.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import tessera.base.ServerId;
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,7 @@ import static tessera.node.Machines.name;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +27,7 @@ import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
 import tessera.base.ClusterId;
+import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
@@ -219,7 +219,8 @@ final class WhichClusterTest {
   @ValueSource(booleans = {false, true})
   void aRestoredClusterAdoptsSurvivorsAndKeepsTheirBoardsAsCopies(boolean namesTheLineage) {
     foundSix();
-    assertThat(machines.get(4).book("north", "after-the-backup")).isInstanceOf(Answer.Confirmed.class);
+    assertThat(machines.get(4).book("north", "after-the-backup"))
+        .isInstanceOf(Answer.Confirmed.class);
     machines.cutOff(4, 5, 6);
     machines.startEmpty(SEEDS, 1, 2, 3);
     if (namesTheLineage) {
@@ -240,7 +241,8 @@ final class WhichClusterTest {
     assertThat(machines.get(1).ask(new Command.AdoptServers(survivors, true, true)))
         .isInstanceOfSatisfying(
             Report.Adoption.class,
-            it -> assertThat(it.effects()).hasSize(3).allMatch(e -> e.effect().equals("set_aside")));
+            it ->
+                assertThat(it.effects()).hasSize(3).allMatch(e -> e.effect().equals("set_aside")));
 
     machines.awaitReady(1, 2, 3, 4, 5, 6);
     machines.runSeconds(5);
