@@ -35,6 +35,13 @@ Only the last eight ancestors are kept, in 51 bytes. All 127 would have doubled 
 
 The directory records the id by an ordinary change just after its first view, and issues no board's era until then. Putting the id into the view would have needed a second rule for replaying old views.
 
+## What the tests found
+
+- A survivor that crashed after it had logged the order, and before its first view, waited for good. Only its process could begin that era, and the repeated command saw no lost server on the new roster. The command now also takes a directory whose latest era is in no log. Crashing at fixed steps missed this on most seeds, since the window is one sync wide.
+- A server that had rebuilt the directory used to refuse later claims to rebuild it. With a new id it was merely silent, and two rebuilds succeeded. A claim now ends when a silent server has answered a greeting from a recovered cluster.
+- A server that was told of rivals, and was adopted while it judged that report, took its new directory for a rival and fenced the fleet.
+- Seed 780 puts a member of the directory on a disk from before the recovery, and restarts all the others. The directory waits for that member, which waits for a working directory to adopt it. `vouch` ends that. Letting listed members join without a barrier would end it too, but a server that was declared lost and has a successor of the same name would then join a directory that nobody has seen working. We kept the wait.
+
 ## Folders of earlier releases
 
 The same change migrates them. At its first start, each server hashes the founding id with the era and the time of each recovery in the latest roster of the directory on its disk (`FormerRecoveries`). Servers that knew the same side agree without talking. A stale mirror gives an ancestor's id, and its server joins as a late one. Old logs replay unchanged, since only the new change touches the header.

@@ -224,6 +224,32 @@ final class AdoptionTest extends TwoSidesScenario {
     assertNorthGoesOnWith("rightful", "after");
   }
 
+  /** Seed 780. */
+  @Test
+  void vouchEndsTheWaitForAMemberWhoseDiskIsFromBeforeTheRecovery() {
+    beginWithNorth();
+    var image = fleet.server(C).disk().image();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    order(lossOf(A, B), G);
+    fleet.restart(A, B);
+    assertOneClusterWith("before");
+    fleet.runFor(AGES);
+    List<ServerId> members = fleet.directory().roster();
+    assertThat(members).contains(C);
+
+    fleet.server(C).restoreDisk(image);
+    members.forEach(fleet::restart);
+    fleet.runFor(AGES);
+    assertThat(isDirectoryStalled()).isTrue();
+    members.stream()
+        .filter(server -> !server.equals(C))
+        .forEach(server -> order(new Command.Vouch(server, DirectoryApp.NAME, true), G));
+
+    await(() -> idOf(C).equals(idOf(G)) && fleet.server(C).service().isReady());
+    assertNorthGoesOnWith("before", "after");
+  }
+
   private boolean isPromisedByAll() {
     return Stream.of(C, D, E, F, G)
         .allMatch(id -> fleet.server(id).identity().promised().id() != 0);

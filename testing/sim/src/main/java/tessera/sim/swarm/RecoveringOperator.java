@@ -61,7 +61,22 @@ final class RecoveringOperator {
       fleet.runFor(BETWEEN_COMMANDS);
       repeatUntilNo(
           () -> Optional.of(lateServers()).filter(late -> !late.isEmpty()).map(Object::toString),
-          () -> adopt(lateServers(), memberOfDirectory()));
+          () -> adoptOrVouch(lateServers(), memberOfDirectory()));
+    }
+  }
+
+  /**
+   * A member on a disk from before the recovery cannot be adopted while the directory waits for it.
+   * It has the group's one old disk, so the operator can vouch for the others.
+   */
+  private void adoptOrVouch(List<ServerId> late, ServerId via) {
+    List<ServerId> members = fleet.directory().roster();
+    if (members.stream().anyMatch(late::contains) && !hasDirectory(via)) {
+      members.stream()
+          .filter(id -> !late.contains(id))
+          .forEach(id -> order(new Command.Vouch(id, DirectoryApp.NAME, true), via));
+    } else {
+      adopt(late, via);
     }
   }
 
