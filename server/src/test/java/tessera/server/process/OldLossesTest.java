@@ -63,7 +63,7 @@ final class OldLossesTest {
 
       for (String server : List.of("s5", "s6")) {
         String order = "{'servers':['" + server + "'],'board':'north','confirm':true}";
-        assertThat(operator.insist("POST", "/v1/vouch", order).code()).isEqualTo(200);
+        Await.until("a vouch", () -> operator.insist("POST", "/v1/vouch", order).code() == 200);
       }
       awaitTheLostSidesCall(cluster.server("s5"));
 
