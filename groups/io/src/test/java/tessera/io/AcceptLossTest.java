@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -57,7 +58,7 @@ final class AcceptLossTest {
         a.append("shared ");
       }
       b.append("lost ");
-      c.await(unused -> c.text.contains("lost"));
+      c.await(unused -> c.text.toString().contains("lost"));
     }
   }
 
@@ -94,7 +95,7 @@ final class AcceptLossTest {
     member.run(group -> group.intend(group.roster(), group.roster().with(B)));
     member.await(group -> group.view().members().size() == 2);
     newcomer.await(group -> group.status() == Group.Status.MEMBER);
-    assertThat(newcomer.text).isEqualTo("shared chosen");
+    assertThat(newcomer.text).hasToString("shared chosen");
   }
 
   private void replaceRosterOfA(Roster roster) throws IOException {
@@ -105,7 +106,7 @@ final class AcceptLossTest {
     var config =
         new GroupNodeConfig(
             A, address, SECRET, LogSettings.DEFAULT, GroupSettings.forProcessors(1));
-    try (var server = new GroupServer(new InetSocketAddress("127.0.0.1", 0))) {
+    try (var server = new GroupServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       GroupNode node = server.recover(config, folder.resolve("a"), server.network(), why -> {});
       node.log().ledger(Log.Namespace.GROUP, GROUP.number()).putState(state.toBytes());
       node.log().afterSync(server::stop);
@@ -114,12 +115,12 @@ final class AcceptLossTest {
   }
 
   /** A server on a thread of its own, whose state is all its messages in a row. */
-  @SuppressWarnings("try") // No test interrupts it.
+  @SuppressWarnings({"try", "JdkObsolete"}) // No test interrupts it, and two threads read the text.
   private final class Program implements AutoCloseable {
     private final GroupServer server;
     private final Thread thread;
     private volatile CompletableFuture<Group> replica = new CompletableFuture<>();
-    private volatile String text = "";
+    private final StringBuffer text = new StringBuffer();
 
     Program(ServerId name) throws IOException {
       server = GroupServer.open(name, addresses, folder.resolve(name.name()), SECRET);
@@ -130,13 +131,13 @@ final class AcceptLossTest {
 
     /** The library opens a new application when a replica starts again empty. */
     private Application open(Group group) {
-      text = "";
+      text.setLength(0);
       replica.complete(group);
       replica = CompletableFuture.completedFuture(group);
       return new Application() {
         @Override
         public void onMessage(long position, byte[] message, long ticket) {
-          text = text + new String(message, UTF_8);
+          text.append(new String(message, UTF_8));
         }
 
         @Override
@@ -144,12 +145,12 @@ final class AcceptLossTest {
 
         @Override
         public byte[] snapshot() {
-          return text.getBytes(UTF_8);
+          return text.toString().getBytes(UTF_8);
         }
 
         @Override
         public void restore(byte[] snapshot) {
-          text = new String(snapshot, UTF_8);
+          text.replace(0, text.length(), new String(snapshot, UTF_8));
         }
       };
     }
@@ -161,7 +162,7 @@ final class AcceptLossTest {
     void append(String words) throws InterruptedException {
       await(group -> group.status() == Group.Status.MEMBER);
       run(group -> group.multicast(words.getBytes(UTF_8)));
-      await(unused -> text.contains(words));
+      await(unused -> text.toString().contains(words));
     }
 
     void await(Predicate<Group> condition) throws InterruptedException {
