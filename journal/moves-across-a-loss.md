@@ -53,6 +53,9 @@ A loss ends a run of the tally, so the halves are at its end. The two histories 
 That also proves the list: nothing is named unless the rest is equal. With a million moves before the loss and a million after it, finding three halves reads fewer than ten edits.
 If the history is gone, the tallies still give the counts and the ranges.
 
+On six real servers, a survivor missed twelve seconds of moves of two and three boards. Thirty reports were then taken while more moves ran. Each listed exactly the halves that the full histories showed, up to 2,176, in 0.1 to 0.6 s.
+That run showed that the limit of 10,000 halves is only a minute away. The search had stopped there and named nothing; it now goes on to the end, and names the latest.
+
 The tally takes about 224 bytes for each partner, and one lookup and one hash for each part that is applied. It replaces the record of shared edits, which scanned a list of up to 32 partners at the same place.
 Nothing that is listed is stored, so the list needs no repair after a restart, a second loss or an adoption.
 

@@ -38,14 +38,22 @@ final class PairComparison {
     private final Map<EditId, ArrayDeque<Share>> byId = new LinkedHashMap<>();
 
     void add(Share share) {
-      ArrayDeque<Share> same = byId.computeIfAbsent(share.id(), unused -> new ArrayDeque<>(1));
-      if (same.isEmpty() || same.getFirst().board().equals(share.board())) {
-        same.add(share);
-      } else if (same.size() > 1) {
-        same.removeLast();
-      } else {
+      if (!cancel(share)) {
+        byId.computeIfAbsent(share.id(), unused -> new ArrayDeque<>(1)).add(share);
+      }
+    }
+
+    /** Removes the other board's share of the same edit, and returns whether there was one. */
+    boolean cancel(Share share) {
+      ArrayDeque<Share> same = byId.get(share.id());
+      if (same == null || same.getFirst().board().equals(share.board())) {
+        return false;
+      }
+      same.removeLast();
+      if (same.isEmpty()) {
         byId.remove(share.id());
       }
+      return true;
     }
 
     Stream<Share> all() {
@@ -63,6 +71,7 @@ final class PairComparison {
   private final Set<EditId> underWay = new HashSet<>();
   private final List<Unchecked> unchecked = new ArrayList<>();
   private boolean isComplete = true;
+  private boolean isFull;
 
   PairComparison(BoardCaller caller, String board, String partner, Consumer<PairComparison> done) {
     this.caller = caller;
@@ -111,7 +120,7 @@ final class PairComparison {
             underWay.addAll(tally.held());
             then.accept(tally);
           } else {
-            giveUp(HalfMoveAudit.withoutTally(asked, given));
+            markIncomplete(HalfMoveAudit.withoutTally(asked, given));
             done.accept(this);
           }
         });
@@ -148,7 +157,7 @@ final class PairComparison {
     }
   }
 
-  private void giveUp(Unchecked why) {
+  private void markIncomplete(Unchecked why) {
     isComplete = false;
     unchecked.add(why);
   }
@@ -171,6 +180,7 @@ final class PairComparison {
     private final MoveCursor partners;
     private final long partnersEarlySeq;
     private final Unmatched unmatched = new Unmatched();
+    private boolean hasOmitted;
 
     Search(EraPair eras, Tally ofBoard, Tally ofPartner, long partnersEarlySeq) {
       this.ownRuns = runsOf(ofBoard, eras.ofBoard(), eras.ofPartner());
@@ -191,19 +201,29 @@ final class PairComparison {
       while (!own.hasSameEditsLeftAs(partners)) {
         MoveCursor longer = own.count() >= partners.count() ? own : partners;
         if (longer.isExhausted()) {
-          abandon("the histories do not match the tallies");
-          return true;
-        } else if (unmatched.byId.size() + surplus.byId.size() > MAX_UNMATCHED) {
-          abandon("they are too many to list");
+          giveUp("the histories do not match the tallies");
           return true;
         } else if (longer.needsFetch()) {
           longer.fetch(PairComparison.this::proceed, this::onUnreadable);
           return false;
         }
-        unmatched.add(longer.next());
+        pass(longer.next());
       }
       unmatched.all().forEach(this::keep);
+      if (hasOmitted) {
+        giveUp("the halves are too many to list them all");
+      }
       return true;
+    }
+
+    /** Once an edit has been omitted, no other is noted, as it could be that one's counterpart. */
+    private void pass(Share share) {
+      isFull |= unmatched.byId.size() + surplus.byId.size() >= MAX_UNMATCHED;
+      if (!isFull) {
+        unmatched.add(share);
+      } else if (!unmatched.cancel(share) && !surplus.cancel(share)) {
+        hasOmitted = true;
+      }
     }
 
     private void keep(Share share) {
@@ -213,15 +233,15 @@ final class PairComparison {
       }
     }
 
+    /** What was found so far may match edits that were not read, so none of it is listed. */
     private void onUnreadable(String why) {
-      abandon(why);
+      giveUp(why);
       searches.removeFirst();
       proceed();
     }
 
-    /** What was found so far may match edits that were not read, so none of it is listed. */
-    private void abandon(String why) {
-      giveUp(
+    private void giveUp(String why) {
+      markIncomplete(
           new Unchecked(
               partner,
               "of the moves between them, %s and %s, but %s"

@@ -164,14 +164,17 @@ final class PairComparisonTest {
   }
 
   @Test
-  void theSearchStopsIfTheHalvesAreTooManyToList() {
-    east.applyMoves(1, MILLION, 0);
+  void onlyTheLatestHalvesAreNamedIfTheyAreTooMany() {
+    east.applyMoves(1, 50_000, 0);
     west.applyMoves(1, 1, 0);
+    west.applyMoves(49_999, 49_999, 0);
 
     PairComparison comparison = compare();
 
     assertThat(comparison.unchecked()).singleElement().asString().contains("too many to list");
-    assertThat(east.editsRead).isLessThan(2 * PairComparison.MAX_UNMATCHED);
+    assertThat(comparison.halves().map(share -> share.id().n()))
+        .hasSize(PairComparison.MAX_UNMATCHED - 1)
+        .allMatch(n -> n > 40_000 && n != 49_999);
   }
 
   private PairComparison compare() {
