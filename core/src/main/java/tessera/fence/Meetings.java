@@ -172,7 +172,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   }
 
   private void onForeignHello(Address advertised, long cluster) {
-    if (cluster != adoption.cluster().id() && !met.containsKey(advertised)) {
+    if (adoption.cluster().id() != 0 && !met.containsKey(advertised)) {
       meet(advertised, cluster);
     }
   }

@@ -1,0 +1,298 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.FleetLayout;
+
+/** Tests which side serves when two directories meet, and how long the other stays fenced. */
+class FenceTest extends TwoDirectoriesScenario {
+  @Test
+  void oneStrayServerCostsAWorkingFleetNoEditAndBothSidesReportIt() {
+    strayC(5);
+
+    fleet.network().heal();
+    for (int edit = 0; edit < 100; edit++) {
+      confirm("meanwhile " + edit, allBut(C).get(edit % 4));
+      fleet.runFor(Duration.ofMillis(100));
+    }
+
+    assertOnlyTheseServe(allBut(C), "working");
+    assertThat(status(D).fenced()).isEmpty();
+    assertThat(status(D).unadopted())
+        .containsExactly(new Report.Foreigner(C, "10.0.0.3:7400", "descendant", true, false));
+    assertThat(status(C).fenced()).containsExactly(C);
+    assertThat(status(C).unadopted())
+        .allMatch(it -> it.fences() && !it.fenced() && it.relation().equals("ancestor"))
+        .extracting(Report.Foreigner::name)
+        .isEqualTo(allBut(C));
+  }
+
+  @Test
+  void aFencedServerShowsWhatItHasAndChangesNoBoard() {
+    strayC(4);
+    heal();
+
+    assertThat(stateAtLeast(C)).contains("alone");
+    assertThat(ask(new Command.ListBoards(), C)).asString().contains("north");
+    for (Request request :
+        List.of(
+            new Request.ReadCut(List.of("north")),
+            new Request.CreateBoard("south", "berth-plan", 3, "", List.of(), new byte[] {'{', '}'}),
+            new BackupRequest.ListBoards(""),
+            new Command.Resize("north", 5),
+            new Command.Delete("north"))) {
+      assertThat(ask(request, C)).asString().contains("Refused", "C is fenced", "server adopt");
+    }
+    assertTurnedDown(
+        new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C, NOT_POSSIBLE, "is fenced");
+  }
+
+  @Test
+  void aWatchIsStalledForAsLongAsItsServerIsFenced() {
+    strayC(4);
+    var events = new ArrayList<Event>();
+    watchOnC(new ArrayList<>(), events);
+
+    heal();
+    var replies = new ArrayList<Reply>();
+    watchOnC(replies, new ArrayList<>());
+
+    assertThat(events).last().asString().contains("Stalled", "is fenced");
+    assertThat(replies).singleElement().asString().contains("Refused", "is fenced");
+    adopt(allBut(C), C);
+    assertThat(events)
+        .filteredOn(it -> it instanceof Event.Stalled || it instanceof Event.Live)
+        .last()
+        .isInstanceOf(Event.Live.class);
+  }
+
+  /** The first has the fence in its directory's header, and the second only on its own disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherARestartNorTheOtherSidesSilenceLiftsTheFence(boolean isDirectoryStalled) {
+    strayC(4);
+    if (isDirectoryStalled) {
+      fleet.restart(C);
+    }
+    heal();
+
+    fleet.network().partition(List.of(C));
+    fleet.restart(C);
+
+    assertThat(isFenced(C)).isTrue();
+    fleet.runFor(AGES);
+    vouchFor(C);
+    fleet.runFor(AGES);
+    assertFenced(List.of(C));
+  }
+
+  @Test
+  void anOutageOfTheServingDirectoryHandsNothingToTheStray() {
+    strayC(6);
+    heal();
+    List<ServerId> members = status(A).directory();
+
+    members.forEach(fleet::pause);
+    fleet.runFor(AGES);
+
+    assertThat(fleet.serverIds()).filteredOn(this::isFenced).containsExactly(C);
+  }
+
+  @Test
+  void aServerThatIsCutOffFromItsDirectoryAsItMeetsAStrayFencesNobodyElse() {
+    strayC(6);
+    ServerId outsider =
+        allBut(C).stream()
+            .filter(id -> !status(A).directory().contains(id))
+            .findAny()
+            .orElseThrow();
+    fleet.network().partition(List.of(outsider));
+    fleet.network().repair(C, outsider);
+    fleet.runFor(AGES);
+    assertThat(isFenced(outsider)).isTrue();
+
+    fleet.network().heal();
+    fleet.network().partition(List.of(C));
+    for (int polls = 0; polls < 200; polls++) {
+      fleet.runFor(Duration.ofMillis(50));
+      assertThat(allBut(C, outsider)).noneMatch(this::isFenced);
+    }
+
+    assertThat(stateVia(outsider)).contains("working");
+  }
+
+  /** Only F hears from the other side, and some of the others have excerpts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFenceReachesServersThatNeverMeetTheOtherSide(boolean hasDirectory) {
+    beginUnchecked(FleetLayout.of(8).with(FleetSettings.DEFAULT.withKeepers(4)));
+    fleet.createBoard("north", D, E, F, G, H);
+    confirm("before", F);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C, D));
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(C, D), C);
+    fleet.runFor(AGES);
+    assertThat(status(C).directory()).hasSize(2);
+    confirm("old side", G);
+    if (!hasDirectory) {
+      fleet.crash(A, B);
+      fleet.runFor(NOTICED);
+    }
+    assertThat(List.of(E, F, G, H)).anyMatch(id -> !fleet.server(id).directory().isWhole());
+
+    fleet.network().repair(C, F);
+    fleet.runFor(AGES);
+
+    assertFenced(List.of(E, F, G, H));
+    assertThat(List.of(C, D)).noneMatch(this::isFenced);
+  }
+
+  @Test
+  void twoWorkingRivalsAreBothFencedUntilOneHasAdoptedAllOfTheOther() {
+    twoWorkingRivals();
+
+    adopt(List.of(D), A);
+    assertThat(fleet.serverIds()).allMatch(this::isFenced);
+    adopt(List.of(C), A);
+
+    assertReunitedWith("before", "west");
+  }
+
+  @Test
+  void aRemovalLiftsTheFenceOfAServerThatIsOffUntilItRunsAgain() {
+    twoWorkingRivals();
+    assertTurnedDown(new Command.Remove(C), A, NOT_POSSIBLE, "adopt it, or stop it");
+    fleet.crash(C, D);
+    fleet.runFor(AGES);
+    assertFenced(List.of(A, B));
+
+    order(new Command.Remove(C), A);
+    assertFenced(List.of(A, B));
+    ask(new Command.Remove(D), A);
+    fleet.runFor(NOTICED);
+
+    assertOnlyTheseServe(List.of(A, B), "west");
+    fleet.restart(C, D);
+    fleet.runFor(AGES);
+    assertFenced(fleet.serverIds());
+  }
+
+  /** E has met the other side while it could not reach its directory, and has told nobody. */
+  @Test
+  void aServerThatWasDownWithAFenceDoesNotBringItBackAfterItWasLifted() {
+    twoWorkingRivalsApart();
+    fleet.addServer();
+    fleet.network().partition(List.of(C, D));
+    await(fleet.server(E).service()::isReady);
+    fleet.network().partition(List.of(E));
+    fleet.network().repair(C, E);
+    await(() -> isFenced(E));
+    fleet.crash(E);
+    heal();
+    fleet.crash(C, D);
+    List.of(C, D).forEach(rival -> ask(new Command.Remove(rival), A));
+
+    fleet.restart(E);
+    fleet.runFor(AGES);
+
+    assertOnlyTheseServe(List.of(A, B, E), "west");
+  }
+
+  /** Most of its seeds are the fenced ones. */
+  @Test
+  void anEmptyServerFollowsTheSeedThatServes() {
+    beginUnchecked(FleetLayout.of(3));
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    fleet.restart(A, B);
+    fleet.runFor(AGES);
+    assertOnlyTheseServe(List.of(C), "before");
+
+    fleet.addServer();
+    fleet.runFor(AGES);
+
+    assertOnlyTheseServe(List.of(C, D), "before");
+  }
+
+  private void watchOnC(List<Reply> replies, List<Event> events) {
+    fleet
+        .server(C)
+        .inNextTurn(
+            () ->
+                fleet
+                    .server(C)
+                    .service()
+                    .watch("north", OptionalLong.empty(), false, replies::add, events::add));
+    fleet.runFor(NOTICED);
+  }
+
+  /** Returns with C still cut off, and both sides edited. */
+  private void strayC(int servers) {
+    beginUnchecked(FleetLayout.of(servers));
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C));
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(C), C);
+    confirm("alone", C);
+    confirm("working", A);
+  }
+
+  private void twoWorkingRivals() {
+    twoWorkingRivalsApart();
+    heal();
+    assertFenced(fleet.serverIds());
+  }
+
+  /** A and B are one side, and C and D the other. */
+  private void twoWorkingRivalsApart() {
+    beginUnchecked(FleetLayout.of(4));
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C, D));
+    fleet.crash(B);
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    goOnWithout(List.of(B, C, D), A);
+    fleet.wipe(B);
+    fleet.restart(B);
+    fleet.runFor(AGES);
+    confirm("west", A);
+    confirm("east", C);
+  }
+
+  private void heal() {
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(10));
+  }
+}
