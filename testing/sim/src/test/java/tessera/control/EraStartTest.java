@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -258,6 +259,7 @@ class EraStartTest extends NorthScenario {
   private void issueWithoutWaiting(ServerId... lost) {
     fleet.runFor(NOTICED);
     fleet.order(new Command.AcceptLoss(List.of(lost), "north", true), A, 1);
-    fleet.runUntil(() -> fleet.server(A).directory().board("north").roster().isDecreed());
+    fleet.runUntil(
+        () -> requireNonNull(fleet.server(A).directory().board("north")).roster().isDecreed());
   }
 }

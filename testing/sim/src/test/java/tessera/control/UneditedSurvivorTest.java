@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -45,7 +46,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertNorthGoesOnWith("before", "working");
-    assertThat(fleet.server(F).directory().board("north").roster().era()).isZero();
+    assertThat(requireNonNull(fleet.server(F).directory().board("north")).roster().era()).isZero();
   }
 
   @Test

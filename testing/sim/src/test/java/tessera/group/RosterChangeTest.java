@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
@@ -259,7 +260,8 @@ final class RosterChangeTest extends GroupScenario {
     List.of(A, B, C).forEach(server -> network.repair(G, server));
     fleet.runFor(AGES);
 
-    assertThat(fleet.server(A).directory().board(board.name()).roster().era()).isOne();
+    assertThat(requireNonNull(fleet.server(A).directory().board(board.name())).roster().era())
+        .isOne();
     assertThat(board.on(F).replica().group().roster().epoch()).isEqualTo(epoch);
     recover();
   }

@@ -23,7 +23,7 @@ import tessera.sim.world.SimulatedServer;
  */
 final class RecoveringOperator {
   private static final String PROMISE = "the documented commands make one working fleet";
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration BETWEEN_COMMANDS = Duration.ofSeconds(3);
 
   private final SimulatedFleet fleet;
