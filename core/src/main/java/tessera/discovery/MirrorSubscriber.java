@@ -118,12 +118,15 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     mirror.addListener(this);
     chooser.setAfter(0);
     Clock.Timer renewer = clock.timer(this::renewWatch);
+    Clock.Timer eraFollower = clock.timer(this::followOwnEra);
     boards.addListener(
         replica -> {
           if (replica.group().id().equals(DirectoryApp.GROUP)
               && replica.isCreated()
               && mirror.directory().cluster() == 0) {
             renewer.setWithin(0);
+          } else if (isInLaterEra(replica)) {
+            eraFollower.setWithin(0);
           }
         });
   }
@@ -135,6 +138,28 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private void renewWatch() {
     if (route().equals(watched)) {
       stop();
+      chooser.setWithin(0);
+    }
+  }
+
+  private boolean isInLaterEra(Board replica) {
+    return replica.group().id().equals(DirectoryApp.GROUP)
+        && replica.isCreated()
+        && replica.group().status() == Group.Status.MEMBER
+        && replica.group().view().roster().era() > mirror.directory().eraNumber();
+  }
+
+  /**
+   * A survivor takes the recovered directory from its own replica. Its watch would first wait for
+   * the lost servers, and the recovery cannot record its id until then.
+   */
+  private void followOwnEra() {
+    Board replica = boards.get(DirectoryApp.GROUP);
+    if (replica != null && isInLaterEra(replica) && replica.show() instanceof Answer.Found found) {
+      stop();
+      pausedUntilNanos = 0;
+      avoidedUntil.clear();
+      mirror.onEvent(found.snapshot());
       chooser.setWithin(0);
     }
   }
