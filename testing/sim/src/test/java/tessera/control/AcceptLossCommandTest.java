@@ -24,6 +24,7 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedDisk;
 
 /** Tests how {@code accept-loss} has eras issued, and how it is repeated if one does not begin. */
 class AcceptLossCommandTest extends TwoSidesScenario {
@@ -234,7 +235,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     assertNorthGoesOnWith("before");
   }
 
-  /** D lacks the last edit. It is cut off as soon as it has been surveyed, and then dies. */
+  /** D lacks the last edit. It dies before its disk has anything of the era. */
   private void issueAnEraThatDNeverBegins() {
     beginWithNorthOn(D, E, F);
     fleet.network().cut(D, E);
@@ -245,14 +246,15 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.crash(E, F);
     fleet.network().heal();
     fleet.runFor(NOTICED);
-    long seq = fleet.directory().on(A).seq();
+    SimulatedDisk.Image synced = fleet.server(D).disk().image();
+    fleet.server(D).stallDisk(true);
 
-    Submission order = beginAsking(loss("north", E, F), A);
-    fleet.runUntil(() -> fleet.directory().on(A).seq() > seq);
+    Answer answer = ask(loss("north", E, F), A);
     fleet.crash(D);
-    fleet.runUntil(order::isAnswered);
+    fleet.server(D).stallDisk(false);
+    fleet.server(D).restoreDisk(synced); // A crash may also keep the write that was under way.
 
-    assertThat(order.lastAnswer())
+    assertThat(answer)
         .isInstanceOfSatisfying(
             Answer.Unknown.class, it -> assertThat(it.message()).contains("has not begun"));
   }
@@ -260,9 +262,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
   /** D confirms an edit in an era that the directory knows to have begun, and dies alone in it. */
   private void goOnAloneWithD(SimulatedBoard north, ServerId... lost) {
     Submission order = beginAsking(loss("north", lost), A);
-    fleet.runUntil(() -> eraOn(D, north) == 1);
-    long issuedSeq = fleet.directory().on(A).seq();
-    fleet.runUntil(() -> fleet.directory().on(A).seq() > issuedSeq);
+    fleet.runUntil(() -> order.isAnswered() || north.replicas().size() > 1);
     fleet.network().partition(List.of(D));
     fleet.runUntil(order::isAnswered);
     confirmAdding("alone", D);

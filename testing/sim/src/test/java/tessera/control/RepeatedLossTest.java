@@ -18,7 +18,6 @@ import static tessera.sim.world.EventQueue.MILLIS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,9 +41,6 @@ import tessera.sim.world.SimulatedDisk;
 class RepeatedLossTest extends TwoSidesScenario {
   private static final GroupId NORTH = new GroupId(1);
   private static final List<ServerId> DIRECTORY = List.of(A, B, C);
-
-  /** How many eras "north" has been given. */
-  private int eras;
 
   @Test
   void aSideWithoutTheDirectoryIsRefusedAndNothingChangesAfterTheHeal() {
@@ -544,29 +540,23 @@ class RepeatedLossTest extends TwoSidesScenario {
 
   /**
    * Lends the directory to this side alone, for one {@code accept-loss} of all its boards. The
-   * directory's servers are cut off from all others as soon as they hear that the eras have begun,
-   * so that the boards do not grow onto them.
+   * directory's servers are then cut off from all others, before the boards have grown onto them.
    */
   private void goOnWith(ServerId... side) {
     fleet.network().partition(DIRECTORY);
     DIRECTORY.forEach(seed -> List.of(side).forEach(id -> fleet.network().repair(seed, id)));
     fleet.runFor(NOTICED);
     List<ServerId> lost = allBut(side).stream().filter(id -> !DIRECTORY.contains(id)).toList();
-    int era = ++eras;
     Submission order = beginAsking(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), A);
-    fleet.runUntil(() -> order.isAnswered() || knowsEra(era, side));
-    long issuedSeq = fleet.directory().on(A).seq();
-    fleet.runUntil(() -> order.isAnswered() || fleet.directory().on(A).seq() > issuedSeq);
+    fleet.runUntil(() -> order.isAnswered() || isGrowingOntoTheDirectory());
     fleet.network().partition(DIRECTORY);
     fleet.runUntil(order::isAnswered);
     assertThat(order.lastAnswer()).isInstanceOf(Report.Rescue.class);
     fleet.runFor(NOTICED);
   }
 
-  private boolean knowsEra(int era, ServerId... side) {
-    return Stream.of(side)
-        .flatMap(id -> fleet.server(id).replica(NORTH).stream())
-        .anyMatch(replica -> replica.group().roster().era() == era);
+  private boolean isGrowingOntoTheDirectory() {
+    return DIRECTORY.stream().anyMatch(seed -> fleet.server(seed).replica(NORTH).isPresent());
   }
 
   private List<ServerId> allBut(ServerId... side) {
@@ -575,7 +565,6 @@ class RepeatedLossTest extends TwoSidesScenario {
 
   private void force(ServerId via, ServerId... lost) {
     order(new Command.AcceptLoss(List.of(lost), "north", true), via);
-    eras++;
     fleet.runFor(NOTICED);
   }
 
