@@ -45,6 +45,7 @@ final class Nemesis {
   void finishOrders() {
     var operator = new RecoveringOperator(fleet);
     operator.adoptLateServers();
+    operator.finishEras();
     new SupplantedLogs(context).attend();
     MajorityLossFault.rescueTheHalfEmpty(context);
     fleet.runUntil(() -> !context.deletions.areUnderWay());

@@ -80,6 +80,28 @@ final class RecoveringOperator {
     }
   }
 
+  /** Repeats {@code accept-loss} for the boards whose issued era can no longer begin. */
+  void finishEras() {
+    if (fleet.boards().stream().anyMatch(board -> Roster.eraOf(board.epoch()) > 0)) {
+      fleet.runFor(BETWEEN_COMMANDS);
+      repeatUntilNo(
+          this::pendingEra,
+          () ->
+              order(
+                  new Command.AcceptLoss(List.of(), Command.ALL_BOARDS, true),
+                  memberOfDirectory()));
+    }
+  }
+
+  private Optional<String> pendingEra() {
+    return fleet.ask(new Command.Status(), memberOfDirectory()) instanceof Report.Fleet status
+        ? status.troubles().stream()
+            .filter(Report.Trouble::eraPending)
+            .findAny()
+            .map(Object::toString)
+        : Optional.empty();
+  }
+
   private List<ServerId> lateServers() {
     return fleet.ask(new Command.Status(), memberOfDirectory()) instanceof Report.Fleet status
         ? status.unadopted().stream().map(Report.Foreigner::name).toList()
