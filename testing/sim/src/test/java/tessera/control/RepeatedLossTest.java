@@ -547,16 +547,21 @@ class RepeatedLossTest extends TwoSidesScenario {
     DIRECTORY.forEach(seed -> List.of(side).forEach(id -> fleet.network().repair(seed, id)));
     fleet.runFor(NOTICED);
     List<ServerId> lost = allBut(side).stream().filter(id -> !DIRECTORY.contains(id)).toList();
+    int era = latestEraOn(fleet.serverIds());
     Submission order = beginAsking(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), A);
-    fleet.runUntil(() -> order.isAnswered() || isGrowingOntoTheDirectory());
+    fleet.runUntil(() -> order.isAnswered() || latestEraOn(DIRECTORY) > era);
     fleet.network().partition(DIRECTORY);
     fleet.runUntil(order::isAnswered);
     assertThat(order.lastAnswer()).isInstanceOf(Report.Rescue.class);
     fleet.runFor(NOTICED);
   }
 
-  private boolean isGrowingOntoTheDirectory() {
-    return DIRECTORY.stream().anyMatch(seed -> fleet.server(seed).replica(NORTH).isPresent());
+  private int latestEraOn(List<ServerId> servers) {
+    return servers.stream()
+        .flatMap(id -> fleet.server(id).replica(NORTH).stream())
+        .mapToInt(replica -> replica.group().roster().era())
+        .max()
+        .orElse(0);
   }
 
   private List<ServerId> allBut(ServerId... side) {
