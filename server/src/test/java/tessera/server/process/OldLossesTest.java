@@ -88,7 +88,14 @@ final class OldLossesTest {
       }
 
       folders.start(cluster.servers.subList(0, 2));
-      awaitTheLostSidesCall(cluster.server("s1"));
+      Http admin = cluster.server("s4").http;
+      Await.until(
+          "the status names both",
+          () -> admin.insist("GET", "/v1/status", "").json().path("unadopted").size() == 2);
+      assertThat(cluster.server("s1").http.get("/v1/boards/north").code()).isEqualTo(503);
+      String adoption = "{'servers':['s1','s2'],'confirm':true}";
+      assertThat(admin.insist("POST", "/v1/adopt", adoption).code()).isEqualTo(200);
+      awaitTheLostSidesCall(cluster.server("s4"));
 
       for (ProcessCluster.Server server : survivors) {
         folders.assertThatBoardsAreAsTheyWere(server);
