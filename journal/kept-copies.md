@@ -53,6 +53,7 @@ The test had six real servers with heaps of 600 MB, on 32 cores with a load of 3
 | On the worker | 0.7 to 1.3 | 4.0, 4.1, 9.2 | 20, 22, 32 | 28, 31, 44 |
 
 A first read of the whole state through another server took 1.2 s. The trial would have stopped its server for a whole replay.
+Six reads at once of that state succeeded with heaps of 300, 200, 150 and 110 MB. With 80 MB they were refused as `overloaded`, and the server went on.
 
 ## Wrong guesses
 
