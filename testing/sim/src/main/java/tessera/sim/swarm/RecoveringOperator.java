@@ -132,11 +132,26 @@ final class RecoveringOperator {
       List<ServerId> lost = Stream.concat(away.stream(), foreign.stream()).distinct().toList();
       vouchFor(fleet.serverIds().stream().filter(id -> !lost.contains(id)).toList(), via);
       fleet.runFor(BETWEEN_COMMANDS);
-      order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), via);
+      if (order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), via)
+          instanceof Answer.Invalid) {
+        acceptLossOfAwaited(via);
+      }
     } else if (away.isEmpty()) {
       fleet.serverIds().stream()
           .filter(id -> !fleet.server(id).service().isReady())
           .forEach(id -> order(new Command.Undrain(id), via));
+    }
+  }
+
+  /** An adoption may have set aside most of a board's replicas, on servers that still answer. */
+  private void acceptLossOfAwaited(ServerId via) {
+    if (fleet.ask(new Command.Status(), via) instanceof Report.Fleet status) {
+      for (Report.Trouble trouble : status.troubles()) {
+        if (trouble.problem().equals("no_majority")) {
+          List<ServerId> awaited = trouble.waitingFor().stream().map(ServerId::new).toList();
+          order(new Command.AcceptLoss(awaited, trouble.board(), true), via);
+        }
+      }
     }
   }
 
