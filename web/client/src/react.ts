@@ -1,4 +1,7 @@
-/** React hooks. A component renders at most once a frame, however fast edits arrive. */
+/**
+ * React hooks. A component renders this client's own edit at once. For all other changes it renders
+ * at most once a frame, however fast they arrive.
+ */
 
 import {
   createContext,
@@ -112,17 +115,34 @@ export function useHistory<State, Op>(board: Board<State, Op>, count = 50): read
 }
 
 export function useObservable<T>(source: Observable<T>): T {
-  // `current` may change between two frames, and React would render again for each such change.
+  // `current` may change between two frames, and React would render again for each such change. So
+  // React is given a reading that stays the same until there is news. It is taken only when it is
+  // rendered, or each edit of a loop would cost a new view.
   const store = useMemo(() => {
-    let shown = source.current();
+    let reading = once(() => source.current());
     const subscribe = (listener: () => void) => {
-      shown = source.current();
-      return source.subscribe(() => {
-        shown = source.current();
+      const renew = () => {
+        reading = once(() => source.current());
         listener();
-      });
+      };
+      const renewIfChanged = () => {
+        if (reading() !== source.current()) renew();
+      };
+      const ends = [source.subscribe(renewIfChanged), source.onOwnEdit?.(renew)];
+      renewIfChanged();
+      return () => {
+        for (const end of ends) end?.();
+      };
     };
-    return { subscribe, shown: () => shown };
+    return { subscribe, reading: () => reading };
   }, [source]);
-  return useSyncExternalStore(store.subscribe, store.shown, store.shown);
+  return useSyncExternalStore(store.subscribe, store.reading, store.reading)();
+}
+
+function once<T>(read: () => T): () => T {
+  let kept: { readonly value: T } | undefined;
+  return () => {
+    kept ??= { value: read() };
+    return kept.value;
+  };
 }

@@ -3,9 +3,9 @@ import { act, StrictMode } from "react";
 import { createRoot } from "react-dom/client";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { Quay } from "../examples/ships.tsx";
-import { type Board, TesseraError } from "../src/index.ts";
+import { type Board, type Edit, TesseraError } from "../src/index.ts";
 import { berthPlan, book, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
-import { TesseraProvider, useHistory } from "../src/react.ts";
+import { TesseraProvider, useHistory, useView } from "../src/react.ts";
 import { QUAY } from "./support/arbitraries.ts";
 import { World } from "./support/world.ts";
 
@@ -57,6 +57,35 @@ test("the tutorial's component follows a board, edits it, and lets go of it", as
   expect(world.cluster.requests("unwatch")).toHaveLength(world.cluster.requests("watch").length);
 });
 
+test("one's own edits are rendered before the next frame, and a colleague's once a frame", async () => {
+  const { world, client, page, root, run } = await setUp();
+  const board = client.open("north", berthPlan);
+  await run(100);
+  let renders = 0;
+  function Count() {
+    renders++;
+    return useView(board).state.calls.size;
+  }
+  await act(async () => root.render(<Count />));
+
+  renders = 0;
+  const edits: Edit[] = [];
+  act(() => void edits.push(board.edit(booking(1)), client.edit(board.part(booking(2)))));
+  expect([page.textContent, renders]).toEqual(["2", 1]);
+  act(() => void client.undo(edits[1] as Edit));
+  expect(page.textContent).toBe("1");
+
+  await run(1_000);
+  const omar = await world.connect("omar");
+  omar.edit({ board: "north", ops: [booking(3)] });
+  await act(async () => {
+    while (board.current().state.calls.size < 2) await world.run(1);
+  });
+  expect(page.textContent).toBe("1");
+  await run(16);
+  expect(page.textContent).toBe("2");
+});
+
 test("a history joins what was fetched to what has come since", async () => {
   const { client, page, root, run } = await setUp();
   for (const n of [1, 2]) client.edit({ board: "north", ops: [booking(n)] });
@@ -69,7 +98,7 @@ test("a history joins what was fetched to what has come since", async () => {
     [3, "3,2,1"],
     [4, "4,3,2"],
   ] as const) {
-    board.edit(booking(n));
+    act(() => void board.edit(booking(n)));
     await run(100);
     expect(page.textContent).toBe(text);
   }

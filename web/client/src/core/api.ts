@@ -10,6 +10,12 @@ import type { Conflict, Model } from "./model.ts";
 export interface Observable<T> {
   readonly current: () => T;
   readonly subscribe: (listener: () => void) => () => void;
+  /**
+   * A board also has this. It calls the listener during each `edit` and `undo` of this client that
+   * changes the board. A text field that is bound to the state must be redrawn then, since the next
+   * key may come before the next frame. Reading `current` in every call slows a loop of edits.
+   */
+  readonly onOwnEdit?: (listener: () => void) => () => void;
 }
 
 export interface Client {

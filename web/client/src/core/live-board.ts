@@ -19,6 +19,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
   readonly replica: Replica<State, Op>;
   readonly presence: Presence;
   readonly signal: Signal<BoardView<State, Op>>;
+  readonly ownEditListeners = new Set<() => void>();
   /** Resolves once the board is loaded, or on failure. */
   readonly #settled: Promise<void>;
 

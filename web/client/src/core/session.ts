@@ -90,6 +90,11 @@ export class Session implements Client {
       id,
       current: live.signal.current,
       subscribe: live.signal.subscribe,
+      onOwnEdit: (listener) => {
+        const entry = () => listener();
+        live.ownEditListeners.add(entry);
+        return () => live.ownEditListeners.delete(entry);
+      },
       peers: live.presence.peers,
       edit: (...ops) => this.edit({ board: id, ops }),
       part: (...ops) => ({ board: id, ops }),
@@ -121,7 +126,12 @@ export class Session implements Client {
     });
     const message = `${shut?.board} is read-only, since no server within reach can edit it`;
     const refusal: Outcome | undefined = shut && { status: "failed", reason: "read_only", message };
-    return this.#outbox.add(parts, refusal, undone);
+    const edit = this.#outbox.add(parts, refusal, undone);
+    for (const { board } of parts) {
+      const live = this.#live(board);
+      if (live) tellEach(this.#fleet.environment, live.ownEditListeners);
+    }
+    return edit;
   }
 
   undo(edit: Edit): Edit {

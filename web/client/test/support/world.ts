@@ -16,6 +16,11 @@ export class World {
     this.cluster = new ModelCluster(this);
   }
 
+  /** Takes what a listener has thrown. */
+  report = (error: unknown): void => {
+    throw error;
+  };
+
   /** Mulberry32. */
   readonly random = (): number => {
     this.#state = (this.#state + 0x6d2b79f5) | 0;
@@ -65,9 +70,7 @@ export class World {
       nextFrame: (action) => this.after(16, action),
       random: this.random,
       uniqueId: () => `client-${++this.#ids}`,
-      report: (error) => {
-        throw error;
-      },
+      report: (error) => this.report(error),
     };
     const defaults = { servers: [urlOf(SERVERS[0])], token: this.token(subject) };
     return Session.start(environment, { ...defaults, ...options });
