@@ -1,5 +1,7 @@
 # Renumbering berths, or undoing that, put a colleague's ship on another berth
 
+[Guarding the names that an edit uses](guarding-names.md) has since closed the case under "What is left".
+
 ## How it showed
 
 Ines removed B1 in the quay's form, and renamed B2 to B1 and B3 to B2. Omar booked B1 while the form was open. Her save was confirmed, and his ship stood at the former B2.

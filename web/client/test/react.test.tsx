@@ -41,14 +41,14 @@ test("the tutorial's component follows a board, edits it, and lets go of it", as
     ),
   );
   world.cluster.fate = () => "refused";
-  client.edit({ board: "north", ops: [booking(1)] });
+  act(() => void client.edit({ board: "north", ops: [booking(1)] }));
   await run(100);
   expect(page.textContent).toBe("V1 (pending)");
 
   world.cluster.fate = () => "served";
   await run(1_000);
   expect(page.textContent).toBe("V1");
-  page.querySelector("button")?.click();
+  act(() => page.querySelector("button")?.click());
   await run(100);
   expect([page.textContent, world.cluster.board("north").seq]).toEqual(["", 2]);
 

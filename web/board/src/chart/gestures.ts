@@ -85,7 +85,9 @@ function drag(editor: RefObject<Editor>, home: Surface, grip: Grip, from: Point)
       over = next;
       spot = spotOf(over, view, to);
       const shift = Math.round((spot.time - takenAt) / snapOf(view)) * snapOf(view);
-      proposal = dragged(home.board, grip, over.board, spot, shift) ?? proposal;
+      const wanted = dragged(home.board, grip, over.board, spot, shift);
+      // The lanes that are drawn may be a frame older than the plan.
+      if (wanted) proposal = { ...wanted, quay: over.lanes };
       setPreview(proposal, true);
       announce(over.board, spot, proposal?.to === over.board ? proposal : undefined);
     },

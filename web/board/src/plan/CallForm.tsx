@@ -42,7 +42,7 @@ export function CallForm({ board, selection, editor }: Props) {
   const { setPreview } = editor;
 
   const proposal = useMemo((): Proposal | undefined => {
-    if (draft) return { to: board, call: { ...draft, ...typed?.set } };
+    if (draft) return { to: board, call: { ...draft, ...typed?.set }, quay: board.current().state };
     return typed && amended(board, typed.base, typed.set);
   }, [board, draft, typed]);
   const unsent = saving ? undefined : proposal;

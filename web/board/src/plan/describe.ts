@@ -1,6 +1,6 @@
 /** Describes calls and edits in text for the user. */
 
-import type { Call, PlanOp } from "@tessera/client/berth-plan";
+import { type Call, isQuayGuard, type PlanOp } from "@tessera/client/berth-plan";
 import type { Zone } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { count } from "../shell/widgets.tsx";
@@ -31,11 +31,12 @@ export interface EditDescription {
 
 /** @param others the edit's other boards */
 export function describeEdit(
-  ops: readonly PlanOp[],
+  guardedOps: readonly PlanOp[],
   others: readonly string[],
   nameById: (id: string) => string,
   zone: Zone,
 ): EditDescription {
+  const ops = guardedOps.filter((op) => !isQuayGuard(op));
   const [op] = ops;
   if (op?.op === "equip") return { verb: "changed", what: "the quay", detail: quayChanges(ops) };
   if (op === undefined || ops.length > 1) {

@@ -10,6 +10,8 @@ import {
   changesBetween,
   type Plan,
   type PlanOp,
+  type Quay,
+  withQuayGuard,
 } from "@tessera/client/berth-plan";
 import type { Grip, Spot, Stay } from "../chart/geometry.ts";
 import { HOUR } from "../chart/time.ts";
@@ -21,6 +23,8 @@ export type PlanView = BoardView<Plan, PlanOp>;
 export interface Proposal {
   readonly to: PlanBoard;
   readonly call: Call;
+  /** The lists in which the planner saw the call's berth and cranes. They guard the edit. */
+  readonly quay: Quay;
   /** The call as the planner saw it, unless it is new. Its version guards the edit. */
   readonly was?: { readonly board: PlanBoard; readonly call: Call } | undefined;
 }
@@ -40,11 +44,16 @@ export function opsOf({ to, call, was }: Proposal): { board: PlanBoard; op: Plan
 }
 
 export function partsOf(proposal: Proposal): Part[] {
-  return opsOf(proposal).map(({ board, op }) => board.part(op));
+  return opsOf(proposal).map(({ board, op }) => board.part(...withQuayGuard(proposal.quay, [op])));
 }
 
 export function amended(board: PlanBoard, call: Call, set: Amendment): Proposal {
-  return { to: board, call: { ...call, ...set }, was: { board, call } };
+  return {
+    to: board,
+    call: { ...call, ...set },
+    quay: board.current().state,
+    was: { board, call },
+  };
 }
 
 /**
@@ -101,7 +110,7 @@ export function moved(
   // Call ids are unique only within a board, so the other board may already use this one.
   const id =
     to !== from && plan.calls.has(call.id) ? `${call.id.slice(0, 12)}-${freshId()}` : call.id;
-  return { to, call: { ...call, ...stay, cranes, id }, was: { board: from, call } };
+  return { to, call: { ...call, ...stay, cranes, id }, quay: plan, was: { board: from, call } };
 }
 
 /** To the first berth of the other board that is free then; failing that, to its first. */

@@ -51,11 +51,13 @@ export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | 
           ? `${other.vessel ? `${other.vessel} has it` : `It is closed`} from ${zone.moment(other.start)} to ${zone.moment(other.end)}.`
           : conflict.message,
       };
-    case "changed":
+    case "changed": {
+      const [, list] = /^the (berths|cranes) have/.exec(conflict.message) ?? [];
       return {
         title: "Someone was quicker",
-        detail: `${own || call ? name : "That"} has been changed meanwhile. Have a look, and try again.`,
+        detail: `${list ? `The ${list} have` : `${own || call ? name : "That"} has`} been changed meanwhile. Have a look, and try again.`,
       };
+    }
     case "unequipped":
       return {
         title: `${piece ?? "That equipment"} is not available`,

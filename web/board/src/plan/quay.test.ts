@@ -1,5 +1,6 @@
-import { berthPlan, type PlanOp } from "@tessera/client/berth-plan";
+import { berthPlan, type PlanOp, withQuayGuard } from "@tessera/client/berth-plan";
 import { describe, expect, test } from "vitest";
+import { amended, moved, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
 import { draftOf, opsFor, problemWith } from "./quay.ts";
 
 const call = (id: string, berth: string, cranes: string[]) => ({
@@ -146,14 +147,79 @@ test("a swap of names is rejected if a booking of one is ordered just before it"
   expect(copy.check(ops)).toMatchObject({ reason: "unequipped" });
 });
 
-// See journal/bug-renumbering-moves-a-ship.md, "What is left".
-test.fails("a booking that was sent before a swap of names, and is ordered after it, is rejected", () => {
-  const copy = quay();
-  const booking: PlanOp[] = [
-    { op: "book", call: { ...call("new", "B3", []), start: 10, end: 19 } },
-  ];
-  const base = copy.state();
-  const berths = ["B1", "B3", "B2"].map((name, key) => ({ key, was: `B${key + 1}`, name }));
-  copy.apply(opsFor({ ...draftOf(base), berths }, base, base) ?? [], 1);
-  expect(copy.check(booking)).toBeDefined();
+describe.each(["berths", "cranes"] as const)("when two empty %s swap their names", (list) => {
+  const names = [..."123"];
+  const place = list === "berths" ? { berth: "3" } : { cranes: ["3"] };
+  const ship = { ...call("a", "1", []), version: 0 };
+
+  function setUp() {
+    const copy = berthPlan.load({ berths: names, cranes: names, calls: { a: ship } });
+    const board = {
+      current: () => ({ state: copy.state() }),
+      part: (...ops: PlanOp[]) => ({ ops }),
+    } as unknown as PlanBoard;
+    function swap() {
+      const base = copy.state();
+      const rows = [..."132"].map((name, key) => ({ key, was: `${key + 1}`, name }));
+      copy.apply(opsFor({ ...draftOf(base), [list]: rows }, base, base) ?? [], 9);
+    }
+    const sent = (proposal: Proposal) => partsOf(proposal).at(-1)?.ops as PlanOp[];
+    return { copy, board, swap, sent };
+  }
+
+  const proposals: Record<string, (board: PlanBoard) => Proposal> = {
+    booking: (to) => ({
+      to,
+      call: { ...call("new", "1", []), start: 10, end: 19, ...place },
+      quay: to.current().state,
+    }),
+    amendment: (board) => amended(board, ship, place),
+    move: (to) => {
+      const leaving = { ...call("new", "1", ["1", "2", "3"]), start: 10, end: 19 };
+      return moved(setUp().board, leaving, to, "3", 0);
+    },
+  };
+
+  test.each(Object.entries(proposals))(
+    "a %s that was sent before that, and is ordered after it, is rejected",
+    (_, propose) => {
+      const { copy, board, swap, sent } = setUp();
+      const ops = sent(propose(board));
+      expect(copy.check(ops)).toBeUndefined();
+      swap();
+      expect(copy.check(ops)).toMatchObject({ message: `the ${list} have been changed since` });
+      expect(copy.check(sent(propose(board)))).toBeUndefined();
+    },
+  );
+
+  test("so is an undo that gives a call one of the names", () => {
+    const { copy, swap } = setUp();
+    copy.apply([{ op: "amend", id: "a", set: place }], 1);
+    const cancelling: PlanOp[] = [{ op: "cancel", id: "a" }];
+    const inverse = copy.inverse(cancelling);
+    copy.apply(cancelling, 2);
+    const undo = inverse(copy.state()) as PlanOp[];
+    swap();
+    expect(copy.check(undo)).toMatchObject({ reason: "changed" });
+  });
+
+  test("an edit that names no berth or crane is applied", () => {
+    const { copy, board, swap, sent } = setUp();
+    const ops = sent(amended(board, ship, { note: "Two tugs", end: 12 }));
+    swap();
+    expect(copy.check(ops)).toBeUndefined();
+  });
+});
+
+test("after a renumbering that leaves the list as it was, a booking gets the name and place that it saw", () => {
+  const copy = berthPlan.load({ berths: [..."123"], cranes: [], calls: {} });
+  const seen = copy.state();
+  const booking = withQuayGuard(seen, [{ op: "book", call: call("new", "3", []) }]);
+  const berths = [..."132"].map((was, key) => ({ key, was, name: `${key + 1}` }));
+  const hash = copy.hash();
+
+  copy.apply(opsFor({ ...draftOf(seen), berths }, seen, seen) ?? [], 1);
+
+  expect([copy.state(), copy.hash()]).toEqual([seen, hash]);
+  expect(copy.check(booking)).toBeUndefined();
 });

@@ -12,6 +12,7 @@ import {
   type PlanOp,
   reequip,
   reusedBy,
+  withQuayGuard,
 } from "./plan.ts";
 
 type Quay = Omit<Plan, "calls">;
@@ -94,7 +95,7 @@ function undoing(
       misplaced(ops, reused, quay.after, now) ??
       renumbered(ops, isReplaced, quay, reused, now) ??
       restoring(quay, now, reused);
-    return Array.isArray(equips) ? [...ops, ...equips] : equips;
+    return Array.isArray(equips) ? withQuayGuard(now, [...ops, ...equips]) : equips;
   };
 }
 

@@ -3,7 +3,7 @@ import { hashOf, Sum } from "../hash.ts";
 import { explain, type Kind } from "./conflicts.ts";
 import { completed, Draft } from "./draft.ts";
 import { inverseOf, replacedBy } from "./inverse.ts";
-import { type Call, type Plan, type PlanOp, reusedBy } from "./plan.ts";
+import { type Call, isQuayGuard, type Plan, type PlanOp, reusedBy } from "./plan.ts";
 
 export const berthPlan: Model<Plan, PlanOp> = {
   empty: { berths: [], cranes: [], calls: {} },
@@ -11,7 +11,10 @@ export const berthPlan: Model<Plan, PlanOp> = {
   explain,
   replacedBy,
   isGuarded: (ops) =>
-    ops.every((op) => op.op === "book" || ("ifVersion" in op && op.ifVersion !== undefined)),
+    ops.every(
+      (op) =>
+        op.op === "book" || isQuayGuard(op) || ("ifVersion" in op && op.ifVersion !== undefined),
+    ),
   load(json) {
     const state = json as Omit<Plan, "calls"> & { calls: Record<string, Call> };
     const { berths, cranes, timeZone } = state;

@@ -81,7 +81,32 @@ function textOf(call: Call, name: (typeof AMENDABLE)[number]): string {
   return JSON.stringify(Object.entries(call.fields ?? {}).sort(([a], [b]) => (a < b ? -1 : 1)));
 }
 
-type Quay = Pick<Plan, "berths" | "cranes">;
+/** A plan's berths and cranes, in their order along the quay. */
+export type Quay = Pick<Plan, "berths" | "cranes">;
+
+/**
+ * Returns the operations with a guard of each list from which they give a call a name. They are then
+ * rejected as `changed` if that list is no longer as in `seen`. Without the guard, an edit that is
+ * ordered after a renumbering gets whichever berth or crane has the name by then.
+ */
+export function withQuayGuard(seen: Quay, ops: readonly PlanOp[]): PlanOp[] {
+  const written = ops.map((op) => (op.op === "book" ? op.call : op.op === "amend" ? op.set : {}));
+  const lacks = (guard: "ifBerths" | "ifCranes") =>
+    !ops.some((op) => op.op === "equip" && op[guard]);
+  const guard = {
+    ...(written.some(({ berth }) => berth) && lacks("ifBerths") && { ifBerths: seen.berths }),
+    ...(written.some(({ cranes }) => cranes?.length) &&
+      lacks("ifCranes") && { ifCranes: seen.cranes }),
+  };
+  return Object.keys(guard).length > 0 ? [...ops, { op: "equip", ...guard }] : [...ops];
+}
+
+/** Whether the operation only checks the quay, and changes nothing. */
+export function isQuayGuard(op: PlanOp): boolean {
+  if (op.op !== "equip") return false;
+  const lists = [op.addBerths, op.removeBerths, op.addCranes, op.removeCranes];
+  return op.timeZone === undefined && lists.every((names) => !names?.length);
+}
 
 const NO_NAMES: Quay = { berths: [], cranes: [] };
 

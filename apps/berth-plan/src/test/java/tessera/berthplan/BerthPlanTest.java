@@ -318,6 +318,27 @@ class BerthPlanTest {
   }
 
   @Test
+  void aBookingThatGuardsTheBerthsNeverGetsTheNewBearerOfAName() {
+    String booking = book("a", "B2", 0, 1) + ",{'op':'equip','ifBerths':['B1','B2']}";
+    String both = "'addBerths':['B2','B1'],'removeBerths':['B2','B1'],'ifBerths':['B1','B2']";
+    String swap =
+        "{'op':'equip','removeBerths':['B1','B2']},"
+            + ("{'op':'equip'," + both + "},")
+            + "{'op':'equip','addBerths':['B2','B1']}";
+
+    var move = (Hold) plan.hold(json("[" + booking + "]"));
+    assertThat(edit(swap)).isEqualTo(Rejection.HELD);
+    assertThat(edit(book("b", "B1", 0, 1) + ",{'op':'equip','ifBerths':['B1','B2']}"))
+        .as("guards do not hold each other")
+        .isEqualTo(APPLIED);
+    move.release();
+    assertThat(edit("{'op':'cancel','id':'b'}," + swap)).isEqualTo(APPLIED);
+
+    assertThat(edit(booking)).isEqualTo("changed");
+    assertThat(((Rejection) plan.hold(json("[" + booking + "]"))).reason()).isEqualTo("changed");
+  }
+
+  @Test
   void largePartsAreHeldBesideEachOtherInLittleTime() {
     String cranes = many(20, i -> "'" + i + "'");
     String call = "'%d':{'id':'%<d','berth':'B','cranes':[%s],'start':%d,'end':%d}";
