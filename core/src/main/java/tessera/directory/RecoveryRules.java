@@ -151,7 +151,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             hasLaterSize ? offered.replicas() : known.replicas(),
             known.target(),
             null,
-            known.isClosing() || offered.isClosing(),
+            known.isClosing() || (offered.isClosing() && !hasIssuedEraOf(copy, known)),
             known.rate(),
             known.restoredBytes());
     if (offered.roster().epoch() > known.roster().epoch()) {
@@ -168,7 +168,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
       return false;
     }
     BoardEntry known = directory.boardOf(group);
-    if (known != null && hasIssuedEraOf(known)) {
+    if (known != null && hasIssuedEraOf(directory, known)) {
       return false; // The board has gone on here, and the deletion was that of a superseded era.
     } else if (known != null) {
       directory.remove(known);
@@ -178,8 +178,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     return true;
   }
 
-  private boolean hasIssuedEraOf(BoardEntry board) {
-    return board.roster().decree() != null && board.roster().era() > directory.boardErasAbove();
+  private static boolean hasIssuedEraOf(Directory copy, BoardEntry board) {
+    return board.roster().decree() != null && board.roster().era() > copy.boardErasAbove();
   }
 
   /**

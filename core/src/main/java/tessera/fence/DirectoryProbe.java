@@ -33,6 +33,7 @@ public final class DirectoryProbe {
   private final Clock.Timer retry;
   private final List<Consumer<Health>> waiting = new ArrayList<>();
   private Health health = Health.SILENT;
+  private long cluster;
   private long freshUntilNanos;
   private long deadlineNanos;
 
@@ -49,7 +50,7 @@ public final class DirectoryProbe {
 
   /** Calls back within {@link #PATIENCE_NANOS}, and possibly within this call. */
   public void check(Consumer<Health> then) {
-    if (clock.nanos() < freshUntilNanos) {
+    if (clock.nanos() < freshUntilNanos && cluster == mirror.directory().cluster()) {
       then.accept(health);
       return;
     }
@@ -75,6 +76,7 @@ public final class DirectoryProbe {
 
   private void conclude(Health found) {
     health = found;
+    cluster = mirror.directory().cluster();
     freshUntilNanos = clock.nanos() + FRESH_NANOS;
     var due = List.copyOf(waiting);
     waiting.clear();

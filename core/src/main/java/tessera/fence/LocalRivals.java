@@ -6,10 +6,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import tessera.api.Standing;
 import tessera.base.Address;
-import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.base.ServerId;
 import tessera.directory.FenceRecord;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -28,16 +26,12 @@ final class LocalRivals {
    */
   record Entry(Standing rival, int lifts) {
     static Entry read(Decoder in) {
-      return new Entry(
-          new Standing(ServerId.read(in), Address.read(in), ClusterId.read(in), in.flag()),
-          in.int31());
+      return new Entry(Standing.read(in), in.int31());
     }
 
     void write(Encoder out) {
-      rival.server().write(out);
-      rival.address().write(out);
-      rival.cluster().write(out);
-      out.flag(rival.works()).number(lifts);
+      rival.write(out);
+      out.number(lifts);
     }
   }
 

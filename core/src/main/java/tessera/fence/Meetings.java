@@ -215,7 +215,8 @@ public final class Meetings implements ClusterCheck.Fencing {
   /** Only kin need to know whether the directory works, so others cause it no load. */
   private void introduceTo(long cluster, Consumer<Report.Introduction> then) {
     if (isOfOwnLineage(cluster) && !strangers.contains(cluster)) {
-      probe.check(health -> then.accept(introduction(health == Health.WORKS)));
+      probe.check(
+          health -> then.accept(introduction(health == Health.WORKS && fence.isMirrorCurrent())));
     } else {
       then.accept(introduction(false));
     }

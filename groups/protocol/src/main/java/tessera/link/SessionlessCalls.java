@@ -142,9 +142,14 @@ public final class SessionlessCalls {
   }
 
   private void transmit(Address to, byte kind, long id, long ticket, byte[] body) {
+    endpoint.send(to, keys.sign(datagram(kind, id, ticket, body)));
+  }
+
+  /** Returns a datagram that has yet to be signed. */
+  static byte[] datagram(byte kind, long id, long ticket, byte[] body) {
     byte[] datagram = DatagramHeader.allocate(kind, id, ticket, body.length);
     System.arraycopy(body, 0, datagram, DatagramHeader.HEADER_BYTES, body.length);
-    endpoint.send(to, keys.sign(datagram));
+    return datagram;
   }
 
   private final class Outgoing {

@@ -7,6 +7,7 @@ import tessera.board.machine.BoardSnapshotTarget;
 import tessera.directory.DirectoryTarget;
 import tessera.group.message.GroupMessageTarget;
 import tessera.group.store.GroupRecordTarget;
+import tessera.link.CallTarget;
 import tessera.link.HandshakeTarget;
 import tessera.link.SessionTarget;
 import tessera.link.UnauthenticatedDatagramTarget;
@@ -28,6 +29,7 @@ enum Targets {
   LOG_DAMAGED(DamagedLogTarget::new, 36),
   SESSION(SessionTarget::new, 2048),
   HANDSHAKE(HandshakeTarget::new, 1024),
+  CALL(CallTarget::new, 1024),
   LOG_FORGED(ForgedLogTarget::new, 2048),
   BERTH_PLAN(Apps::berthPlan, 1024),
   JSON_DOCUMENT(Apps::jsonDocument, 1024),

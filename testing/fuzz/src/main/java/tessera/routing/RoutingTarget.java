@@ -13,6 +13,7 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.api.Standing;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.ClusterId;
@@ -51,6 +52,8 @@ public final class RoutingTarget implements Target {
             new Request.CreateBoard("b", "json", 3, "", List.of(PEER), json),
             new MultiBoardStep.Ask("b", id, 1, List.of("a", "b"), 2, json),
             new Command.Vouch(PEER, "b", true),
+            new Command.SpreadFence(
+                7, List.of(new Standing(PEER, new Address("h", 1), ClusterId.of(8), true))),
             new Command.Survey(
                 List.of(PEER),
                 List.of(new Command.Survey.Subject(1, 2)),
@@ -87,7 +90,7 @@ public final class RoutingTarget implements Target {
   @Override
   public boolean feed(byte[] input) {
     RpcStream rpcStream = newStream();
-    boolean taken = false;
+    boolean taken = Codec.of(Standing::read, Standing::write).feed(input);
     for (byte[] frame : InputSplitter.of(input)) {
       RpcMessage message = read(rpcStream, frame);
       if (message != null) {

@@ -13,11 +13,14 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Report.Adoption.Effect;
 import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
 
@@ -103,6 +106,30 @@ class ReturningServerTest extends TwoDirectoriesScenario {
 
     assertThat(stateVia(G)).contains("earlier era").doesNotContain("later era");
     assertConfirmedEditsAreKept(C);
+  }
+
+  /** G's mirror has the board as deleted or as closing, and G has no copy, so it joins at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsNewsOfADeletionEndsNoBoardThatHasGoneOnHere(boolean hasEnded) {
+    beginWithNorthOn(7, D, E, F);
+    fleet.network().partition(List.of(C, D));
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(C, D), C);
+    confirm("after", D);
+    beginAsking(new Command.Delete("north"), A);
+    fleet.runUntil(
+        () -> {
+          BoardEntry north = fleet.server(G).directory().board("north");
+          return north == null || (!hasEnded && north.isClosing());
+        });
+    fleet.crash(A, B, E, F, G);
+
+    fleet.network().heal();
+    fleet.restart(G);
+    fleet.runFor(AGES.multipliedBy(2));
+
+    assertThat(stateVia(G)).contains("after");
   }
 
   @Test
