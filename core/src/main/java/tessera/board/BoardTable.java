@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.App;
@@ -32,6 +33,7 @@ public final class BoardTable {
   private final List<Consumer<Board>> listeners = new ArrayList<>();
   private final List<Runnable> openListeners = new ArrayList<>();
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
+  private BooleanSupplier isFenced = () -> false;
 
   public BoardTable(
       ServerId self,
@@ -95,11 +97,25 @@ public final class BoardTable {
     return Collections.unmodifiableCollection(byId.values());
   }
 
-  /** Returns the frozen replicas that have a state, other than the directory's. */
+  /** Sets what says whether this server is fenced. */
+  public void useFence(BooleanSupplier isFenced) {
+    this.isFenced = isFenced;
+  }
+
+  /**
+   * Returns the frozen replicas that have a state, other than the directory's. Behind a fence, a
+   * replica without a view counts too: it may never get one, and shows less than its log holds.
+   */
   public List<Board> frozen() {
     return byId.values().stream()
-        .filter(it -> it.group().isFrozen() && it.isCreated() && !(it.state() instanceof EraAware))
+        .filter(it -> it.group().isFrozen() || (isFenced.getAsBoolean() && lacksView(it)))
+        .filter(it -> it.isCreated() && !(it.state() instanceof EraAware))
         .toList();
+  }
+
+  private static boolean lacksView(Board replica) {
+    Group.Status status = replica.group().status();
+    return status == Group.Status.STALLED || status == Group.Status.CATCHING_UP;
   }
 
   /** Erases a dissolved group's history, ends its watches, and answers its requests. */

@@ -70,6 +70,20 @@ class FenceTest extends TwoDirectoriesScenario {
         new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C, NOT_POSSIBLE, "is fenced");
   }
 
+  /** They cannot form a view without C, and a replica applies its last edits only in a view. */
+  @Test
+  void fencedServersThatHaveRestartedShowTheirLogsAsKeptCopies() {
+    strayC(3);
+    fleet.crash(A, B);
+    fleet.network().heal();
+
+    fleet.restart(A, B);
+    fleet.runFor(AGES);
+
+    assertOnlyTheseServe(List.of(C), "alone");
+    assertThat(keptStatesOf("north", A)).hasSize(2).allMatch(state -> state.contains("working"));
+  }
+
   @Test
   void aWatchIsStalledForAsLongAsItsServerIsFenced() {
     strayC(4);
