@@ -48,11 +48,24 @@ final class RecoveringOperator {
     repeatUntilNo(() -> troubleAt(via), () -> treat(via, away));
   }
 
-  /** Brings all servers under the directory of the first candidate that has one. */
-  void reunite(List<ServerId> candidates) {
+  /** Brings all servers under one directory: one that is not fenced, or else one that works. */
+  void reunite(List<ServerId> servers) {
+    if (servers.stream().noneMatch(this::hasDirectory)) {
+      servers.forEach(id -> vouchFor(List.of(id), id));
+      fleet.runFor(BETWEEN_COMMANDS);
+    }
+    List<ServerId> candidates = servers.stream().filter(this::hasDirectory).toList();
     ServerId via =
-        candidates.stream().filter(this::hasDirectory).findFirst().orElse(candidates.get(0));
+        Stream.of(servers.stream().filter(id -> !isFenced(id)).toList(), candidates, servers)
+            .flatMap(List::stream)
+            .findFirst()
+            .orElseThrow();
     repeatUntilNo(this::complaint, () -> treat(via, List.of()));
+  }
+
+  private boolean isFenced(ServerId server) {
+    return fleet.ask(new Command.Status(), server) instanceof Report.Fleet status
+        && status.fenced().contains(server);
   }
 
   /** Adopts the servers that have missed a recovery of the directory, and cannot join alone. */
@@ -134,7 +147,7 @@ final class RecoveringOperator {
       fleet.runFor(BETWEEN_COMMANDS);
       if (order(new Command.AcceptLoss(lost, Command.ALL_BOARDS, true), via)
           instanceof Answer.Invalid) {
-        acceptLossOfAwaited(via);
+        acceptLossOfAwaited(via, lost);
       }
     } else if (away.isEmpty()) {
       fleet.serverIds().stream()
@@ -144,11 +157,15 @@ final class RecoveringOperator {
   }
 
   /** An adoption may have set aside most of a board's replicas, on servers that still answer. */
-  private void acceptLossOfAwaited(ServerId via) {
+  private void acceptLossOfAwaited(ServerId via, List<ServerId> lost) {
     if (fleet.ask(new Command.Status(), via) instanceof Report.Fleet status) {
       for (Report.Trouble trouble : status.troubles()) {
         if (trouble.problem().equals("no_majority")) {
-          List<ServerId> awaited = trouble.waitingFor().stream().map(ServerId::new).toList();
+          List<ServerId> awaited =
+              Stream.concat(lost.stream(), trouble.waitingFor().stream().map(ServerId::new))
+                  .filter(id -> !trouble.overruled().contains(id))
+                  .distinct()
+                  .toList();
           order(new Command.AcceptLoss(awaited, trouble.board(), true), via);
         }
       }
