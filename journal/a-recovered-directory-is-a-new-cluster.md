@@ -40,6 +40,7 @@ The directory records the id by an ordinary change just after its first view, an
 - A survivor that crashed after it had logged the order, and before its first view, waited for good. Only its process could begin that era, and the repeated command saw no lost server on the new roster. The command now also takes a directory whose latest era is in no log. Crashing at fixed steps missed this on most seeds, since the window is one sync wide.
 - A server that had rebuilt the directory used to refuse later claims to rebuild it. With a new id it was merely silent, and two rebuilds succeeded. A claim now ends when a silent server has answered a greeting from a recovered cluster.
 - A server that was told of rivals, and was adopted while it judged that report, took its new directory for a rival and fenced the fleet.
+- An adopted server froze the rightful board a second later. It had kept its session with a server of the ancestor through a partition, and had sent a status of the rival's era into it. When the ancestor adopted it back, the ids matched again and the status was delivered. The first guess was a status left in the queue of a dropped peer, and emptying that queue changed nothing. Now every session ends in such an adoption, whatever the peer's id.
 - Seed 780 puts a member of the directory on a disk from before the recovery, and restarts all the others. The directory waits for that member, which waits for a working directory to adopt it. `vouch` ends that. Letting listed members join without a barrier would end it too, but a server that was declared lost and has a successor of the same name would then join a directory that nobody has seen working. We kept the wait.
 
 ## Folders of earlier releases

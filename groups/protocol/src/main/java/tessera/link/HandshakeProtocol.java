@@ -1,6 +1,5 @@
 package tessera.link;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
@@ -180,15 +179,18 @@ final class HandshakeProtocol {
   void endIfForeign(Link link) {
     LinkSession session = link.session();
     if (session != null && endpoint.endsSessionWith(session.peerCluster())) {
-      part(link, session);
+      part(link);
     }
   }
 
   /** Ends a session under a new alias, so that the two can meet again if one of them is adopted. */
-  private void part(Link link, LinkSession session) {
-    Member peersAlias = Hello.aliasOf(session.peer(), link.renewals().peers());
-    end(link);
-    link.renew(peersAlias, session.address());
+  void part(Link link) {
+    LinkSession session = link.session();
+    if (session != null) {
+      Member peersAlias = Hello.aliasOf(session.peer(), link.renewals().peers());
+      end(link);
+      link.renew(peersAlias, session.address());
+    }
   }
 
   private void onHello(Hello hello, Address source) {
@@ -358,7 +360,7 @@ final class HandshakeProtocol {
         && (link.isLeftBy(hello)
             || (link.isInSessionWith(hello.alias())
                 && endpoint.endsSessionWith(hello.cluster())))) {
-      part(link, requireNonNull(link.session()));
+      part(link);
     }
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
@@ -193,11 +194,16 @@ final class AdoptionTest extends TwoSidesScenario {
     assertThat(add("after", D)).isInstanceOf(Answer.Confirmed.class);
   }
 
-  /** C, D and E have a directory of their own, and on it an era of "north". */
+  /**
+   * C, D and E have a directory of their own, and on it an era of "north". With seed 7, E has sent
+   * a status of that era into its old session with G.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3, 10, 100})
-  void aRivalsServerThatCrashesAsItIsAdoptedLosesNoEditAndKeepsNoRivalEra(int millis) {
-    beginUnchecked(FleetLayout.of(7));
+  @CsvSource({"2, 0", "2, 1", "2, 3", "2, 10", "2, 100", "7, 100"})
+  void aRivalsServerThatCrashesAsItIsAdoptedLosesNoEditAndKeepsNoRivalEra(long seed, int millis) {
+    fleet = SimulatedFleet.unchecked(seed, FleetLayout.of(7));
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
     fleet.createBoard("north", D, F, G);
     fleet.runFor(NOTICED);
     fleet.network().partition(List.of(C, D, E));
