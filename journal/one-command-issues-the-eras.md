@@ -6,7 +6,7 @@
 
 ## Decisions
 
-**One change for all boards, with a condition for each.** A trial with one barrier and one change for each board recovered 961 of 1,002 groups before its deadline. `IssueEras` holds about 1,500 boards in 256 KiB, and longer lists are split. An all-or-nothing condition was rejected, because one board that finishes a move would then spoil the command for the rest. In the simulator, one command with a timeout of 5 s recovers the directory and 1,000 boards (`AcceptLossCommandTest`).
+**One change for all boards, with a condition for each.** A trial with one barrier and one change for each board recovered 961 of 1,002 groups before its deadline. `IssueEras` holds about 1,500 boards in 256 KiB, and longer lists are split. An all-or-nothing condition was rejected, because one board that finishes a move would then spoil the command for the rest. In the simulator, one command with a timeout of 5 s recovers the directory and 1,000 boards (`AcceptLossCommandTest`). On three real servers, of which two were killed, it took 3.0 s on a busy machine, mostly spent waiting for the lost servers.
 
 **The barrier is tried once, for at most 2 s.** The trial retried it until the deadline. A partition that heals in that time would let the change through on a survey that is no longer true.
 
@@ -24,6 +24,8 @@
 
 - We expected a repeat to need no `--lost`. It was refused, because the rebalancer had already given the unbegun era a target with the lost servers in it, which made them possible holders. The directory now plans no move until an era has begun.
 - An era that went on from a frozen copy recorded only the previous era's servers as lost. The frozen copy's own peers, which may still be a working majority, would have got no notice. They are now recorded too.
+- We expected a recovered directory to resume at once. Its survivor's mirror first waited up to 1.5 s for the lost servers, so the command said `unknown` on some seeds. The survivor now fills its mirror from its own replica.
+- A replica that an earlier release forced without the directory may have the highest era and yet be frozen. It ranks last, and only sets the lowest number for the new era.
 - Converting `RepeatedLossTest` showed that a kept copy displayed confirmed moves as pending, because its replay did not tell the board its era.
 
 ## Left as it is

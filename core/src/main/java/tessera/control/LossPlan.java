@@ -11,6 +11,7 @@ import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.BoardEras;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryChange.IssueEras;
 import tessera.group.api.GroupId;
@@ -23,9 +24,9 @@ import tessera.group.api.GroupId;
 final class LossPlan {
   private static final String LOSS_WARNING =
       "Confirmed edits that only %s held are lost, and a multi-board edit among them may be left"
-          + " half applied. Make sure that they are off: if they are only cut off, they go on"
-          + " confirming edits, which will end up in kept copies.";
-  private static final String SURVIVORS = " It goes on with %s, from seq %d or later.";
+          + " half applied. Make sure that those servers are off: if they are only cut off, they go"
+          + " on confirming edits, which will end up in kept copies.";
+  private static final String SURVIVORS = " %s goes on with %s, from seq %d or later.";
   private static final String EARLIER_ERA =
       " Only frozen copies are left of %s, so all edits since an earlier accepted loss are lost too.";
 
@@ -63,11 +64,14 @@ final class LossPlan {
   }
 
   static String lossWarning(List<ServerId> lost) {
-    return LOSS_WARNING.formatted(lost.isEmpty() ? "the servers declared lost before" : lost);
+    return LOSS_WARNING.formatted(lost.isEmpty() ? "absent servers" : lost);
   }
 
   static String survivorsNote(List<ServerId> survivors, Report.Replica best) {
-    return SURVIVORS.formatted(survivors, best.seq());
+    return SURVIVORS.formatted(
+        best.group() == DirectoryApp.GROUP.number() ? "The directory" : "It",
+        survivors,
+        best.seq());
   }
 
   /** Returns the boards that the plan changes, as the directory listed them after the survey. */

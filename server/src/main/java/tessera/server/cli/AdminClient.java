@@ -48,13 +48,13 @@ public final class AdminClient {
     return send(method, path, body, Duration.ZERO);
   }
 
-  /** Like the other form, but gives each attempt that much more time for its answer. */
-  Response send(String method, String path, String body, Duration extra)
+  /** Like the other form, but gives the server that long for each attempt, unless it is zero. */
+  Response send(String method, String path, String body, Duration timeout)
       throws InterruptedException {
     while (true) {
       String obstacle;
       try {
-        Response response = attempt(method, path, body, extra);
+        Response response = attempt(method, path, body, timeout);
         if (response.status() < 300) {
           return response;
         } else if (response.status() < 500) {
@@ -76,13 +76,14 @@ public final class AdminClient {
     }
   }
 
-  private Response attempt(String method, String path, String body, Duration extra)
+  private Response attempt(String method, String path, String body, Duration timeout)
       throws IOException {
-    var http = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    String query = timeout.isZero() ? "" : "?timeoutMs=" + timeout.toMillis();
+    var http = (HttpURLConnection) url.resolve(path + query).toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestMethod(method);
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setConnectTimeout(ATTEMPT_MILLIS);
-    http.setReadTimeout(ATTEMPT_MILLIS + (int) extra.toMillis());
+    http.setReadTimeout(ATTEMPT_MILLIS + (int) timeout.toMillis());
     if (!method.equals("GET")) {
       http.setDoOutput(true);
       http.getOutputStream().write(body.getBytes(UTF_8));

@@ -102,7 +102,7 @@ final class RemoteOptions {
   JsonNode send(String method, String path, JsonNode body, Duration timeout)
       throws InterruptedException {
     return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
-        .send(method, path + "?timeoutMs=" + timeout.toMillis(), body.toString(), timeout)
+        .send(method, path, body.toString(), timeout)
         .body();
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tessera.api.Report;
+import tessera.directory.DirectoryApp;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -97,6 +98,10 @@ public final class StatusCommand implements Callable<Integer> {
     if (troubles.findValuesAsString("problem").contains(Report.Replica.SHORT_OF_MEMORY)) {
       System.out.println(
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
+    }
+    if (troubles.findValuesAsString("board").contains(DirectoryApp.NAME)) {
+      System.out.println(
+          "Accepting a board's loss needs the directory. If that is lost too, name no board.");
     }
     troubles.forEach(StatusCommand::printAdvice);
     troubles
