@@ -1,6 +1,7 @@
 package tessera.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Request.FoundCluster.Step.BEGIN_RESTORE;
 import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
@@ -136,7 +137,9 @@ class NamesAfterARestoreTest {
     fresh.runUntil(() -> !taken.isEmpty());
 
     var images = SimulatedOperator.imagesIn(taken.get(0));
-    assertThat(made).hasSize(2).allMatch(board -> images.get(board.name()).seq() == board.seq());
+    assertThat(made)
+        .hasSize(2)
+        .allMatch(board -> requireNonNull(images.get(board.name())).seq() == board.seq());
   }
 
   private static Request creationOf(String board) {
