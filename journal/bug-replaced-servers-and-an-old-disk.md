@@ -1,5 +1,7 @@
 # Two replaced servers and an old disk passed for the whole roster
 
+The fork that this fix left is closed by [a later decision](replacement-is-final.md), which replaces rules 2 to 4 below.
+
 ## How it showed
 
 On a board of D, E and F, first E and then F was frozen, and replaced by an empty server that caught up. D then went back to a disk from before both replacements, and was cut off together with the two first processes, which ignored their peers' notices.

@@ -1,0 +1,31 @@
+# Judging rival sides through the API
+
+**Decision:** the random runs with mistaken losses are judged only by what clients and an operator can see, and the operator in them follows the guide.
+
+## The problem
+
+The former runs asserted the contests: the side that was chosen last by the clocks went on, and an unedited survivor gave way. They read the disks offline to find what had been set aside.
+They also missed the worst fault of the first trial of issued eras, in which a former sole survivor returned and froze a working board. A hundred seeds with rival directories passed, because the judge dropped its demands for any side that had a roster of one.
+
+## What changed
+
+One story with three plots replaces two classes and four ranges of seeds. The plot with a former sole survivor demands every edit that the other side confirmed, and service through each of its servers before any command.
+The other plots demand what a default read shows once the network has been whole for 20 s, so the judge need not predict which side will serve.
+
+On the code that had issued eras but no new cluster id, 25 of the first 91 seeds failed, in all three plots.
+
+## Wrong guesses in the judge
+
+- It took a board's highest era from the directory at the end. A board that is written off is not listed, so its era counted as 0, and edits of a superseded era were demanded (seed 10000000854).
+- The operator went on with any side that had answered a default read, or else with a random one. A serving side whose only board was in doubt answered none, and the operator adopted it away (10000001591). The operator now asks who is fenced.
+- An adoption can set aside most of a board's replicas, on servers that still answer. The operator must then name those as lost (10000000109).
+- The list of half moves needs history, which the simulator's smallest log discards after a few edits. Two runs in three now have an ordinary log, and only the others may report a board as unchecked.
+
+## What it found
+
+Both faults needed about 250 seeds, and had passed the named scenarios and the scripts on real servers.
+
+- A fenced side whose directory grew to two members lifted its own fence, and fenced the side that had been serving. Clients saw a rollback that nobody had ordered (10000001573).
+- An era that a rival directory had issued, but that never began, outlived its server's adoption and froze the rightful replicas (10000001735).
+
+The seeds are those of the time. Any change to the protocols gives them other stories.
