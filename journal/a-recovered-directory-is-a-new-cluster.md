@@ -41,6 +41,10 @@ The directory records the id by an ordinary change just after its first view, an
 - A server that had rebuilt the directory used to refuse later claims to rebuild it. With a new id it was merely silent, and two rebuilds succeeded. A claim now ends when a silent server has answered a greeting from a recovered cluster.
 - A server that was told of rivals, and was adopted while it judged that report, took its new directory for a rival and fenced the fleet.
 - An adopted server froze the rightful board a second later. It had kept its session with a server of the ancestor through a partition, and had sent a status of the rival's era into it. When the ancestor adopted it back, the ids matched again and the status was delivered. The first guess was a status left in the queue of a dropped peer, and emptying that queue changed nothing. Now every session ends in such an adoption, whatever the peer's id.
+- Seed 1737 repeated the command with the same two survivors. The group took that for a repeat and kept its era, while the id moved on a generation, so the directory never recorded its id.
+- In seed 2403 a server with the former id ran beside a directory whose era had not begun. It could not be adopted, and the repeated command asked for it to be started. Such a server now need not be named.
+- In seed 1617 an empty seed learned the new id without its ancestors. A server of the ancestor took it for a stranger, and stopped. Hellos now carry the ancestors, and have grown from 448 to 512 bytes.
+- Reading the code after the case of the session showed two more ways for a rival's era to outlast an adoption: a report of rosters that is being retried, and entries that wait to be offered. Both changes now name the directory that they are meant for.
 - Seed 780 puts a member of the directory on a disk from before the recovery, and restarts all the others. The directory waits for that member, which waits for a working directory to adopt it. `vouch` ends that. Letting listed members join without a barrier would end it too, but a server that was declared lost and has a successor of the same name would then join a directory that nobody has seen working. We kept the wait.
 
 ## Folders of earlier releases

@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.api.Answer;
 import tessera.api.Command.Survey.RollCall;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
 import tessera.directory.BoardSettings;
+import tessera.directory.ChangeRejection;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
@@ -56,7 +58,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   private final FleetSurvey fleetSurvey;
   private final Clock clock;
   private final Clock.Timer timer;
-  private final LostEntries lost = new LostEntries();
+  private LostEntries lost = new LostEntries();
 
   /** The replicas to look at in the next step. */
   private final Set<GroupId> changed = new LinkedHashSet<>();
@@ -121,6 +123,14 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     timer.setWithin(0);
   }
 
+  /** What a mirror that has been given up knew must reach no other directory. */
+  @Override
+  public void onDisagreement() {
+    if (mirror.isDisowned()) {
+      lost = new LostEntries();
+    }
+  }
+
   @Override
   public void onBoardChanged(BoardEntry board) {
     Board replica = boards.get(board.group());
@@ -147,7 +157,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     if (mayRecordId()) {
       call(new DirectoryChange.RecordId(adoption.cluster()), () -> {});
     } else if (!isEmpty(offer)) {
-      call(offer, () -> lost.remove(offer));
+      call(new DirectoryChange.Within(copy.cluster(), offer), () -> lost.remove(offer));
     } else if (!strangers.isEmpty()) {
       List<ServerId> told = List.copyOf(strangers);
       int era = copy.eraNumber();
@@ -286,12 +296,17 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     }
   }
 
+  private static boolean isPutOff(Answer outcome) {
+    return outcome instanceof Answer.Rejected rejected
+        && rejected.reason().equals(ChangeRejection.BUSY.name());
+  }
+
   private void call(DirectoryChange change, Runnable onJudged) {
     isCalling = true;
     directory.submit(
         change,
         outcome -> {
-          boolean isJudged = DirectoryClient.seqOf(outcome) > 0;
+          boolean isJudged = DirectoryClient.seqOf(outcome) > 0 && !isPutOff(outcome);
           if (isJudged) {
             onJudged.run();
           }

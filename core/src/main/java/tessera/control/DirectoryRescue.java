@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Survey.RollCall;
@@ -88,11 +89,12 @@ public final class DirectoryRescue {
    * {@link Report.Rescue} if that is done, or would be in a dry run, and otherwise says why not.
    */
   void acceptLoss(
-      Command.AcceptLoss loss,
+      Command.AcceptLoss order,
       SurveyAnalysis survey,
       StalledBoard stall,
       long deadlineNanos,
       Consumer<Answer> answer) {
+    Command.AcceptLoss loss = withThoseBehind(order, survey.silentPossibleHolders(stall));
     Optional<String> obstacle = survey.obstacleTo(stall, loss.lost());
     Optional<Report.Replica> best = stall.bestCopy();
     if (obstacle.isPresent()) {
@@ -109,6 +111,16 @@ public final class DirectoryRescue {
               " has no copy left: to rebuild it from a mirror, name it, and all of %s as lost"
                   .formatted(stall.roster())));
     }
+  }
+
+  /**
+   * A server with an ancestor's id has at most a copy that was given up already, and cannot be
+   * adopted until the directory works. The operator need not name it.
+   */
+  private Command.AcceptLoss withThoseBehind(Command.AcceptLoss order, List<ServerId> silent) {
+    Stream<ServerId> behind = silent.stream().filter(adoption::hasStayedBehind);
+    List<ServerId> lost = Stream.concat(order.lost().stream(), behind).distinct().toList();
+    return new Command.AcceptLoss(lost, order.board(), order.isConfirmed());
   }
 
   /** An id whose era never began has used up its generation too. */

@@ -106,9 +106,12 @@ public final class OwnDirectoryReplica {
     return Optional.empty();
   }
 
-  /** The directory's era is the generation of its id. */
+  /**
+   * The directory's era is the generation of its id. With any lower epoch, the group would take the
+   * order for a repeat of one whose era never began, and would keep that era.
+   */
   private void beginEra(List<ServerId> survivors) {
-    long before = Roster.firstEpochOf(adoption.cluster().generation() - 1);
+    long before = Roster.firstEpochOf(adoption.cluster().generation()) - 1;
     ownDirectory().group().acceptLoss(survivors, before);
   }
 

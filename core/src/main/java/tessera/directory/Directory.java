@@ -406,6 +406,10 @@ public final class Directory implements State, StreamedState, EraAware {
       return foundCluster(found);
     } else if (cluster() == 0) {
       return ChangeRejection.UNFOUNDED.because("the cluster is not founded: run tessera init");
+    } else if (change instanceof DirectoryChange.Within within) {
+      return within.cluster() == cluster()
+          ? apply(within.change())
+          : ChangeRejection.BUSY.because("that was meant for a directory with another id");
     } else if (change instanceof DirectoryChange.EndRestore) {
       return setRestoring(null);
     } else if (change instanceof DirectoryChange.SetRestoring set) {

@@ -39,6 +39,10 @@ import tessera.runtime.Clock;
  */
 public final class Adoption {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
+
+  /** A survey greets each silent server several times within this time. */
+  private static final long HEARD_NANOS = SECONDS.toNanos(5);
+
   private static final long REVIEW_NANOS = SECONDS.toNanos(1);
 
   /** What an adoption does to one board. */
@@ -123,14 +127,29 @@ public final class Adoption {
 
   /** Whether that server has answered a greeting from a recovery that this one had no part in. */
   public boolean hasGoneOnWithout(ServerId other) {
+    ClusterId theirs = lastHeardOf(other);
+    ClusterId own = cluster();
+    return theirs.generation() > 0
+        && theirs.generationsSharedWith(own) > 0
+        && theirs.id() != own.id()
+        && !own.descendsFrom(theirs);
+  }
+
+  /**
+   * Whether that server has just answered a greeting with the id of one of this one's ancestors.
+   */
+  public boolean hasStayedBehind(ServerId other) {
+    return cluster().descendsFrom(lastHeardOf(other));
+  }
+
+  private ClusterId lastHeardOf(ServerId other) {
     Address address = links.addressOf(other);
     Occupant occupant = address == null ? null : links.occupantOf(address);
-    ClusterId own = cluster();
     return occupant != null
-        && occupant.facts().isRecovered()
-        && ClusterId.lineageOf(occupant.cluster()) == ClusterId.lineageOf(own.id())
-        && occupant.cluster() != own.id()
-        && !own.ancestors().contains(occupant.cluster());
+            && occupant.server().equals(other)
+            && clock.nanos() - occupant.heardNanos() < HEARD_NANOS
+        ? occupant.facts().ancestry()
+        : ClusterId.NONE;
   }
 
   /** Lists the boards on which an adoption could have an effect, by their groups' numbers. */

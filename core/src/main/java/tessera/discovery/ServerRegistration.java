@@ -183,7 +183,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    */
   public void onReplicaChanged() {
     if (identity.cluster() == 0) {
-      join(ClusterId.of(links.clusterOfSeeds()));
+      join(links.withAncestors(links.clusterOfSeeds()));
     }
   }
 
@@ -208,6 +208,10 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     ServerEntry recorded = recorded(self.id());
     if (mirror.isDisowned()) {
       return; // The next snapshot sets the timer again.
+    }
+    if (!joined && identity.clusterId().generation() == 0) {
+      // A seed that was empty when it was met has since named only the id.
+      join(links.withAncestors(identity.cluster()));
     }
     if (hasJoined()) {
       if (!joined) {

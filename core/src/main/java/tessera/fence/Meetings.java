@@ -97,9 +97,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   public void start(DatagramLinks links, Metrics metrics) {
     links.useForeignHelloListener(this::onForeignHello);
     links.useFacts(
-        () ->
-            new ClusterFacts(
-                mirror.directory().founded(), adoption.cluster().generation() > 0, fence.isUp()));
+        () -> new ClusterFacts(mirror.directory().founded(), fence.isUp(), adoption.cluster()));
     calls.serve(Command.Meet.class, (meet, answer) -> onCalled(meet.caller(), answer));
     fence.addListener(() -> timer.setWithin(PAUSE_NANOS));
     if (fence.isUp()) {

@@ -96,6 +96,18 @@ class RecoveryRulesTest {
   }
 
   @Test
+  void anOfferThatWasMeantForARivalIsPutOff() {
+    ClusterId own = ClusterId.of(7).descendant(1, 8);
+    loseEdits(1);
+    apply(new DirectoryChange.RecordId(own));
+
+    assertThat(apply(new DirectoryChange.Within(own.id() + 1, offer("north")))).isEqualTo("BUSY");
+    assertThat(directory.board("north")).isNull();
+    assertThat(apply(new DirectoryChange.Within(own.id(), offer("north")))).isEmpty();
+    assertThat(groupOf("north")).isEqualTo(FORGOTTEN);
+  }
+
+  @Test
   void onlyTheFirstIdOfItsOwnEraIsRecorded() {
     ClusterId first = ClusterId.of(7).descendant(1, 8);
     loseEdits(2);

@@ -1,5 +1,6 @@
 package tessera.link;
 
+import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -7,17 +8,22 @@ import tessera.base.Encoder;
  * What every hello says about its sender's cluster, beside the id.
  *
  * @param founded when the cluster was founded, in seconds, or zero if the sender does not know
- * @param isRecovered whether its directory has taken a new id after a loss
  * @param isFenced whether the sender refuses clients, because another directory may serve them
+ * @param ancestry the id with its ancestors, which an empty server must learn together with it
  */
-public record ClusterFacts(long founded, boolean isRecovered, boolean isFenced) {
-  static final ClusterFacts NONE = new ClusterFacts(0, false, false);
+public record ClusterFacts(long founded, boolean isFenced, ClusterId ancestry) {
+  static final ClusterFacts NONE = new ClusterFacts(0, false, ClusterId.NONE);
 
   static ClusterFacts read(Decoder in) {
-    return new ClusterFacts(in.number(), in.flag(), in.flag());
+    return new ClusterFacts(in.number(), in.flag(), ClusterId.read(in));
   }
 
   void write(Encoder out) {
-    out.number(founded).flag(isRecovered).flag(isFenced);
+    ancestry.write(out.number(founded).flag(isFenced));
+  }
+
+  /** Whether the cluster's directory has taken a new id after a loss. */
+  public boolean isRecovered() {
+    return ancestry.generation() > 0;
   }
 }

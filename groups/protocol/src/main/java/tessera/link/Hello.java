@@ -43,7 +43,7 @@ record Hello(
    * Every hello is padded to this size, so a replayed hello cannot be used for an amplification
    * attack.
    */
-  static final int DATAGRAM_BYTES = 448;
+  static final int DATAGRAM_BYTES = 512;
 
   enum Refusal {
     NONE,

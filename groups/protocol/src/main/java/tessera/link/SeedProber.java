@@ -326,6 +326,14 @@ final class SeedProber {
         .orElse(0L);
   }
 
+  ClusterId withAncestors(long cluster) {
+    return occupants.values().stream()
+        .map(occupant -> occupant.facts().ancestry())
+        .filter(known -> known.id() == cluster && known.generation() > 0)
+        .findAny()
+        .orElse(ClusterId.of(cluster));
+  }
+
   long clusterOf(ServerId server) {
     return clusters.getOrDefault(server, 0L);
   }

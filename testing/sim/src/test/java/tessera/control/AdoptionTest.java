@@ -230,6 +230,69 @@ final class AdoptionTest extends TwoSidesScenario {
     assertNorthGoesOnWith("rightful", "after");
   }
 
+  /** Seed 1737. */
+  @Test
+  void aRepeatWithTheSameTwoSurvivorsGivesTheDirectoryTheEraOfItsNewId() {
+    beginWithNorth();
+    order(new Command.Resize(DirectoryApp.NAME, 4), G);
+    awaitRoster(fleet.directory(), 4);
+    fleet.runFor(NOTICED);
+    ServerId other =
+        fleet.directory().roster().stream().filter(OTHERS::contains).findAny().orElseThrow();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    fleet.order(lossOf(A, B), G, 1);
+    fleet.runUntil(() -> idOf(C).generation() > 0);
+    fleet.network().partition(List.of(C));
+    fleet.runFor(NOTICED);
+    fleet.restart(C);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(isDirectoryStalled()).isTrue();
+
+    order(lossOf(A, B), G);
+
+    assertThat(fleet.directory().roster()).contains(C, other);
+    assertThat(fleet.server(C).directory().eraNumber())
+        .isEqualTo(2)
+        .isEqualTo(idOf(C).generation());
+    fleet.restart(A, B);
+    assertOneClusterWith("before");
+  }
+
+  /** Seed 2403. */
+  @Test
+  void aServerThatRunsWithTheFormerIdNeedNotBeNamedInASecondRecovery() {
+    beginWithNorth();
+    fleet.wipe(A, B);
+    fleet.crash(F);
+    fleet.runFor(NOTICED);
+    order(lossOf(A, B, F), G);
+    fleet.wipe(C);
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+
+    order(lossOf(A, B, C), G);
+
+    fleet.restart(A, B, C);
+    assertOneClusterWith("before");
+  }
+
+  /** Seed 1617. */
+  @Test
+  void anEmptyServerLearnsTheAncestorsTogetherWithTheId() {
+    beginWithNorth();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    order(lossOf(A, B), G);
+    fleet.wipe(D);
+    fleet.restart(A, B, D);
+
+    fleet.runUntil(() -> idOf(D).id() != 0);
+
+    assertThat(idOf(D)).isEqualTo(idOf(C));
+  }
+
   /** Seed 780. */
   @Test
   void vouchEndsTheWaitForAMemberWhoseDiskIsFromBeforeTheRecovery() {
