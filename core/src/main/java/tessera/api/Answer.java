@@ -85,7 +85,9 @@ public sealed interface Answer
        */
       NOT_POSSIBLE,
       /** The board is a kept copy. */
-      READ_ONLY
+      READ_ONLY,
+      /** A different edit has this {@code client} and {@code n}. */
+      REUSED
     }
 
     private static final String JUMPED = "seq jumped from ";

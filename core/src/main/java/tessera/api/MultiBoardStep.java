@@ -43,7 +43,8 @@ public sealed interface MultiBoardStep extends Request {
               in.list(Decoder::string),
               in.number(),
               in.bytes(),
-              kind == 9 ? Eras.read(in) : null);
+              kind == 9 ? Eras.read(in) : null,
+ kind == 9 ? in.fixed64() : Fingerprint.NONE);
       case 1 -> new Fence(board, EditId.read(in));
       case 2 -> new Commit(board, in.number(), in.number());
       case 3 -> new Release(board, in.number());
@@ -56,7 +57,8 @@ public sealed interface MultiBoardStep extends Request {
               in.number(),
               in.number(),
               in.number(),
-              kind == 12 ? Eras.read(in) : Eras.FIRST);
+              kind == 12 ? Eras.read(in) : Eras.FIRST,
+ kind == 12 ? in.fixed64() : Fingerprint.NONE);
       case 5, 10 ->
           new Commit(
               board, EditId.read(in), in.number(), in.number(), kind == 10 ? Eras.read(in) : null);
@@ -80,6 +82,7 @@ public sealed interface MultiBoardStep extends Request {
    * @param boards all of the edit's boards, the decider first
    * @param deciderView the decider's view when it asked
    * @param eras has the decider's. It is null only in a log of disk format 10 or earlier
+   * @param fingerprint that of the whole edit
    */
   record Ask(
       String board,
@@ -88,7 +91,8 @@ public sealed interface MultiBoardStep extends Request {
       List<String> boards,
       long deciderView,
       byte[] opsJson,
-      @Nullable Eras eras)
+      @Nullable Eras eras,
+      long fingerprint)
       implements MultiBoardStep {
     public Ask(
         String board,
@@ -97,7 +101,7 @@ public sealed interface MultiBoardStep extends Request {
         List<String> boards,
         long deciderView,
         byte[] opsJson) {
-      this(board, id, atMillis, boards, deciderView, opsJson, null);
+      this(board, id, atMillis, boards, deciderView, opsJson, null, Fingerprint.NONE);
     }
 
     @Override
@@ -109,6 +113,7 @@ public sealed interface MultiBoardStep extends Request {
           .bytes(opsJson);
       if (eras != null) {
         eras.write(out);
+        out.fixed64(fingerprint);
       }
     }
   }
@@ -229,6 +234,7 @@ public sealed interface MultiBoardStep extends Request {
    * @param seq 0 while the voter does not know the outcome, or {@link #NO_SEQ}
    * @param patientInView the voter can wait if no member of the decider has failed since this view;
    *     0 if it cannot wait
+   * @param fingerprint that of the edit that asked for the vote
    */
   record Remind(
       String board,
@@ -238,7 +244,8 @@ public sealed interface MultiBoardStep extends Request {
       long vote,
       long seq,
       long patientInView,
-      Eras eras)
+      Eras eras,
+      long fingerprint)
       implements MultiBoardStep {
     public Remind(
         String board,
@@ -248,16 +255,17 @@ public sealed interface MultiBoardStep extends Request {
         long vote,
         long seq,
         long patientInView) {
-      this(board, id, atMillis, voter, vote, seq, patientInView, Eras.FIRST);
+      this(board, id, atMillis, voter, vote, seq, patientInView, Eras.FIRST, Fingerprint.NONE);
     }
 
     @Override
     public void write(Encoder out) {
-      boolean namesEras = !eras.equals(Eras.FIRST);
-      id.write(out.number(namesEras ? 12 : 4).string(board));
+      boolean isOfFormat10 = eras.equals(Eras.FIRST) && fingerprint == Fingerprint.NONE;
+      id.write(out.number(isOfFormat10 ? 4 : 12).string(board));
       out.number(atMillis).string(voter).number(vote).number(seq).number(patientInView);
-      if (namesEras) {
+      if (!isOfFormat10) {
         eras.write(out);
+        out.fixed64(fingerprint);
       }
     }
   }

@@ -19,8 +19,16 @@ public sealed interface Request
         Command,
         MultiBoardStep,
         BackupRequest {
-  /** One board's share of an edit. */
-  record Part(String board, byte[] opsJson) {}
+  /**
+   * One board's share of an edit.
+   *
+   * @param fingerprint it is computed once, by the thread that reads the client's request
+   */
+  record Part(String board, byte[] opsJson, long fingerprint) {
+    public Part(String board, byte[] opsJson) {
+      this(board, opsJson, Fingerprint.ofPart(board, opsJson));
+    }
+  }
 
   /**
    * An edit, identified by {@code subject}, {@code client} and {@code n}.
@@ -42,6 +50,15 @@ public sealed interface Request
     public Edit(
         String subject, String client, long n, long atMillis, long settled, List<Part> parts) {
       this(subject, client, n, atMillis, settled, parts, false);
+    }
+
+    /** Returns the {@link Fingerprint} of all parts, in whatever order they are. */
+    public long fingerprint() {
+      long sum = 0;
+      for (int i = 0; i < parts.size(); i++) {
+        sum += parts.get(i).fingerprint();
+      }
+      return sum;
     }
   }
 

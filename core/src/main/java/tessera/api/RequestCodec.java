@@ -32,7 +32,7 @@ public final class RequestCodec {
     if (request instanceof Request.Edit edit) {
       out.choice(Kind.EDIT).string(edit.subject()).string(edit.client());
       out.number(edit.n()).number(edit.atMillis()).number(edit.settled());
-      out.list(edit.parts(), (part, to) -> to.string(part.board()).bytes(part.opsJson()));
+      out.list(edit.parts(), (part, to) -> to.string(part.board()).bytes(part.opsJson()).fixed64(part.fingerprint()));
     } else if (request instanceof Request.Read read) {
       writeSeq(read.atLeast(), out.choice(Kind.READ).string(read.board()));
     } else if (request instanceof Request.Barrier barrier) {
@@ -77,7 +77,7 @@ public final class RequestCodec {
               in.number(),
               in.number(),
               in.number(),
-              in.list(from -> new Request.Part(from.string(), from.bytes())));
+              in.list(from -> new Request.Part(from.string(), from.bytes(), from.fixed64())));
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);

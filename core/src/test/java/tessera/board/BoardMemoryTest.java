@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -176,9 +177,12 @@ class BoardMemoryTest {
     assertThat(peer.board.rememberedEntries()).isEqualTo(15_002);
     assertThat(peer.metric("outcome_bytes")).isEqualTo(large.metric("outcome_bytes"));
     for (int n = 5_001; n <= 20_000; n++) {
-      assertThat(large.ask(edit("s", "c", n, 0, "1"))).isEqualTo(answers[n]);
-      assertThat(peer.ask(edit("s", "c", n, 0, "1"))).isEqualTo(answers[n]);
+      Request.Edit resend = edit("s", "c", n, 0, n % 7 == 0 ? "-1" : "0");
+      assertThat(large.ask(resend)).isEqualTo(answers[n]);
+      assertThat(peer.ask(resend)).isEqualTo(answers[n]);
+      assertThat(brief(peer.ask(edit("s", "c", n, 0, "1")))).isEqualTo("reused");
     }
+    assertThat(peer.board.seq()).isEqualTo(large.board.seq());
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.Fingerprint;
 import tessera.api.Request;
 import tessera.group.api.Application;
 
@@ -42,6 +43,38 @@ class ExactlyOnceTest {
 
     assertThat(brief(rejected)).isEqualTo("negative at 0");
     assertThat(replica.submit(replica.edit(1, "-5"))).containsExactly(rejected);
+  }
+
+  @Test
+  void aSnapshotKnowsWhichEditHasEachName() {
+    replica.ask(replica.edit(1, "5"));
+    var heir = new ScriptedReplica();
+    heir.installSnapshotOf(replica);
+
+    assertThat(brief(heir.ask(heir.edit(1, "6")))).isEqualTo("reused");
+    assertThat(brief(heir.ask(heir.edit(1, "5")))).isEqualTo("confirmed 1");
+    assertThat(heir.board.machine().digest()).isEqualTo(replica.board.machine().digest());
+  }
+
+  @Test
+  void anEditUnderAUsedNameSettlesNothing() {
+    var first = replica.submit(replica.edit(2, "5"));
+    var second = replica.submit(replica.edit("ines", 2, 1, "6"));
+    replica.deliverAll();
+
+    assertThat(brief(first)).containsExactly("confirmed 1");
+    assertThat(brief(second)).containsExactly("reused");
+    assertThat(brief(replica.ask(replica.edit(1, "1")))).isEqualTo("confirmed 2");
+    assertThat(replica.tally()).isEqualTo(6);
+  }
+
+  @Test
+  void anOutcomeFromALogWithoutFingerprintsAnswersAnyEditOfItsName() {
+    var part = new Request.Part("north", new byte[] {'5'}, Fingerprint.NONE);
+    replica.ask(new Request.Edit("planners", "ines", 1, replica.clock.wallMillis(), 0, List.of(part)));
+
+    assertThat(brief(replica.ask(replica.edit(1, "5")))).isEqualTo("confirmed 1");
+    assertThat(brief(replica.ask(replica.edit(1, "6")))).isEqualTo("confirmed 1");
   }
 
   @Test

@@ -163,7 +163,7 @@ final class VoteErasTest {
   private MultiBoardStep.Ask ask(EditId id, String decider, Eras eras) {
     long atMillis = north.clock.wallMillis();
     return new MultiBoardStep.Ask(
-        "north", id, atMillis, List.of(decider, "north"), 1, "1".getBytes(UTF_8), eras);
+        "north", id, atMillis, List.of(decider, "north"), 1, "1".getBytes(UTF_8), eras, 0);
   }
 
   private Answer commit(long vote, Eras eras) {
@@ -172,6 +172,6 @@ final class VoteErasTest {
 
   private MultiBoardStep.Remind remind(Eras eras) {
     return new MultiBoardStep.Remind(
-        "north", MOVE, north.clock.wallMillis(), "south", 5, 0, 0, eras);
+        "north", MOVE, north.clock.wallMillis(), "south", 5, 0, 0, eras, 0);
   }
 }

@@ -30,6 +30,12 @@ public final class AppliedParts {
     return outcome == null ? MultiBoardStep.NO_SEQ : outcome.seq();
   }
 
+  /** Returns whether the part that has this name is a different edit's. */
+  boolean knowsOtherEdit(EditId id, long fingerprint) {
+    EditOutcome outcome = dedupTable.find(nameOf(id));
+    return outcome != null && outcome.isOfOtherEdit(fingerprint);
+  }
+
   boolean isSettled(EditId id) {
     return dedupTable.isSettled(nameOf(id));
   }
@@ -38,8 +44,8 @@ public final class AppliedParts {
     EditId name = nameOf(applied.part().id());
     dedupTable.advance(timestamps);
     if (dedupTable.find(name) == null && !dedupTable.isSettled(name)) {
-      long atMillis = requireNonNull(applied.decider()).atMillis();
-      dedupTable.remember(name, atMillis, settled, EditOutcome.appliedAt(applied.seq()));
+      PreparedEdit.Decider decider = requireNonNull(applied.decider());
+      dedupTable.remember(name, decider.atMillis(), settled, EditOutcome.appliedAt(applied.seq(), decider.fingerprint()));
     }
   }
 

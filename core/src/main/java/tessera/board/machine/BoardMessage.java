@@ -7,6 +7,7 @@ import tessera.api.AnswerCodec;
 import tessera.api.BackupRequest;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -51,7 +52,7 @@ public sealed interface BoardMessage {
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
       case IMPORT -> Imported.read(in);
-      case EDIT -> Edit.read(in).withLastFlag(in).withGrowthFlag(in);
+      case EDIT -> Edit.read(in).withEnding(in);
       case DECIDE -> Decide.read(in);
       case STEP ->
           new Asked(
@@ -113,6 +114,7 @@ public sealed interface BoardMessage {
    *     format 8 and earlier lack this flag
    * @param mayNotGrow whether the edit is refused, and has no effect, if it makes the JSON of a
    *     user's app longer. Logs of disk format 9 and earlier lack this flag
+   * @param fingerprint that of the whole edit. Logs of disk format 10 and earlier lack it
    */
   record Edit(
       EditId id,
@@ -121,50 +123,53 @@ public sealed interface BoardMessage {
       Timestamps timestamps,
       byte[] opsJson,
       boolean isTentative,
-      boolean mayNotGrow)
+      boolean mayNotGrow,
+      long fingerprint)
       implements BoardMessage {
     public Edit(
         EditId id,
         long atMillis,
         long settled,
         Timestamps timestamps,
-        byte[] opsJson,
-        boolean isTentative) {
-      this(id, atMillis, settled, timestamps, opsJson, isTentative, false);
-    }
-
-    public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
-      this(id, atMillis, settled, timestamps, opsJson, false);
+        byte[] opsJson) {
+      this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE);
     }
 
     static Edit read(Decoder in) {
       return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
     }
 
-    private Edit withLastFlag(Decoder in) {
-      return withFlags(in.remaining() > 0 && in.flag(), false);
+    private Edit withEnding(Decoder in) {
+      return with(readFlag(in), readFlag(in), readFingerprint(in));
     }
 
-    private Edit withGrowthFlag(Decoder in) {
-      return withFlags(isTentative, in.remaining() > 0 && in.flag());
+    private static boolean readFlag(Decoder in) {
+      return in.remaining() > 0 && in.flag();
     }
 
-    private Edit withFlags(boolean tentative, boolean withoutGrowth) {
-      return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth);
+    private static long readFingerprint(Decoder in) {
+      return in.remaining() > 0 ? in.fixed64() : Fingerprint.NONE;
+    }
+
+    private Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
+      return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit);
     }
 
     public Edit withoutGrowth() {
-      return withFlags(isTentative, true);
+      return with(isTentative, true, fingerprint);
     }
 
     @Override
     public Edit asFinal() {
-      return withFlags(false, mayNotGrow);
+      return with(false, mayNotGrow, fingerprint);
     }
 
     @Override
     public byte[] toBytes() {
       Encoder out = writeAs(Kind.EDIT);
+      if (fingerprint != Fingerprint.NONE) {
+        return out.flag(isTentative).flag(mayNotGrow).fixed64(fingerprint).toBytes();
+      }
       return mayNotGrow ? out.flag(isTentative).flag(true).toBytes() : endWithFlag(out);
     }
 
@@ -209,12 +214,10 @@ public sealed interface BoardMessage {
       List<Vote> votes = in.list(Vote::read);
       Answer.Rejected objection =
           in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
-      return new Decide(
-          own.withLastFlag(in),
-          votes,
-          objection,
-          in.remaining() > 0 ? in.number() : OF_FORMAT_9,
-          in.remaining() > 0 ? Eras.read(in) : null);
+      boolean isTentative = Edit.readFlag(in);
+      long beganAtSeq = in.remaining() > 0 ? in.number() : OF_FORMAT_9;
+      Eras eras = in.remaining() > 0 ? Eras.read(in) : null;
+      return new Decide(own.with(isTentative, false, Edit.readFingerprint(in)), votes, objection, beganAtSeq, eras);
     }
 
     boolean isOfFormat9() {
@@ -243,6 +246,7 @@ public sealed interface BoardMessage {
       out.flag(own.isTentative()).number(beganAtSeq);
       if (eras != null) {
         eras.write(out);
+        out.fixed64(own.fingerprint());
       }
       return out.toBytes();
     }

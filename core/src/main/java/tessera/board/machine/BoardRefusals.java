@@ -3,11 +3,23 @@ package tessera.board.machine;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Answer.Refused;
+import tessera.api.MultiBoardStep;
 import tessera.app.Rejection;
 import tessera.group.api.Group;
 
 /** Builds the answers with which a replica refuses a request or aborts an edit. */
 public final class BoardRefusals {
+  /** The answer to an edit whose name a different edit has taken. */
+  public static final Answer REUSED =
+      new Answer.Invalid(
+          Answer.Invalid.Reason.REUSED,
+          "a different edit has already used this \"client\" and \"n\", so this one is not applied;"
+              + " give each edit a new n, and each run of a program a new random client");
+
+  /** The vote of a board that knows a different edit by that name. No client sees it. */
+  static final Answer.Rejected VOTE_ON_REUSED =
+      new Answer.Rejected("", MultiBoardStep.NO_SEQ, AppliedParts.APPLIED, "a different edit has its name");
+
   private static final int SOON_MILLIS = 20;
   private static final int LATER_MILLIS = 100;
 
@@ -38,6 +50,13 @@ public final class BoardRefusals {
   /** The vote of a board on a part that it has applied before. */
   public static Answer.Rejected applied(String board, long seq) {
     return new Answer.Rejected(board, seq, AppliedParts.APPLIED, "it is applied already");
+  }
+
+  /** Recognizes {@link #REUSED} and {@link #VOTE_ON_REUSED}, however a log has worded them. */
+  public static boolean saysReused(@Nullable Answer given) {
+    return given instanceof Answer.Rejected vote
+        ? vote.reason().equals(AppliedParts.APPLIED) && vote.seq() == MultiBoardStep.NO_SEQ
+        : given instanceof Answer.Invalid invalid && invalid.reason() == Answer.Invalid.Reason.REUSED;
   }
 
   public static Answer silentVoter() {
@@ -78,7 +97,7 @@ public final class BoardRefusals {
 
   /**
    * Returns the objection with the higher priority: a part that is applied already comes first,
-   * then "held", then any permanent reason, then "aborted".
+   * then a reused name, then "held", then any permanent reason, then "aborted".
    */
   public static Answer.Rejected higherPriority(
       Answer.Rejected one, Answer.@Nullable Rejected other) {
@@ -87,7 +106,7 @@ public final class BoardRefusals {
 
   private static int weight(Answer.Rejected objection) {
     if (objection.reason().equals(AppliedParts.APPLIED)) {
-      return 3;
+      return saysReused(objection) ? 3 : 4;
     }
     return objection.reason().equals(Rejection.HELD) ? 2 : objection.isWorthRetrying() ? 0 : 1;
   }

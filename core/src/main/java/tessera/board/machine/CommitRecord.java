@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -21,6 +22,7 @@ import tessera.base.Encoder;
  */
 public record CommitRecord(
     EditId id,
+    long fingerprint,
     long atMillis,
     long settled,
     List<Vote> votes,
@@ -55,6 +57,11 @@ public record CommitRecord(
     return new Answer.Verdict(timestamp(), eras);
   }
 
+  /** Returns whether an attempt with this record's name and that content is a different edit. */
+  public boolean isOfOtherEdit(long attemptsFingerprint) {
+    return Fingerprint.differ(fingerprint, attemptsFingerprint);
+  }
+
   public MultiBoardStep.Commit commitOf(Vote vote) {
     return new MultiBoardStep.Commit(vote.board(), id, vote.timestamp(), timestamp(), eras);
   }
@@ -62,14 +69,14 @@ public record CommitRecord(
   /** Returns the step by which the decider records a voter's {@code seq}. */
   public MultiBoardStep.Remind receiptOf(Vote vote, long seq) {
     return new MultiBoardStep.Remind(
-        decider(), id, atMillis, vote.board(), vote.timestamp(), seq, 0, Eras.orFirst(eras));
+        decider(), id, atMillis, vote.board(), vote.timestamp(), seq, 0, Eras.orFirst(eras), fingerprint);
   }
 
   /** Returns a hash of what was decided. */
   long digest() {
     var stream = Digests.streamOf(id);
     votes.forEach(vote -> stream.putString(vote.board()).putLong(vote.timestamp()));
-    return stream.getAsLong() + Digests.of(Eras.orFirst(eras));
+    return stream.getAsLong() + Digests.of(Eras.orFirst(eras)) + fingerprint;
   }
 
   boolean isComplete() {
@@ -77,13 +84,14 @@ public record CommitRecord(
   }
 
   CommitRecord withAtLeast(long attemptMillis) {
-    return new CommitRecord(id, Math.max(atMillis, attemptMillis), settled, votes, eras, seqs);
+    return new CommitRecord(id, fingerprint, Math.max(atMillis, attemptMillis), settled, votes, eras, seqs);
   }
 
   static CommitRecord read(Decoder in, long format) {
     var commitRecord =
         new CommitRecord(
             EditId.read(in),
+ format >= 11 ? in.fixed64() : Fingerprint.NONE,
             in.number(),
             in.number(),
             in.list(Vote::read),
@@ -97,7 +105,7 @@ public record CommitRecord(
 
   void write(Encoder out) {
     id.write(out);
-    out.number(atMillis).number(settled).list(votes, Vote::write);
+    out.fixed64(fingerprint).number(atMillis).number(settled).list(votes, Vote::write);
     Eras.writeOptional(eras, out);
     out.list(seqs.entrySet(), (seq, to) -> to.string(seq.getKey()).number(seq.getValue()));
   }

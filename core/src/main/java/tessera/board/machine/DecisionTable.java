@@ -52,6 +52,19 @@ public final class DecisionTable {
         : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
   }
 
+  /**
+   * Returns whether this board has decided a different edit of that name. One that it has itself
+   * refused for its name does not count, or it could end the edit that came first.
+   */
+  boolean hasDecidedOtherEdit(EditId id, long fingerprint) {
+    CommitRecord commitRecord = find(id);
+    if (commitRecord != null) {
+      return commitRecord.isOfOtherEdit(fingerprint);
+    }
+    EditOutcome outcome = dedupTable.find(id);
+    return outcome != null && outcome.isOfOtherEdit(fingerprint) && !BoardRefusals.saysReused(outcome.other());
+  }
+
   /** Whether the commit may be announced. */
   public boolean isRatified(CommitRecord commitRecord) {
     PreparedEdit own = timestampQueue.find(commitRecord.ownVote(), commitRecord.id());
@@ -80,6 +93,19 @@ public final class DecisionTable {
                     .filter(board -> !decided.seqs().containsKey(board)))
         .distinct()
         .toList();
+  }
+
+  /**
+   * Ends an edit whose name a different one has on one of its boards. If it has votes, they are
+   * about to be released, so no other attempt that carries them may commit. Otherwise nothing is
+   * recorded, since that would also end the other edit if this board has yet to decide it.
+   */
+  Answer refuseAsReused(BoardMessage.Decide decide) {
+    BoardMessage.Edit edit = decide.own();
+    if (!decide.votes().isEmpty()) {
+      dedupTable.remember(edit.id(), edit.atMillis(), 0, EditOutcome.of(BoardRefusals.REUSED, edit.fingerprint()));
+    }
+    return BoardRefusals.REUSED;
   }
 
   /** Decides an edit that has no outcome yet. */
@@ -113,7 +139,7 @@ public final class DecisionTable {
     // decision.
     Answer outcome =
         objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
-    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome));
+    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));
     return outcome;
   }
 
@@ -183,7 +209,7 @@ public final class DecisionTable {
     votes.add(0, new Vote(content.name(), ownVote));
     var commitRecord =
         new CommitRecord(
-            edit.id(), edit.atMillis(), edit.settled(), votes, decide.eras(), new TreeMap<>());
+            edit.id(), edit.fingerprint(), edit.atMillis(), edit.settled(), votes, decide.eras(), new TreeMap<>());
     add(commitRecord);
     if (decide.isOfFormat9()) {
       timestampQueue.commit(ownVote, commitRecord.timestamp(), null);
@@ -198,12 +224,12 @@ public final class DecisionTable {
   private void abortUnlessDecided(MultiBoardStep.Remind remind) {
     if (remind.seq() == 0
         && !timestampQueue.isSealed()
-        && dedupTable.recall(remind.id(), remind.atMillis(), Timestamps.NONE, content.name())
+        && dedupTable.recall(remind.id(), remind.fingerprint(), remind.atMillis(), Timestamps.NONE, content.name())
             == null) {
       Answer aborted =
           BoardRefusals.aborted(
               content.name(), "the server that was deciding it failed or was too slow");
-      dedupTable.remember(remind.id(), remind.atMillis(), 0, EditOutcome.of(aborted));
+      dedupTable.remember(remind.id(), remind.atMillis(), 0, EditOutcome.of(aborted, remind.fingerprint()));
     }
   }
 
@@ -221,7 +247,7 @@ public final class DecisionTable {
           EditOutcome.of(
               commitRecord.seqs().containsValue(MultiBoardStep.NO_SEQ)
                   ? BoardRefusals.partlyLost()
-                  : new Answer.Confirmed(commitRecord.seqs())));
+                  : new Answer.Confirmed(commitRecord.seqs()), commitRecord.fingerprint()));
     }
   }
 }

@@ -10,6 +10,7 @@ import tessera.api.Answer;
 import tessera.api.DedupWatermarks;
 import tessera.api.DedupWatermarks.Tombstone;
 import tessera.api.EditId;
+import tessera.api.Fingerprint;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -20,7 +21,8 @@ import tessera.base.Encoder;
  * client's settled mark, and it is not among the {@link ForgottenEdits}. An outcome is kept for ten
  * minutes of monotonic time, which are mapped to a logical clock that ticks with each attempt.
  * Outcomes are dropped in the board's order, so all replicas drop the same ones at the same
- * position.
+ * position. Each outcome has its edit's {@link Fingerprint}, so that a different edit under the same
+ * name is not given it.
  *
  * <p>Wall clocks decide only whether the current attempt is too old, and leave no state that
  * affects other clients' edits or later ones. Clocks that were wrong therefore do no harm once they
@@ -72,7 +74,7 @@ public final class DedupTable {
    * when it releases its hold, and so does a client that treats an expired edit as failed because
    * the history lacks it.
    */
-  @Nullable Answer recall(EditId id, long atMillis, Timestamps timestamps, String board) {
+  @Nullable Answer recall(EditId id, long fingerprint, long atMillis, Timestamps timestamps, String board) {
     ClientOutcomes client = clients.find(id);
     if (client != null) {
       EditOutcome outcome = client.find(id.n());
@@ -81,7 +83,7 @@ public final class DedupTable {
         if (isFormat6()) {
           client.keepUntil(id.n(), atMillis);
         }
-        return outcome != null ? outcome.toAnswer(board) : settled(id);
+        return outcome != null ? outcome.answerTo(fingerprint, board) : settled(id);
       }
     }
     if (!isKnownToBeOld(client, id, atMillis, timestamps)) {
@@ -391,7 +393,7 @@ public final class DedupTable {
       clients = in.list(from -> ClientOutcomes.readFormat6(from, floorMillis));
     } else {
       table.tick = in.number();
-      clients = in.list(ClientOutcomes::read);
+      clients = in.list(from -> ClientOutcomes.read(from, format));
       table.forgottenEdits.read(in);
     }
     clients.forEach(table::add);

@@ -17,10 +17,13 @@ final class OutcomeRows {
   static final int TICK = 3;
   static final int WIDTH = 4;
 
-  /** A checksum of the row's {@code n} and answer. It is in memory only. */
-  private static final int CHECK = WIDTH;
+  /** It lies outside {@link #WIDTH}, as it does not resemble the one in the row before. */
+  static final int FINGERPRINT = WIDTH;
 
-  private static final int STRIDE = WIDTH + 1;
+  /** A checksum of the row's {@code n}, answer and fingerprint. It is in memory only. */
+  private static final int CHECK = WIDTH + 1;
+
+  private static final int STRIDE = WIDTH + 2;
 
   private static final int MIN_ROWS = 2;
 
@@ -54,7 +57,7 @@ final class OutcomeRows {
     return row < size() && get(row, N) == n ? row : -1;
   }
 
-  void add(long n, long seq, byte @Nullable [] other, long atMillis, long tick) {
+  void add(long n, long seq, byte @Nullable [] other, long fingerprint, long atMillis, long tick) {
     if (end == capacity()) {
       makeRoom();
     }
@@ -65,23 +68,24 @@ final class OutcomeRows {
     set(row, SEQ, seq);
     set(row, LATEST_AT, atMillis);
     set(row, TICK, tick);
-    set(row, CHECK, checkOf(n, seq, other));
+    set(row, FINGERPRINT, fingerprint);
     if (others == null && other != null) {
       others = new byte[capacity()][];
     }
     if (others != null) {
       others[start + row] = other;
     }
+    set(row, CHECK, checkOf(row));
   }
 
   /** A row that was not sound stays so. The answer must be of the same kind as before. */
   void replaceAnswer(int row, long seq, byte @Nullable [] other) {
-    long error = get(row, CHECK) - checkOf(get(row, N), get(row, SEQ), otherAt(row));
+    long error = get(row, CHECK) - checkOf(row);
     set(row, SEQ, seq);
-    set(row, CHECK, checkOf(get(row, N), seq, other) + error);
     if (others != null) {
       others[start + row] = other;
     }
+    set(row, CHECK, checkOf(row) + error);
   }
 
   void removeFirst(int count) {
@@ -109,7 +113,7 @@ final class OutcomeRows {
     var upper = new OutcomeRows();
     int half = size() / 2;
     for (int row = half; row < size(); row++) {
-      upper.add(get(row, N), get(row, SEQ), otherAt(row), get(row, LATEST_AT), get(row, TICK));
+      upper.add(get(row, N), get(row, SEQ), otherAt(row), get(row, FINGERPRINT), get(row, LATEST_AT), get(row, TICK));
       upper.set(row - half, CHECK, get(row, CHECK));
     }
     end = start + half;
@@ -140,7 +144,7 @@ final class OutcomeRows {
     int high = size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (get(middle, CHECK) != checkOf(get(middle, N), get(middle, SEQ), otherAt(middle))) {
+      if (get(middle, CHECK) != checkOf(middle)) {
         return false;
       } else if (get(middle, N) < n) {
         low = middle + 1;
@@ -151,8 +155,8 @@ final class OutcomeRows {
     return true;
   }
 
-  private static long checkOf(long n, long seq, byte @Nullable [] other) {
-    return Digests.of(n, seq, Arrays.hashCode(other));
+  private long checkOf(int row) {
+    return Digests.of(get(row, N), get(row, SEQ), Arrays.hashCode(otherAt(row)) + get(row, FINGERPRINT));
   }
 
   private int capacity() {

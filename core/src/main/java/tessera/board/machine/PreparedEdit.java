@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Eras;
 import tessera.api.Event;
+import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
 import tessera.base.Decoder;
@@ -22,8 +23,17 @@ public final class PreparedEdit {
    * The decider to which reminders go. A fence has none, nor has the decider's own part.
    *
    * @param view the decider's view when it asked
+   * @param fingerprint that of the whole edit
    */
-  public record Decider(String board, long view, long atMillis) {}
+  public record Decider(String board, long view, long atMillis, long fingerprint) {
+    static Decider read(Decoder in, long format) {
+      return new Decider(in.string(), in.number(), in.number(), format >= 11 ? in.fixed64() : Fingerprint.NONE);
+    }
+
+    void write(Encoder out) {
+      out.string(board).number(view).number(atMillis).fixed64(fingerprint);
+    }
+  }
 
   /**
    * Skeen's order. An undecided edit is sorted by its vote, which is the lowest timestamp that it
@@ -84,6 +94,11 @@ public final class PreparedEdit {
     return Eras.orFirst(eras);
   }
 
+  /** It is unknown for the decider's own part, whose {@link CommitRecord} has it. */
+  long fingerprint() {
+    return decider == null ? Fingerprint.NONE : decider.fingerprint();
+  }
+
   /** Whether its decision named eras. All of the edit's boards then count it. */
   boolean isCounted() {
     return eras != null;
@@ -131,7 +146,8 @@ public final class PreparedEdit {
   long digest() {
     return Digests.of(
             vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong())
-        + Digests.of(eras());
+        + Digests.of(eras())
+ + fingerprint();
   }
 
   void commit(long finalTimestamp, @Nullable Eras ofAllBoards) {
@@ -175,7 +191,7 @@ public final class PreparedEdit {
     part.write(out.number(vote));
     out.flag(decider != null);
     if (decider != null) {
-      out.string(decider.board()).number(decider.view()).number(decider.atMillis());
+      decider.write(out);
     }
     Eras.writeOptional(eras, out);
     out.number(timestamp).number(seq);
@@ -190,7 +206,7 @@ public final class PreparedEdit {
         new PreparedEdit(
             in.number(),
             EditPart.read(in),
-            in.flag() ? new Decider(in.string(), in.number(), in.number()) : null,
+            in.flag() ? Decider.read(in, format) : null,
             format >= 11 ? Eras.readOptional(in) : null,
             null);
     prepared.timestamp = in.number();

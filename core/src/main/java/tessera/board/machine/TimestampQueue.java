@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
@@ -105,6 +106,12 @@ public final class TimestampQueue {
     return byId.containsKey(id);
   }
 
+  /** Returns whether the entry that has this name is a different edit's. */
+  boolean knowsOtherEdit(EditId id, long fingerprint) {
+    PreparedEdit prepared = byId.isEmpty() ? null : byId.get(id);
+    return prepared != null && Fingerprint.differ(prepared.fingerprint(), fingerprint);
+  }
+
   /** Returns the {@code seq} of a part that is applied and not yet released, and otherwise 0. */
   long seqOf(EditId id) {
     PreparedEdit prepared = byId.get(id);
@@ -158,14 +165,14 @@ public final class TimestampQueue {
     Eras asker = ask.eras();
     return prepare(
         part,
-        new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis()),
+        new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis(), ask.fingerprint()),
         asker == null ? null : asker.with(ask.board(), era));
   }
 
   /**
    * Compares {@code at} too, because an attempt with a different one may outlive the outcome that
    * releases this hold. A later era of the decider must not take the hold over, since the earlier
-   * one may have committed it at another timestamp.
+   * one may have committed it at another timestamp. A resend may spell its part differently.
    */
   private static boolean isSameAsk(PreparedEdit prepared, EditPart part, MultiBoardStep.Ask ask) {
     PreparedEdit.Decider decider = prepared.decider();
@@ -173,7 +180,8 @@ public final class TimestampQueue {
         && decider.atMillis() == ask.atMillis()
         && prepared.eras().of(decider.board()) == Eras.orFirst(ask.eras()).of(decider.board())
         && prepared.part().with().equals(part.with())
-        && Arrays.equals(prepared.part().opsJson(), part.opsJson());
+        && (Arrays.equals(prepared.part().opsJson(), part.opsJson())
+            || (ask.fingerprint() != Fingerprint.NONE && ask.fingerprint() == decider.fingerprint()));
   }
 
   /** Holds a part and votes yes, or returns a rejection. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
 import tessera.group.api.Group;
 
@@ -70,8 +71,9 @@ public final class PendingRequests {
   public void onRestored(BoardStateMachine machine) {
     for (InFlight waiting : takeAll()) {
       Answer outcome =
-          waiting.message() instanceof BoardMessage.Edit edit ? machine.outcomeOf(edit.id()) : null;
-      if (outcome != null) {
+          waiting.message() instanceof BoardMessage.Edit edit ? machine.outcomeOf(edit.id(), edit.fingerprint()) : null;
+      // The first copy may have been applied and forgotten before another edit took its name.
+      if (outcome != null && !BoardRefusals.saysReused(outcome)) {
         waiting.answer().accept(outcome);
       } else {
         multicast(waiting.message(), waiting.answer(), true);

@@ -29,7 +29,7 @@ public final class ResponseJson {
   public static HttpResponseStatus status(Answer answer) {
     if (answer instanceof Answer.Invalid invalid) {
       return switch (invalid.reason()) {
-        case MALFORMED, EXPIRED, SETTLED, NOT_A_REPLICA, READ_ONLY ->
+        case MALFORMED, EXPIRED, SETTLED, REUSED, NOT_A_REPLICA, READ_ONLY ->
             HttpResponseStatus.BAD_REQUEST;
         case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;

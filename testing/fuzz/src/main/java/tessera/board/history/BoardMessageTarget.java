@@ -36,7 +36,7 @@ public final class BoardMessageTarget implements Target {
     Eras eras = Eras.FIRST.with("m", 1);
     return List.of(
         new BoardMessage.Asked(
-            new MultiBoardStep.Ask("n", moved, 9, List.of("m", "n", "o"), 2, equip("f"), eras)),
+            new MultiBoardStep.Ask("n", moved, 9, List.of("m", "n", "o"), 2, equip("f"), eras, 7)),
         new BoardMessage.Asked(new MultiBoardStep.Commit("n", moved, 1, 1, eras)),
         new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras)),
         edit(1, "a"),

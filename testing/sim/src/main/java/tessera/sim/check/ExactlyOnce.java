@@ -42,6 +42,10 @@ final class ExactlyOnce implements Observer {
     final Map<Map.Entry<String, Long>, Set<Integer>> lostParts = new HashMap<>();
 
     boolean wasHeld;
+
+    /** An edit that one board turns away for its name may be held for a moment on the others. */
+    boolean wasReused;
+
     @Nullable Answer outcome;
 
     /** A part that was lost may be applied again, and is then confirmed at another {@code seq}. */
@@ -137,7 +141,7 @@ final class ExactlyOnce implements Observer {
     for (Tag edit : holds) {
       fate(edit).wasHeld = true;
       require(
-          !fate(edit).possibleCauses.isEmpty(),
+          !fate(edit).possibleCauses.isEmpty() || fate(edit).wasReused,
           NO_EFFECT,
           "%s holds %s, whose every attempt was turned away",
           copy,
@@ -154,8 +158,9 @@ final class ExactlyOnce implements Observer {
     if (answer instanceof Answer.Refused || answer instanceof Answer.Invalid) {
       fate.attempts.remove(call.id());
       fate.possibleCauses.remove(call.id());
+      fate.wasReused |= OneEditPerName.isReused(answer);
       require(
-          (fate.appliedAt.isEmpty() && !fate.wasHeld) || !fate.possibleCauses.isEmpty(),
+          (fate.appliedAt.isEmpty() && (!fate.wasHeld || fate.wasReused)) || !fate.possibleCauses.isEmpty(),
           NO_EFFECT,
           "%s got %s, but was held, or applied at %s",
           call,

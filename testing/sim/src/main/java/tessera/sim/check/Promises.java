@@ -27,6 +27,7 @@ public final class Promises {
         new CatchUpFirst(),
         new MinorityRefuses(reference, nanos, errors::mayBeStale),
         new ExactlyOnce(reference),
+        new OneEditPerName(reference, errors),
         new AllOrNone(reference),
         new NoCycle(reference),
         new RealTimeOrder(reference),

@@ -98,6 +98,15 @@ public final class SimulatedClient {
   public Submission submit(SimulatedBoard.Part... parts) {
     long n = ++lastN;
     unsettled.add(n);
+    return submit(n, settles ? unsettled.first() - 1 : 0, parts).whenOver(unused -> unsettled.remove(n));
+  }
+
+  /** Makes the mistake of sending a different edit under an {@code n} that it has used. */
+  public Submission reuse(long n, SimulatedBoard.Part... parts) {
+    return submit(n, 0, parts);
+  }
+
+  private Submission submit(long n, long settled, SimulatedBoard.Part... parts) {
     ServerId server = firstChoice(parts[0].board());
     var tag = new Tag(fleet.world().newId());
     List<Request.Part> tagged =
@@ -106,9 +115,9 @@ public final class SimulatedClient {
             .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
     var edit =
-        new Request.Edit("planner", name, n, atMillis, settles ? unsettled.first() - 1 : 0, tagged);
+        new Request.Edit("planner", name, n, atMillis, settled, tagged);
     fleet.world().tell(observer -> observer.onEditMade(tag));
-    return send(edit, server).whenOver(unused -> unsettled.remove(n));
+    return send(edit, server);
   }
 
   public Submission read(SimulatedBoard board) {

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
@@ -20,7 +21,7 @@ import tessera.sim.fleet.Submission;
 
 /**
  * The random client workload: edits that often conflict, retries and late duplicates through any
- * server, both kinds of read, history requests and watches. It is open loop, so a broken fleet
+ * server, reused names, both kinds of read, history requests and watches. It is open loop, so a broken fleet
  * receives as much load as a healthy one.
  */
 final class Workload {
@@ -170,7 +171,26 @@ final class Workload {
   Submission edit(ServerId server, SimulatedBoard.Part... parts) {
     Submission edit = submit(server, planner -> planner.submit(parts));
     edits.add(edit);
+    if (random.oneIn(16)) {
+      fleet.world().after(random.scaled(1, 2_000_000) * 1_000, () -> reuseNameOf(edit));
+    }
     return edit;
+  }
+
+  /** Sends an edit of any boards under the name of one that is in flight, or over. */
+  private void reuseNameOf(Submission earlier) {
+    if (stopped || fleet.boards().isEmpty()) {
+      return;
+    }
+    var name = (Request.Edit) earlier.request();
+    SimulatedBoard.Part[] parts =
+        Stream.generate(() -> random.pick(fleet.boards()))
+            .limit(swarm.hasMoves() ? random.between(1, 4) : 1)
+            .distinct()
+            .map(board -> board.part())
+            .toArray(SimulatedBoard.Part[]::new);
+    edits.add(
+        submit(random.pick(fleet.serverIds()), name.client(), planner -> planner.reuse(name.n(), parts)));
   }
 
   /**
@@ -193,10 +213,14 @@ final class Workload {
   }
 
   Submission submit(ServerId server, Function<SimulatedClient, Submission> request) {
+    return submit(server, planner(random.between(0, PLANNERS - 1)), request);
+  }
+
+  private Submission submit(ServerId server, String client, Function<SimulatedClient, Submission> request) {
     boolean persistent = unfinished.size() < MAX_PERSISTENT && !random.oneIn(6);
     SimulatedClient planner =
         fleet
-            .planner(planner(random.between(0, PLANNERS - 1)))
+            .planner(client)
             .via(server)
             .withTimeout(
                 Duration.ofNanos(
