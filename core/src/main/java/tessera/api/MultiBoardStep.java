@@ -44,7 +44,7 @@ public sealed interface MultiBoardStep extends Request {
               in.number(),
               in.bytes(),
               kind == 9 ? Eras.read(in) : null,
- kind == 9 ? in.fixed64() : Fingerprint.NONE);
+              kind == 9 ? in.fixed64() : Fingerprint.NONE);
       case 1 -> new Fence(board, EditId.read(in));
       case 2 -> new Commit(board, in.number(), in.number());
       case 3 -> new Release(board, in.number());
@@ -58,7 +58,7 @@ public sealed interface MultiBoardStep extends Request {
               in.number(),
               in.number(),
               kind == 12 ? Eras.read(in) : Eras.FIRST,
- kind == 12 ? in.fixed64() : Fingerprint.NONE);
+              kind == 12 ? in.fixed64() : Fingerprint.NONE);
       case 5, 10 ->
           new Commit(
               board, EditId.read(in), in.number(), in.number(), kind == 10 ? Eras.read(in) : null);

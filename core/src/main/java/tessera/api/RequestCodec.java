@@ -32,7 +32,9 @@ public final class RequestCodec {
     if (request instanceof Request.Edit edit) {
       out.choice(Kind.EDIT).string(edit.subject()).string(edit.client());
       out.number(edit.n()).number(edit.atMillis()).number(edit.settled());
-      out.list(edit.parts(), (part, to) -> to.string(part.board()).bytes(part.opsJson()).fixed64(part.fingerprint()));
+      out.list(
+          edit.parts(),
+          (part, to) -> to.string(part.board()).bytes(part.opsJson()).fixed64(part.fingerprint()));
     } else if (request instanceof Request.Read read) {
       writeSeq(read.atLeast(), out.choice(Kind.READ).string(read.board()));
     } else if (request instanceof Request.Barrier barrier) {

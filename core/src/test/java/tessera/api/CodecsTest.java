@@ -136,7 +136,8 @@ class CodecsTest {
             new Command.ForceDirectory(2, SOME, ClusterId.of(7).descendant(1, 9)),
             new Request.ReadCut(List.of("north", "south")),
             new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
-            new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON, ERAS, -77),
+            new MultiBoardStep.Ask(
+                "south", ID, 1_799, List.of("north", "south"), 4, JSON, ERAS, -77),
             new MultiBoardStep.Commit("south", ID, 5, 8, Eras.FIRST),
             new MultiBoardStep.Release("south", ID, 5, 2, ERAS),
             new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 7, 4, ERAS, -77),

@@ -12,8 +12,11 @@ import org.junit.jupiter.api.Test;
 class FingerprintTest {
   @Test
   void spellingDoesNotCount() {
-    assertSame("[{'a':1,'b':{'c':[true,null],'d':''}}]", " [ {'b': {'d':'', 'c':[true ,\nnull]},\t'\\u0061':1} ]");
-    assertSame("'/\\b\\f\\n\\r\\t\\'\\\\'", "'\\/\\u0008\\u000c\\u000A\\u000d\\u0009\\u0022\\u005c'");
+    assertSame(
+        "[{'a':1,'b':{'c':[true,null],'d':''}}]",
+        " [ {'b': {'d':'', 'c':[true ,\nnull]},\t'\\u0061':1} ]");
+    assertSame(
+        "'/\\b\\f\\n\\r\\t\\'\\\\'", "'\\/\\u0008\\u000c\\u000A\\u000d\\u0009\\u0022\\u005c'");
     assertSame("[100]", "[100.0]", "[1e2]", "[1E+2]", "[0.1e3]", "[1000e-1]");
     assertSame("[-0.025]", "[-2.5e-2]", "[-25.00E-3]");
     assertSame("[0]", "[-0]", "[0.0]", "[0e7]");
@@ -43,13 +46,49 @@ class FingerprintTest {
   void differentValuesDiffer() {
     var values =
         List.of(
-            "[]", "{}", "[[]]", "[{}]", "[[],[]]", "[[[]]]", "[1,2]", "[2,1]", "[12]", "[[1],2]",
-            "[1,[2]]", "[[1,2]]", "['1']", "[1]", "[-1]", "[10]", "[0.1]", "[101]", "[11]", "[0]",
-            "[true]", "[false]", "[null]", "['true']", "['']", "[' ']", "['\\u0000']", "['a','b']",
-            "['ab']", "['a,b']", "['\\ud83d']", "['\\ude00']", "{'a':'b'}", "{'b':'a'}",
-            "{'a':1,'b':2}", "{'a':2,'b':1}", "{'a':{'b':1},'c':{}}", "{'a':{},'c':{'b':1}}",
-            "[9007199254740992]", "[9007199254740993]", "[18446744073709551617]",
-            "[1" + "1".repeat(80) + "]", "[2" + "1".repeat(80) + "]");
+            "[]",
+            "{}",
+            "[[]]",
+            "[{}]",
+            "[[],[]]",
+            "[[[]]]",
+            "[1,2]",
+            "[2,1]",
+            "[12]",
+            "[[1],2]",
+            "[1,[2]]",
+            "[[1,2]]",
+            "['1']",
+            "[1]",
+            "[-1]",
+            "[10]",
+            "[0.1]",
+            "[101]",
+            "[11]",
+            "[0]",
+            "[true]",
+            "[false]",
+            "[null]",
+            "['true']",
+            "['']",
+            "[' ']",
+            "['\\u0000']",
+            "['a','b']",
+            "['ab']",
+            "['a,b']",
+            "['\\ud83d']",
+            "['\\ude00']",
+            "{'a':'b'}",
+            "{'b':'a'}",
+            "{'a':1,'b':2}",
+            "{'a':2,'b':1}",
+            "{'a':{'b':1},'c':{}}",
+            "{'a':{},'c':{'b':1}}",
+            "[9007199254740992]",
+            "[9007199254740993]",
+            "[18446744073709551617]",
+            "[1" + "1".repeat(80) + "]",
+            "[2" + "1".repeat(80) + "]");
 
     assertThat(values.stream().map(FingerprintTest::of)).doesNotHaveDuplicates();
   }
@@ -93,7 +132,8 @@ class FingerprintTest {
   /** Logs store it, so a resend after an upgrade must have the same one. */
   @Test
   void itNeverChanges() {
-    assertThat(of("[{'op':'add','path':'/a long name é','value':[-1.5,true,null]}]")).isEqualTo(1992406764313900033L);
+    assertThat(of("[{'op':'add','path':'/a long name é','value':[-1.5,true,null]}]"))
+        .isEqualTo(1992406764313900033L);
   }
 
   private static void assertSame(String json, String... others) {

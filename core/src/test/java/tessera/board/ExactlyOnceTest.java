@@ -71,7 +71,8 @@ class ExactlyOnceTest {
   @Test
   void anOutcomeFromALogWithoutFingerprintsAnswersAnyEditOfItsName() {
     var part = new Request.Part("north", new byte[] {'5'}, Fingerprint.NONE);
-    replica.ask(new Request.Edit("planners", "ines", 1, replica.clock.wallMillis(), 0, List.of(part)));
+    replica.ask(
+        new Request.Edit("planners", "ines", 1, replica.clock.wallMillis(), 0, List.of(part)));
 
     assertThat(brief(replica.ask(replica.edit(1, "5")))).isEqualTo("confirmed 1");
     assertThat(brief(replica.ask(replica.edit(1, "6")))).isEqualTo("confirmed 1");

@@ -45,7 +45,11 @@ public final class AppliedParts {
     dedupTable.advance(timestamps);
     if (dedupTable.find(name) == null && !dedupTable.isSettled(name)) {
       PreparedEdit.Decider decider = requireNonNull(applied.decider());
-      dedupTable.remember(name, decider.atMillis(), settled, EditOutcome.appliedAt(applied.seq(), decider.fingerprint()));
+      dedupTable.remember(
+          name,
+          decider.atMillis(),
+          settled,
+          EditOutcome.appliedAt(applied.seq(), decider.fingerprint()));
     }
   }
 

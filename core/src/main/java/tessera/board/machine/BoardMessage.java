@@ -126,12 +126,7 @@ public sealed interface BoardMessage {
       boolean mayNotGrow,
       long fingerprint)
       implements BoardMessage {
-    public Edit(
-        EditId id,
-        long atMillis,
-        long settled,
-        Timestamps timestamps,
-        byte[] opsJson) {
+    public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
       this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE);
     }
 
@@ -217,7 +212,12 @@ public sealed interface BoardMessage {
       boolean isTentative = Edit.readFlag(in);
       long beganAtSeq = in.remaining() > 0 ? in.number() : OF_FORMAT_9;
       Eras eras = in.remaining() > 0 ? Eras.read(in) : null;
-      return new Decide(own.with(isTentative, false, Edit.readFingerprint(in)), votes, objection, beganAtSeq, eras);
+      return new Decide(
+          own.with(isTentative, false, Edit.readFingerprint(in)),
+          votes,
+          objection,
+          beganAtSeq,
+          eras);
     }
 
     boolean isOfFormat9() {

@@ -18,7 +18,8 @@ public final class BoardRefusals {
 
   /** The vote of a board that knows a different edit by that name. No client sees it. */
   static final Answer.Rejected VOTE_ON_REUSED =
-      new Answer.Rejected("", MultiBoardStep.NO_SEQ, AppliedParts.APPLIED, "a different edit has its name");
+      new Answer.Rejected(
+          "", MultiBoardStep.NO_SEQ, AppliedParts.APPLIED, "a different edit has its name");
 
   private static final int SOON_MILLIS = 20;
   private static final int LATER_MILLIS = 100;
@@ -56,7 +57,8 @@ public final class BoardRefusals {
   public static boolean saysReused(@Nullable Answer given) {
     return given instanceof Answer.Rejected vote
         ? vote.reason().equals(AppliedParts.APPLIED) && vote.seq() == MultiBoardStep.NO_SEQ
-        : given instanceof Answer.Invalid invalid && invalid.reason() == Answer.Invalid.Reason.REUSED;
+        : given instanceof Answer.Invalid invalid
+            && invalid.reason() == Answer.Invalid.Reason.REUSED;
   }
 
   public static Answer silentVoter() {

@@ -69,7 +69,15 @@ public record CommitRecord(
   /** Returns the step by which the decider records a voter's {@code seq}. */
   public MultiBoardStep.Remind receiptOf(Vote vote, long seq) {
     return new MultiBoardStep.Remind(
-        decider(), id, atMillis, vote.board(), vote.timestamp(), seq, 0, Eras.orFirst(eras), fingerprint);
+        decider(),
+        id,
+        atMillis,
+        vote.board(),
+        vote.timestamp(),
+        seq,
+        0,
+        Eras.orFirst(eras),
+        fingerprint);
   }
 
   /** Returns a hash of what was decided. */
@@ -84,14 +92,15 @@ public record CommitRecord(
   }
 
   CommitRecord withAtLeast(long attemptMillis) {
-    return new CommitRecord(id, fingerprint, Math.max(atMillis, attemptMillis), settled, votes, eras, seqs);
+    return new CommitRecord(
+        id, fingerprint, Math.max(atMillis, attemptMillis), settled, votes, eras, seqs);
   }
 
   static CommitRecord read(Decoder in, long format) {
     var commitRecord =
         new CommitRecord(
             EditId.read(in),
- format >= 11 ? in.fixed64() : Fingerprint.NONE,
+            format >= 11 ? in.fixed64() : Fingerprint.NONE,
             in.number(),
             in.number(),
             in.list(Vote::read),

@@ -62,7 +62,9 @@ public final class DecisionTable {
       return commitRecord.isOfOtherEdit(fingerprint);
     }
     EditOutcome outcome = dedupTable.find(id);
-    return outcome != null && outcome.isOfOtherEdit(fingerprint) && !BoardRefusals.saysReused(outcome.other());
+    return outcome != null
+        && outcome.isOfOtherEdit(fingerprint)
+        && !BoardRefusals.saysReused(outcome.other());
   }
 
   /** Whether the commit may be announced. */
@@ -103,7 +105,8 @@ public final class DecisionTable {
   Answer refuseAsReused(BoardMessage.Decide decide) {
     BoardMessage.Edit edit = decide.own();
     if (!decide.votes().isEmpty()) {
-      dedupTable.remember(edit.id(), edit.atMillis(), 0, EditOutcome.of(BoardRefusals.REUSED, edit.fingerprint()));
+      dedupTable.remember(
+          edit.id(), edit.atMillis(), 0, EditOutcome.of(BoardRefusals.REUSED, edit.fingerprint()));
     }
     return BoardRefusals.REUSED;
   }
@@ -139,7 +142,8 @@ public final class DecisionTable {
     // decision.
     Answer outcome =
         objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
-    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));
+    dedupTable.remember(
+        edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));
     return outcome;
   }
 
@@ -209,7 +213,13 @@ public final class DecisionTable {
     votes.add(0, new Vote(content.name(), ownVote));
     var commitRecord =
         new CommitRecord(
-            edit.id(), edit.fingerprint(), edit.atMillis(), edit.settled(), votes, decide.eras(), new TreeMap<>());
+            edit.id(),
+            edit.fingerprint(),
+            edit.atMillis(),
+            edit.settled(),
+            votes,
+            decide.eras(),
+            new TreeMap<>());
     add(commitRecord);
     if (decide.isOfFormat9()) {
       timestampQueue.commit(ownVote, commitRecord.timestamp(), null);
@@ -224,12 +234,18 @@ public final class DecisionTable {
   private void abortUnlessDecided(MultiBoardStep.Remind remind) {
     if (remind.seq() == 0
         && !timestampQueue.isSealed()
-        && dedupTable.recall(remind.id(), remind.fingerprint(), remind.atMillis(), Timestamps.NONE, content.name())
+        && dedupTable.recall(
+                remind.id(),
+                remind.fingerprint(),
+                remind.atMillis(),
+                Timestamps.NONE,
+                content.name())
             == null) {
       Answer aborted =
           BoardRefusals.aborted(
               content.name(), "the server that was deciding it failed or was too slow");
-      dedupTable.remember(remind.id(), remind.atMillis(), 0, EditOutcome.of(aborted, remind.fingerprint()));
+      dedupTable.remember(
+          remind.id(), remind.atMillis(), 0, EditOutcome.of(aborted, remind.fingerprint()));
     }
   }
 
@@ -247,7 +263,8 @@ public final class DecisionTable {
           EditOutcome.of(
               commitRecord.seqs().containsValue(MultiBoardStep.NO_SEQ)
                   ? BoardRefusals.partlyLost()
-                  : new Answer.Confirmed(commitRecord.seqs()), commitRecord.fingerprint()));
+                  : new Answer.Confirmed(commitRecord.seqs()),
+              commitRecord.fingerprint()));
     }
   }
 }

@@ -21,8 +21,8 @@ import tessera.base.Encoder;
  * client's settled mark, and it is not among the {@link ForgottenEdits}. An outcome is kept for ten
  * minutes of monotonic time, which are mapped to a logical clock that ticks with each attempt.
  * Outcomes are dropped in the board's order, so all replicas drop the same ones at the same
- * position. Each outcome has its edit's {@link Fingerprint}, so that a different edit under the same
- * name is not given it.
+ * position. Each outcome has its edit's {@link Fingerprint}, so that a different edit under the
+ * same name is not given it.
  *
  * <p>Wall clocks decide only whether the current attempt is too old, and leave no state that
  * affects other clients' edits or later ones. Clocks that were wrong therefore do no harm once they
@@ -74,7 +74,8 @@ public final class DedupTable {
    * when it releases its hold, and so does a client that treats an expired edit as failed because
    * the history lacks it.
    */
-  @Nullable Answer recall(EditId id, long fingerprint, long atMillis, Timestamps timestamps, String board) {
+  @Nullable Answer recall(
+      EditId id, long fingerprint, long atMillis, Timestamps timestamps, String board) {
     ClientOutcomes client = clients.find(id);
     if (client != null) {
       EditOutcome outcome = client.find(id.n());

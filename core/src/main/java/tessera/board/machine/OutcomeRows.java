@@ -113,7 +113,13 @@ final class OutcomeRows {
     var upper = new OutcomeRows();
     int half = size() / 2;
     for (int row = half; row < size(); row++) {
-      upper.add(get(row, N), get(row, SEQ), otherAt(row), get(row, FINGERPRINT), get(row, LATEST_AT), get(row, TICK));
+      upper.add(
+          get(row, N),
+          get(row, SEQ),
+          otherAt(row),
+          get(row, FINGERPRINT),
+          get(row, LATEST_AT),
+          get(row, TICK));
       upper.set(row - half, CHECK, get(row, CHECK));
     }
     end = start + half;
@@ -156,7 +162,8 @@ final class OutcomeRows {
   }
 
   private long checkOf(int row) {
-    return Digests.of(get(row, N), get(row, SEQ), Arrays.hashCode(otherAt(row)) + get(row, FINGERPRINT));
+    return Digests.of(
+        get(row, N), get(row, SEQ), Arrays.hashCode(otherAt(row)) + get(row, FINGERPRINT));
   }
 
   private int capacity() {

@@ -27,7 +27,8 @@ public final class PreparedEdit {
    */
   public record Decider(String board, long view, long atMillis, long fingerprint) {
     static Decider read(Decoder in, long format) {
-      return new Decider(in.string(), in.number(), in.number(), format >= 11 ? in.fixed64() : Fingerprint.NONE);
+      return new Decider(
+          in.string(), in.number(), in.number(), format >= 11 ? in.fixed64() : Fingerprint.NONE);
     }
 
     void write(Encoder out) {
@@ -147,7 +148,7 @@ public final class PreparedEdit {
     return Digests.of(
             vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong())
         + Digests.of(eras())
- + fingerprint();
+        + fingerprint();
   }
 
   void commit(long finalTimestamp, @Nullable Eras ofAllBoards) {

@@ -165,7 +165,8 @@ public final class TimestampQueue {
     Eras asker = ask.eras();
     return prepare(
         part,
-        new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis(), ask.fingerprint()),
+        new PreparedEdit.Decider(
+            ask.boards().get(0), ask.deciderView(), ask.atMillis(), ask.fingerprint()),
         asker == null ? null : asker.with(ask.board(), era));
   }
 
@@ -181,7 +182,8 @@ public final class TimestampQueue {
         && prepared.eras().of(decider.board()) == Eras.orFirst(ask.eras()).of(decider.board())
         && prepared.part().with().equals(part.with())
         && (Arrays.equals(prepared.part().opsJson(), part.opsJson())
-            || (ask.fingerprint() != Fingerprint.NONE && ask.fingerprint() == decider.fingerprint()));
+            || (ask.fingerprint() != Fingerprint.NONE
+                && ask.fingerprint() == decider.fingerprint()));
   }
 
   /** Holds a part and votes yes, or returns a rejection. */

@@ -71,7 +71,9 @@ public final class PendingRequests {
   public void onRestored(BoardStateMachine machine) {
     for (InFlight waiting : takeAll()) {
       Answer outcome =
-          waiting.message() instanceof BoardMessage.Edit edit ? machine.outcomeOf(edit.id(), edit.fingerprint()) : null;
+          waiting.message() instanceof BoardMessage.Edit edit
+              ? machine.outcomeOf(edit.id(), edit.fingerprint())
+              : null;
       // The first copy may have been applied and forgotten before another edit took its name.
       if (outcome != null && !BoardRefusals.saysReused(outcome)) {
         waiting.answer().accept(outcome);

@@ -81,7 +81,8 @@ final class ReusedNameTest extends MoveScenario {
   void aMoveThatIsUnderWayIsNotDisturbed() {
     begin();
     holdWires(north, east);
-    Submission move = submit(east.part(cancel(SHIP)), north.part(), west.part(book(SHIP, "B1", 0, 10)));
+    Submission move =
+        submit(east.part(cancel(SHIP)), north.part(), west.part(book(SHIP, "B1", 0, 10)));
     runUntilHeld(west, move);
     fleet.runFor(MOMENT);
 

@@ -129,7 +129,8 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
             List.of("east", "north"),
             1,
             ((Request.Edit) plain.request()).parts().get(0).opsJson(),
-            Eras.FIRST.with("east", 65), 0);
+            Eras.FIRST.with("east", 65),
+            0);
     byte[] message = new BoardMessage.Asked(ask).toBytes();
     fleet.server(F).inNextTurn(() -> north.on(F).replica().group().multicast(message));
 

@@ -160,7 +160,8 @@ final class ExactlyOnce implements Observer {
       fate.possibleCauses.remove(call.id());
       fate.wasReused |= OneEditPerName.isReused(answer);
       require(
-          (fate.appliedAt.isEmpty() && (!fate.wasHeld || fate.wasReused)) || !fate.possibleCauses.isEmpty(),
+          (fate.appliedAt.isEmpty() && (!fate.wasHeld || fate.wasReused))
+              || !fate.possibleCauses.isEmpty(),
           NO_EFFECT,
           "%s got %s, but was held, or applied at %s",
           call,

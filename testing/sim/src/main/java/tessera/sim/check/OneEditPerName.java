@@ -87,7 +87,11 @@ final class OneEditPerName implements Observer {
     } else if (isReused(answer)) {
       require(hasRival(edit), PROMISE, "%s got %s, but its name is its own", call, answer);
       require(
-          !isResend || errors.mayBeStale(edit), PROMISE, "%s got %s, not its outcome", call, answer);
+          !isResend || errors.mayBeStale(edit),
+          PROMISE,
+          "%s got %s, not its outcome",
+          call,
+          answer);
     }
   }
 

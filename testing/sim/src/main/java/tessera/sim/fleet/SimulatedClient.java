@@ -98,7 +98,8 @@ public final class SimulatedClient {
   public Submission submit(SimulatedBoard.Part... parts) {
     long n = ++lastN;
     unsettled.add(n);
-    return submit(n, settles ? unsettled.first() - 1 : 0, parts).whenOver(unused -> unsettled.remove(n));
+    return submit(n, settles ? unsettled.first() - 1 : 0, parts)
+        .whenOver(unused -> unsettled.remove(n));
   }
 
   /** Makes the mistake of sending a different edit under an {@code n} that it has used. */
@@ -114,8 +115,7 @@ public final class SimulatedClient {
             .map(part -> new Request.Part(part.board().name(), Ops.tagged(tag, part.ops())))
             .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
-    var edit =
-        new Request.Edit("planner", name, n, atMillis, settled, tagged);
+    var edit = new Request.Edit("planner", name, n, atMillis, settled, tagged);
     fleet.world().tell(observer -> observer.onEditMade(tag));
     return send(edit, server);
   }

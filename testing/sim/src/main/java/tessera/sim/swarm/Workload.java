@@ -21,8 +21,8 @@ import tessera.sim.fleet.Submission;
 
 /**
  * The random client workload: edits that often conflict, retries and late duplicates through any
- * server, reused names, both kinds of read, history requests and watches. It is open loop, so a broken fleet
- * receives as much load as a healthy one.
+ * server, reused names, both kinds of read, history requests and watches. It is open loop, so a
+ * broken fleet receives as much load as a healthy one.
  */
 final class Workload {
   private static final int PLANNERS = 5;
@@ -190,7 +190,10 @@ final class Workload {
             .map(board -> board.part())
             .toArray(SimulatedBoard.Part[]::new);
     edits.add(
-        submit(random.pick(fleet.serverIds()), name.client(), planner -> planner.reuse(name.n(), parts)));
+        submit(
+            random.pick(fleet.serverIds()),
+            name.client(),
+            planner -> planner.reuse(name.n(), parts)));
   }
 
   /**
@@ -216,7 +219,8 @@ final class Workload {
     return submit(server, planner(random.between(0, PLANNERS - 1)), request);
   }
 
-  private Submission submit(ServerId server, String client, Function<SimulatedClient, Submission> request) {
+  private Submission submit(
+      ServerId server, String client, Function<SimulatedClient, Submission> request) {
     boolean persistent = unfinished.size() < MAX_PERSISTENT && !random.oneIn(6);
     SimulatedClient planner =
         fleet
