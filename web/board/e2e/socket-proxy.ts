@@ -10,6 +10,17 @@ export class SocketProxy {
   readonly #sockets: WebSocketRoute[] = [];
   #told: object | undefined;
   #spoilt: string | undefined;
+  #delayed: (() => void)[] | undefined;
+
+  /** Keeps the page's edits from the servers until the returned function is called. */
+  delayEdits(): () => void {
+    const delayed: (() => void)[] = [];
+    this.#delayed = delayed;
+    return () => {
+      this.#delayed = undefined;
+      for (const send of delayed) send();
+    };
+  }
 
   /** Closes the sockets, and makes the servers turn this token down, as they do once it expires. */
   async spoil(token: string): Promise<void> {
@@ -38,6 +49,7 @@ export class SocketProxy {
       socket.onMessage((frame) => {
         const { type, ref, token } = JSON.parse(String(frame));
         if (type === "watch") watches.add(ref);
+        if (type === "edit" && this.#delayed) return this.#delayed.push(() => upstream.send(frame));
         const isSpoilt = type === "hello" && token === this.#spoilt;
         upstream.send(isSpoilt ? JSON.stringify({ type, ref, token: "spoilt" }) : frame);
       });

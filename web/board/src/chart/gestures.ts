@@ -76,11 +76,18 @@ function drag(editor: RefObject<Editor>, home: Surface, grip: Grip, from: Point)
   follow(from, {
     move(to) {
       const { surfaces, view, canEdit, setPreview } = editor.current;
-      const under = [...surfaces.values()].find(({ frame, board }) => {
-        const { left, right } = frame.getBoundingClientRect();
-        return to.clientX >= left && to.clientX < right && canEdit(board);
-      });
-      const next = (grip.part === "hull" && under) || home;
+      const pointed = document.elementFromPoint(to.clientX, to.clientY);
+      const next = [...surfaces.values()].find(
+        ({ water, board }) =>
+          water.contains(pointed) &&
+          (board === home.board || (grip.part === "hull" && canEdit(board))),
+      );
+      if (next === undefined) {
+        // Outside the chart there is nothing to drop, until the pointer comes back.
+        proposal = undefined;
+        setPreview(undefined);
+        return announce(over.board);
+      }
       if (next.board !== over.board) announce(over.board);
       over = next;
       spot = spotOf(over, view, to);
@@ -119,7 +126,10 @@ export function useGestures(
   water: RefObject<HTMLElement | null>,
 ) {
   const editor = useLatest(current);
-  useEffect(() => announce(board), [board]);
+  useEffect(() => {
+    announce(board);
+    return () => board.announce(null);
+  }, [board]);
 
   // React's own wheel listener is passive, and so could not keep the browser from zooming too.
   useEffect(() => {

@@ -1,22 +1,16 @@
-import type { Amendment, Call } from "@tessera/client/berth-plan";
+import type { Amendment } from "@tessera/client/berth-plan";
 import { useView } from "@tessera/client/react";
 import { ArrowRightLeft, SearchX, Trash2, X } from "lucide-react";
-import { type FormEvent, useEffect, useMemo, useRef, useState } from "react";
+import { type FormEvent, useEffect, useMemo, useRef, useState, useSyncExternalStore } from "react";
 import { duration, type Zone, zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { EmptyState, IconButton } from "../shell/widgets.tsx";
+import { Clashes } from "./Clashes.tsx";
 import { CustomFields } from "./CustomFields.tsx";
-import { nameOf } from "./describe.ts";
+import { craneList, nameOf } from "./describe.ts";
+import { draftFor, hasTyping, typedInto } from "./draft.ts";
 import type { Editor, Selection } from "./editor.ts";
-import {
-  amended,
-  callsDuring,
-  movedAcross,
-  opsOf,
-  type PlanBoard,
-  type Proposal,
-  rebased,
-} from "./moves.ts";
+import { callsDuring, moved, movedAcross, opsOf, type PlanBoard, type Proposal } from "./moves.ts";
 import { explain } from "./outcomes.ts";
 
 interface Props {
@@ -25,27 +19,31 @@ interface Props {
   readonly editor: Editor;
 }
 
-/** What has been typed, and the call as it was then: saving must not undo a colleague's change. */
-interface Typed {
-  readonly base: Call;
-  readonly set: Amendment;
-}
-
 /** Books a call, or amends one. What is typed shows on the chart before it is saved. */
 export function CallForm({ board, selection, editor }: Props) {
-  const plan = useView(board).state;
-  const { draft } = selection;
-  const stored = plan.calls.get(selection.id);
-  const [typed, setTyped] = useState<Typed>();
-  const [saving, setSaving] = useState(false);
+  const { drafts, setPreview } = editor;
+  const view = useView(board);
+  const stored = view.state.calls.get(selection.id);
+  const kept = useSyncExternalStore(drafts.subscribe, () => drafts.find(board.id, selection.id));
+  const isKeptInUse = kept && (stored || kept.isBooking || hasTyping(kept));
+  const draft = isKeptInUse ? kept : stored && draftFor(board.id, view, stored);
   const form = useRef<HTMLFormElement>(null);
-  const { setPreview } = editor;
 
-  const proposal = useMemo((): Proposal | undefined => {
-    if (draft) return { to: board, call: { ...draft, ...typed?.set }, quay: board.current().state };
-    return typed && amended(board, typed.base, typed.set);
-  }, [board, draft, typed]);
-  const unsent = saving ? undefined : proposal;
+  const plan = (draft?.seen ?? view).state;
+  const { berths, cranes } = plan;
+  const isUnsent =
+    draft && !draft.isSaving && draft.call.berth !== "" && (draft.isBooking || hasTyping(draft));
+  const [wanted, base] = isUnsent ? [draft.call, draft.isBooking ? undefined : draft.base] : [];
+  const unsent = useMemo(
+    (): Proposal | undefined =>
+      wanted && {
+        to: board,
+        call: wanted,
+        quay: { berths, cranes },
+        was: base && { board, call: base },
+      },
+    [board, wanted, base, berths, cranes],
+  );
 
   useEffect(() => {
     setPreview(unsent);
@@ -63,8 +61,7 @@ export function CallForm({ board, selection, editor }: Props) {
     toChart();
   }
 
-  const call = proposal?.call ?? stored;
-  if (call === undefined) {
+  if (draft === undefined) {
     return (
       <aside className="panel">
         <EmptyState icon={SearchX} title="This call is gone">
@@ -77,28 +74,28 @@ export function CallForm({ board, selection, editor }: Props) {
     );
   }
 
-  const change = (set: Amendment) =>
-    setTyped({ base: typed?.base ?? call, set: { ...typed?.set, ...set } });
+  const { call, isBooking, isSaving, clashes, remarks } = draft;
+  const change = (set: Amendment, nextRemarks = remarks) =>
+    drafts.put({ ...typedInto(draft, set), remarks: nextRemarks });
 
-  async function save(event: FormEvent) {
-    event.preventDefault();
-    const edit = unsent && editor.submit(unsent);
-    toChart();
-    if (!edit) return;
-    setSaving(true);
-    const outcome = await edit.outcome;
-    const { status } = outcome;
-    setSaving(false);
-    // The typing is kept unless it was saved. Once the planner has been told that the call has
-    // changed, it applies to the call as it has become.
-    const isWarned = status === "rejected" && outcome.reason === "changed";
-    const base = isWarned ? board.current().state.calls.get(selection.id) : undefined;
-    setTyped((kept) => {
-      if (status === "confirmed") return undefined;
-      return kept && base ? { base, set: rebased(kept.set, kept.base, base) } : kept;
-    });
-    if (status === "confirmed" && draft && form.current) editor.select(board, draft.id);
+  const changeBerth = (berth: string) => {
+    const isHome = !isBooking && berth === draft.base.berth;
+    const { cranes } = isHome ? draft.base : moved(board, call, board, berth, 0).call;
+    const remark = `At ${berth} it gets ${craneList(cranes) || "no cranes"}.`;
+    change({ berth, cranes }, cranes.join() === call.cranes.join() ? [] : [remark]);
+  };
+
+  function discard() {
+    drafts.discard((each) => each === draft);
+    if (stored) toChart();
+    else close();
   }
+
+  const save = (event: FormEvent) => {
+    event.preventDefault();
+    if (unsent && clashes.length === 0) void drafts.save(draft, board, () => editor.submit(unsent));
+    toChart();
+  };
 
   const op = unsent && opsOf(unsent)[0]?.op;
   const backwards = call.start >= call.end;
@@ -112,7 +109,7 @@ export function CallForm({ board, selection, editor }: Props) {
   const zone = zoneOf(plan);
   const editable = editor.canEdit(board);
   const other = editor.otherThan(board);
-  const title = draft ? "Book a call" : nameOf(stored ?? call);
+  const title = isBooking ? "Book a call" : nameOf(stored ?? call);
   return (
     <form
       ref={form}
@@ -132,9 +129,12 @@ export function CallForm({ board, selection, editor }: Props) {
         </div>
         <IconButton icon={X} label="Close" onClick={close} />
       </header>
+      <div className="clashes" aria-live="polite">
+        <Clashes draft={draft} zone={zone} onChange={(next) => drafts.put(next)} />
+      </div>
       {/* Without a field that takes the focus, the keyboard could not scroll the form. */}
       <div className="scrolls" tabIndex={editable ? undefined : 0}>
-        <fieldset className="body" disabled={!editable || saving}>
+        <fieldset className="body" disabled={!editable || isSaving}>
           <label className="field">
             Vessel
             <input
@@ -148,7 +148,8 @@ export function CallForm({ board, selection, editor }: Props) {
           </label>
           <label className="field">
             Berth
-            <select value={call.berth} onChange={(e) => change({ berth: e.target.value })}>
+            <select value={call.berth} onChange={(e) => changeBerth(e.target.value)}>
+              {call.berth === "" && <option value="">Choose a berth</option>}
               {plan.berths.map((berth) => (
                 <option key={berth} value={berth}>
                   {berth}
@@ -188,7 +189,7 @@ export function CallForm({ board, selection, editor }: Props) {
                       name="cranes"
                       aria-label={crane}
                       checked={call.cranes.includes(crane)}
-                      onChange={() => change({ cranes: toggled() })}
+                      onChange={() => change({ cranes: toggled() }, [])}
                     />
                     {crane}
                   </label>
@@ -196,6 +197,11 @@ export function CallForm({ board, selection, editor }: Props) {
               })}
             </div>
           </fieldset>
+          {remarks.length > 0 && (
+            <p className="notice warn" role="status">
+              {remarks.join(" ")}
+            </p>
+          )}
           <label className="field">
             Note
             <textarea
@@ -218,7 +224,7 @@ export function CallForm({ board, selection, editor }: Props) {
               </span>
             </p>
           )}
-          {stored && other && !typed && !draft && (
+          {stored && other && !isBooking && (
             <button
               type="button"
               className="button"
@@ -231,10 +237,19 @@ export function CallForm({ board, selection, editor }: Props) {
         </fieldset>
       </div>
       <footer>
-        <button type="submit" className="button primary" disabled={!editable || !op || backwards}>
-          {saving ? "Saving…" : draft ? "Book" : "Save"}
+        <button
+          type="submit"
+          className="button primary"
+          disabled={!editable || !op || backwards || clashes.length > 0}
+        >
+          {isSaving ? "Saving…" : isBooking ? "Book" : "Save"}
         </button>
-        {stored && !draft && (
+        {hasTyping(draft) && (
+          <button type="button" className="button" disabled={isSaving} onClick={discard}>
+            Discard
+          </button>
+        )}
+        {stored && !isBooking && (
           <button
             type="button"
             className="button danger"

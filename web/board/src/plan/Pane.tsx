@@ -12,7 +12,6 @@ import {
   Unplug,
   X,
 } from "lucide-react";
-import { useState } from "react";
 import { Chart } from "../chart/Chart.tsx";
 import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
@@ -37,8 +36,7 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
   const { status, state: plan, seq } = shown;
   const title = titleOf(board.id);
   const { unauthorized } = useConnection();
-  const [equipping, setEquipping] = useState(false);
-  const equip = editor.canEdit(board) ? () => setEquipping(true) : undefined;
+  const equip = editor.canEdit(board) ? () => editor.setEquipping(board.id) : undefined;
   return (
     <section
       className="pane"
@@ -116,7 +114,7 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
         <Chart board={board} editor={editor} />
       )}
       {seq >= 0 && status.kind !== "failed" && <CopyStatus shown={shown} />}
-      {equipping && <QuayForm board={board} editor={editor} onClose={() => setEquipping(false)} />}
+      {editor.equipping === board.id && <QuayForm board={board} editor={editor} />}
     </section>
   );
 }

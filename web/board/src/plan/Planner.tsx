@@ -21,15 +21,19 @@ import type { Session } from "../shell/session.ts";
 import { count, IconButton } from "../shell/widgets.tsx";
 import { useOpenBoards, useReadOnly } from "./boards.ts";
 import { CallForm } from "./CallForm.tsx";
-import { useEditor } from "./editor.ts";
+import { type Editor, useEditor } from "./editor.ts";
 import { History } from "./History.tsx";
 import { newCall } from "./moves.ts";
+import type { Notice } from "./outcomes.ts";
 import { Pane } from "./Pane.tsx";
+import { Unsaved } from "./Unsaved.tsx";
 import { VesselSearch } from "./VesselSearch.tsx";
 
 interface Props {
   readonly route: Route;
   readonly session: Session;
+  /** Another page is shown. The boards, the typing and the undo stacks wait, and notices still appear. */
+  readonly isAway: boolean;
   /** Asks for a board to put in the first place, or the second. */
   onSearch(place: number): void;
 }
@@ -37,9 +41,20 @@ interface Props {
 const ZOOM_STEP = 1.5;
 
 /** One or two boards, their tools, and the side panel. */
-export function Planner({ route, session, onSearch }: Props) {
-  const boards = useOpenBoards(route.boards);
-  const editor = useEditor(boards, session);
+export function Planner({ isAway, ...props }: Props) {
+  const [ids, setIds] = useState<readonly string[]>([]);
+  if (!isAway && ids !== props.route.boards) setIds(props.route.boards);
+  const editor = useEditor(useOpenBoards(ids), props.session);
+  return (
+    <>
+      {!isAway && <Desk {...props} editor={editor} />}
+      {editor.notice && <Toast notice={editor.notice} onDismiss={editor.dismissNotice} />}
+    </>
+  );
+}
+
+function Desk({ route, session, onSearch, editor }: Omit<Props, "isAway"> & { editor: Editor }) {
+  const { boards } = editor;
   const unanswered = useUnanswered();
   const [activeId, setActiveId] = useState<string>();
   const [historyWanted, setHistoryWanted] = useState<boolean>();
@@ -109,6 +124,7 @@ export function Planner({ route, session, onSearch }: Props) {
             ? `${count(unanswered.length, "edit")} pending`
             : "Nothing pending"}
         </output>
+        <Unsaved editor={editor} route={route} />
         <button type="button" className="button" onClick={() => setFinding(true)}>
           <Ship size={15} /> Find a vessel
         </button>
@@ -161,16 +177,32 @@ export function Planner({ route, session, onSearch }: Props) {
       </div>
 
       {finding && <VesselSearch editor={editor} onClose={() => setFinding(false)} />}
-      {editor.notice && (
-        <div className="callout toast" role="alert">
-          <CircleAlert size={16} />
-          <div>
-            <b>{editor.notice.title}</b>
-            <p>{editor.notice.detail}</p>
-          </div>
-          <IconButton icon={X} label="Dismiss" onClick={editor.dismissNotice} />
-        </div>
-      )}
     </main>
+  );
+}
+
+function Toast({ notice, onDismiss }: { notice: Notice; onDismiss(): void }) {
+  const { title, detail, skip } = notice;
+  return (
+    <div className="callout toast" role="alert">
+      <CircleAlert size={16} />
+      <div>
+        <b>{title}</b>
+        <p>{detail}</p>
+        {skip && (
+          <button
+            type="button"
+            className="button"
+            onClick={() => {
+              skip();
+              onDismiss();
+            }}
+          >
+            Skip this edit
+          </button>
+        )}
+      </div>
+      <IconButton icon={X} label="Dismiss" onClick={onDismiss} />
+    </div>
   );
 }

@@ -6,34 +6,56 @@ import { count, Dialog, IconButton } from "../shell/widgets.tsx";
 import type { Editor } from "./editor.ts";
 import type { PlanBoard } from "./moves.ts";
 import { explain } from "./outcomes.ts";
-import { draftOf, nextName, opsFor, problemWith, type Row } from "./quay.ts";
+import { draftOf, nextName, opsFor, problemWith, type QuayDraft, type Row } from "./quay.ts";
+import { carriedOver, changesAnother } from "./quay-clash.ts";
+import type { QuayTyping } from "./typing.ts";
 
 const ZONES = ["UTC", ...Intl.supportedValuesOf("timeZone")];
 
 /** Edits a board's berths, cranes and time zone, and saves all of the changes as one edit. */
-export function QuayForm(props: { board: PlanBoard; editor: Editor; onClose(): void }) {
-  const { board, editor, onClose } = props;
-  const plan = useView(board).state;
-  const [base, setBase] = useState(plan);
-  const [draft, setDraft] = useState(() => draftOf(base));
+export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }) {
+  const view = useView(board);
+  const [typing, setTyping] = useState(
+    () => editor.quayDrafts.get(board.id) ?? { seen: view, draft: draftOf(view.state) },
+  );
   const [saving, setSaving] = useState(false);
   const [failure, setFailure] = useState<string>();
+  const { seen, draft } = typing;
+  const base = seen.state;
   const problem = problemWith(draft);
-  const calls = [...plan.calls.values()];
+  const calls = [...view.state.calls.values()];
+
+  function keep(next: QuayTyping) {
+    const isChanged = JSON.stringify(next.draft) !== JSON.stringify(draftOf(next.seen.state));
+    setTyping(next);
+    editor.keepQuayDraft(board.id, isChanged ? next : undefined);
+  }
+  const setDraft = (changed: QuayDraft) => keep({ seen, draft: changed });
+  const onClose = () => editor.setEquipping((open) => (open === board.id ? undefined : open));
+
+  function discard() {
+    editor.keepQuayDraft(board.id, undefined);
+    onClose();
+  }
 
   async function save(event: FormEvent) {
     event.preventDefault();
-    const now = board.current().state;
-    const ops = opsFor(draft, base, now);
+    const now = board.current();
+    const ops = changesAnother(draft, seen, now) ? undefined : opsFor(draft, base, now.state);
     if (ops === undefined) {
-      setBase(now);
-      setDraft(draftOf(now));
-      return setFailure("Someone was quicker. These are their changes: please make yours again.");
+      const { draft: merged, lost } = carriedOver(draft, seen, now);
+      keep({ seen: now, draft: merged });
+      const except = lost.length > 0 ? `, except for ${lost.join(", ")}` : "";
+      return setFailure(
+        `Someone was quicker, so nothing is saved yet. The form now has their changes and yours${except}.`,
+      );
     }
-    if (ops.length === 0) return onClose();
+    if (ops.length === 0) return discard();
     setSaving(true);
+    editor.keepQuayDraft(board.id, undefined);
     const outcome = await editor.send(board, ops).outcome;
     if (outcome.status === "confirmed") return onClose();
+    keep(typing);
     setSaving(false);
     if (outcome.status !== "rejected") return setFailure(outcome.message);
     const { title, detail } = explain(outcome, board.current().state, undefined);
@@ -77,14 +99,20 @@ export function QuayForm(props: { board: PlanBoard; editor: Editor; onClose(): v
         </fieldset>
         <footer>
           <p role="status" className={(problem ?? failure) && "warn"}>
-            {problem ??
-              failure ??
+            {[failure, problem].filter(Boolean).join(" ") ||
               "List them in their order along the quay. Calls follow a new name."}
           </p>
+          {editor.quayDrafts.has(board.id) && (
+            <button type="button" className="button" onClick={discard}>
+              Discard
+            </button>
+          )}
           <button
             type="submit"
             className="button primary"
             disabled={saving || problem !== undefined || !editor.canEdit(board)}
+            // A double click must not save a merged form that nobody has read.
+            onClick={(event) => event.detail > 1 && event.preventDefault()}
           >
             {saving ? "Saving…" : "Save"}
           </button>

@@ -1,11 +1,8 @@
 import type { Edit, Outcome } from "@tessera/client";
-import type { PlanOp } from "@tessera/client/berth-plan";
 import { X } from "lucide-react";
 import { useEffect, useState } from "react";
-import { zoneOf } from "../chart/time.ts";
-import { titleOf } from "../shell/directory.ts";
 import { count, IconButton } from "../shell/widgets.tsx";
-import { describeEdit } from "./describe.ts";
+import { describeUnsaved } from "./describe.ts";
 
 const MAX_LISTED = 5;
 
@@ -34,15 +31,8 @@ export function Restored({ edits }: { edits: readonly Edit[] }) {
   );
 }
 
-function troubleWith({ parts: [part], state }: Edit): string | undefined {
-  if (part === undefined || state.status === "confirmed" || state.status === "pending")
-    return undefined;
-  const { verb, what } = describeEdit(
-    part.ops as PlanOp[],
-    [],
-    (id) => `call ${id}`,
-    zoneOf(undefined),
-  );
-  const verdict = state.status === "unknown" ? "may or may not be saved" : "was not saved";
-  return `You ${verb} ${what} on ${titleOf(part.board)}, which ${verdict}: ${state.message}.`;
+function troubleWith(edit: Edit): string | undefined {
+  const { state } = edit;
+  if (state.status === "confirmed" || state.status === "pending") return undefined;
+  return `${describeUnsaved(edit, (id) => `call ${id}`)}: ${state.message}.`;
 }

@@ -1,7 +1,8 @@
 /** Describes calls and edits in text for the user. */
 
+import type { Edit } from "@tessera/client";
 import { type Call, isQuayGuard, type PlanOp } from "@tessera/client/berth-plan";
-import type { Zone } from "../chart/time.ts";
+import { type Zone, zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { count } from "../shell/widgets.tsx";
 
@@ -78,6 +79,16 @@ export function describeEdit(
       return { verb, what: nameById(op.id), detail: detail.filter(Boolean).join(" · ") };
     }
   }
+}
+
+/** Names one of the user's edits that did not go through, for when they no longer have it in mind. */
+export function describeUnsaved({ parts, state }: Edit, nameById: (id: string) => string): string {
+  const part = parts.at(-1);
+  const verdict = state.status === "unknown" ? "may or may not be saved" : "was not saved";
+  if (part === undefined) return `Your edit ${verdict}`;
+  const others = parts.slice(0, -1).map(({ board }) => board);
+  const { verb, what } = describeEdit(part.ops as PlanOp[], others, nameById, zoneOf(undefined));
+  return `You ${verb} ${what} on ${titleOf(part.board)}, which ${verdict}`;
 }
 
 export function fieldList(fields: Call["fields"]): string {

@@ -3,13 +3,22 @@
 import type { Edit } from "@tessera/client";
 import { type Call, cancel, type PlanOp } from "@tessera/client/berth-plan";
 import { useClient, useOutcomes } from "@tessera/client/react";
-import { useCallback, useState } from "react";
+import { useCallback, useReducer, useState } from "react";
 import { type Lanes, timeAt, type Viewport, xOf } from "../chart/geometry.ts";
 import { useExpiring } from "../shell/hooks.ts";
 import type { Session } from "../shell/session.ts";
+import { draftFor } from "./draft.ts";
 import { callsNamedBy, opsOf, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
-import { conflictTargetsOf, type Notice, type Rejection, troubleOf } from "./outcomes.ts";
-import { useUndo } from "./undo.ts";
+import {
+  conflictTargetsOf,
+  craneShortageOf,
+  type Notice,
+  type Rejection,
+  troubleOf,
+  withEdit,
+} from "./outcomes.ts";
+import { useTyping } from "./typing.ts";
+import { type Direction, UndoStacks } from "./undo.ts";
 
 /** A chart on the screen. */
 export interface Surface {
@@ -24,8 +33,6 @@ export interface Surface {
 export interface Selection {
   readonly board: string;
   readonly id: string;
-  /** Set while the call is still to be booked. */
-  readonly draft?: Call;
   /** The field to put the focus in. */
   readonly focus?: "vessel" | "cranes" | undefined;
 }
@@ -54,16 +61,17 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
   const [view, setView] = useState(() => aroundNow(11));
   const [surfaces] = useState(() => new Map<string, Surface>());
   const [selection, setSelection] = useState<Selection>();
+  /** The board whose form of berths and cranes is open. */
+  const [equipping, setEquipping] = useState<string>();
+  const typing = useTyping(boards, selection);
   const [preview, setShownPreview] = useState<Preview>();
   const [rejection, setRejection] = useExpiring<Rejection>(9000);
   const [notice, setNotice] = useExpiring<Notice>(9000);
-  // An edit may fail long after it was made, when nobody is looking, so this notice stays.
-  const [failure, setFailure] = useState<Notice>();
+  // An edit may fail long after it was made, when nobody is looking, so these notices stay.
+  const [failures, setFailures] = useState<readonly Notice[]>([]);
   const [confirmed = [], setConfirmed] = useExpiring<readonly Selection[]>(1600);
-  const undo = useUndo(
-    client,
-    boards.map((board) => board.id),
-  );
+  const [stacks] = useState(() => new UndoStacks(client));
+  const [, onStacksChanged] = useReducer((changes: number) => changes + 1, 0);
 
   const canEdit = (board: PlanBoard) => session.mayWrite(board.id) && !board.current().readOnly;
 
@@ -97,15 +105,34 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
       return;
     }
     const trouble = troubleOf(edit, outcome, boards);
-    if (outcome.status !== "rejected") return setFailure(trouble);
-    if (!("anchor" in trouble)) return setNotice(trouble);
-    setRejection(trouble);
-    reveal(trouble.board, trouble.anchor);
-    const { home, wanted } = trouble;
+    const { home, wanted } = "anchor" in trouble ? trouble : {};
     if (home && selection?.board === wanted?.board && selection?.id === wanted?.call.id) {
       setSelection({ board: home.board, id: home.call.id });
     }
+    setNotice(undefined);
+    const refused = refusedReversal(edit, trouble);
+    const isInSight = !document.hidden && edit.parts.every(({ board }) => surfaces.has(board));
+    if (!isInSight || (outcome.status !== "rejected" && !refused)) {
+      const failure = refused ?? withEdit(trouble, edit, boards);
+      setFailures((earlier) => [...earlier, failure]);
+    } else if (refused || !("anchor" in trouble)) {
+      setNotice(refused ?? trouble);
+    } else {
+      setRejection(trouble);
+      reveal(trouble.board, trouble.anchor);
+    }
   });
+
+  /** Returns undefined unless the edit was an undo or a redo. */
+  function refusedReversal(edit: Edit, { title, detail }: Notice): Notice | undefined {
+    const direction = stacks.directionOf(edit);
+    if (direction === undefined || edit.state.status === "unknown") return undefined;
+    return {
+      title: `That can’t be ${direction}ne`,
+      detail: `${title}. ${detail}`,
+      skip: () => stacks.skip(direction, edit),
+    };
+  }
 
   const setPreview = useCallback((proposal: Proposal | undefined, dragged = false) => {
     if (proposal === undefined) return setShownPreview(undefined);
@@ -116,13 +143,32 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
     setShownPreview({ board: to.id, from: was?.board.id, call, dragged, collides });
   }, []);
 
-  function sent(edit: Edit): Edit {
+  function onSent(edit: Edit) {
     setRejection(undefined);
-    undo.record(edit);
+    setNotice(undefined);
+    onStacksChanged();
+    void typing.drafts.accompany(edit, boards);
+  }
+
+  function sent(edit: Edit): Edit {
+    stacks.record(edit);
+    onSent(edit);
     return edit;
   }
 
+  /** Returns undefined when there is nothing to take back. */
+  function reverser(direction: Direction) {
+    if (!stacks.can(direction, boards)) return undefined;
+    return () => {
+      const reversal = stacks.reverse(direction, boards);
+      if (reversal) onSent(reversal);
+    };
+  }
+
   return {
+    ...typing,
+    equipping,
+    setEquipping,
     boards,
     surfaces,
     view,
@@ -131,14 +177,14 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
     preview,
     setPreview,
     rejection,
-    notice: notice ?? failure,
+    notice: notice ?? failures[0],
     confirmed,
     canEdit,
     reveal,
-    undo: undo.undo,
-    redo: undo.redo,
+    undo: reverser("undo"),
+    redo: reverser("redo"),
     dismissRejection: () => setRejection(undefined),
-    dismissNotice: () => (notice ? setNotice(undefined) : setFailure(undefined)),
+    dismissNotice: () => (notice ? setNotice(undefined) : setFailures(failures.slice(1))),
     goToNow: () => setView(aroundNow(view.pxPerHour)),
     otherThan: (board: PlanBoard) => boards.find((each) => each !== board),
 
@@ -148,14 +194,15 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
         : undefined;
     },
 
-    select(board: PlanBoard, id: string | undefined, focus?: Selection["focus"]) {
+    select(board: Pick<PlanBoard, "id">, id: string | undefined, focus?: Selection["focus"]) {
       setSelection(id === undefined ? undefined : { board: board.id, id, focus });
     },
 
-    startBooking(board: PlanBoard, draft: Call) {
+    startBooking(board: PlanBoard, call: Call) {
       if (!canEdit(board)) return;
-      setSelection({ board: board.id, id: draft.id, draft, focus: "vessel" });
-      reveal(board.id, draft);
+      typing.drafts.put(draftFor(board.id, board.current(), call, true));
+      setSelection({ board: board.id, id: call.id, focus: "vessel" });
+      reveal(board.id, call);
     },
 
     /** Undefined if the proposal changes nothing. Across two boards it is still one edit. */
@@ -171,7 +218,9 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
       ) {
         setSelection({ board: to.id, id: call.id });
       }
-      return sent(client.edit(...parts));
+      const edit = sent(client.edit(...parts));
+      setNotice(craneShortageOf(proposal));
+      return edit;
     },
 
     send: (board: PlanBoard, ops: readonly PlanOp[]) => sent(board.edit(...ops)),

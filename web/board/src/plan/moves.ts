@@ -84,6 +84,13 @@ export function withCrane(board: PlanBoard, call: Call, crane: string, instead?:
   return amended(board, call, { cranes: board.current().state.cranes.filter(wanted) });
 }
 
+/** A ship cannot have a crane twice, so a bar that is dragged onto another of its own stays put. */
+function withCraneInstead(board: PlanBoard, call: Call, crane: string, instead?: string): Proposal {
+  return call.cranes.includes(crane)
+    ? amended(board, call, {})
+    : withCrane(board, call, crane, instead);
+}
+
 export function resized(board: PlanBoard, call: Call, edge: "start" | "end", by: number): Proposal {
   return amended(
     board,
@@ -135,7 +142,7 @@ export function dragged(
     case "crane":
       return spot.crane === undefined
         ? undefined
-        : withCrane(from, grip.call, spot.crane, grip.crane);
+        : withCraneInstead(from, grip.call, spot.crane, grip.crane);
     default:
       return resized(from, grip.call, grip.part, by);
   }

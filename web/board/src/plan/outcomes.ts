@@ -3,12 +3,16 @@
 import type { Conflict, Edit, Outcome } from "@tessera/client";
 import type { Call, Plan, PlanOp } from "@tessera/client/berth-plan";
 import { zoneOf } from "../chart/time.ts";
-import { nameOf } from "./describe.ts";
-import { callsNamedBy, type PlanBoard, wantedBy } from "./moves.ts";
+import { titleOf } from "../shell/directory.ts";
+import { count } from "../shell/widgets.tsx";
+import { describeUnsaved, nameOf } from "./describe.ts";
+import { callsNamedBy, type PlanBoard, type Proposal, wantedBy } from "./moves.ts";
 
 export interface Notice {
   readonly title: string;
   readonly detail: string;
+  /** Gives up an undo or a redo that was rejected. */
+  readonly skip?: () => void;
 }
 
 interface OnBoard {
@@ -124,5 +128,25 @@ export function troubleOf(
     crane: berth ? undefined : crane,
     wanted,
     home,
+  };
+}
+
+/** Adds which edit it was, for a planner who may read the notice much later. */
+export function withEdit(
+  { title, detail }: Notice,
+  edit: Edit,
+  open: readonly PlanBoard[],
+): Notice {
+  const plan = open.find(({ id }) => id === edit.parts.at(-1)?.board)?.current().state;
+  const nameById = (id: string) => nameOf(plan?.calls.get(id) ?? { vessel: `call ${id}` });
+  return { title, detail: `${describeUnsaved(edit, nameById)}. ${detail}` };
+}
+
+export function craneShortageOf({ to, call, was }: Proposal): Notice | undefined {
+  if (was === undefined || was.board === to || call.cranes.length >= was.call.cranes.length)
+    return undefined;
+  return {
+    title: `${nameOf(call)} has fewer cranes`,
+    detail: `It had ${was.call.cranes.length}, and ${titleOf(to.id)} has ${count(call.cranes.length, "crane")}.`,
   };
 }

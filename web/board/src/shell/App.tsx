@@ -102,11 +102,10 @@ export function App({ account, restored }: Props) {
       </section>
       {onFleet ? (
         <Fleet route={route} session={session} dev={dev} onSearch={() => setSearching(0)} />
-      ) : first ? (
-        <Planner route={route} session={session} onSearch={setSearching} />
       ) : (
-        <FirstBoard route={route} />
+        !first && <FirstBoard route={route} />
       )}
+      <Planner route={route} session={session} isAway={onFleet || !first} onSearch={setSearching} />
       {searching !== undefined && (
         <BoardSearch
           prompt={searching === 0 ? "Find a board" : "Find a board to open beside this one"}

@@ -1,0 +1,212 @@
+import {
+  type Amendment,
+  berthPlan,
+  type Call,
+  type PlanOp,
+  type Quay,
+} from "@tessera/client/berth-plan";
+import { describe, expect, test } from "vitest";
+import { type Draft, decided, draftFor, followed, hasTyping, typedInto } from "./draft.ts";
+import { draftOf, opsFor, type Row } from "./quay.ts";
+import { carriedOver, changesAnother } from "./quay-clash.ts";
+import type { Seen } from "./renames.ts";
+
+/** In such a text, "a>b" renames a berth or crane and "+a" adds one. */
+function rowsOf(text: string): Row[] {
+  return text.split(" ").map((row, key) => {
+    const [was = "", name = was] = row.split(">");
+    return row.startsWith("+") ? { key, name: row.slice(1) } : { key, was, name };
+  });
+}
+
+/** A board with one ship, which a colleague edits. */
+class Board {
+  readonly #copy;
+  #recent: Seen["recent"] = [];
+  #seq = 0;
+
+  constructor() {
+    const a = {
+      id: "a",
+      vessel: "Aurora",
+      berth: "B1",
+      cranes: ["C1", "C2"],
+      start: 0,
+      end: 9,
+      note: "",
+      version: 0,
+    };
+    this.#copy = berthPlan.load({
+      berths: ["B1", "B2", "B3"],
+      cranes: ["C1", "C2", "C3", "C4"],
+      calls: { a },
+    });
+  }
+
+  view(): Seen {
+    return { state: this.#copy.state(), seq: this.#seq, recent: this.#recent, pending: [] };
+  }
+
+  typing(set: Amendment): Draft {
+    return typedInto(draftFor("north", this.view(), this.view().state.calls.get("a") as Call), set);
+  }
+
+  edit(...ops: PlanOp[]): Seen {
+    expect(this.#copy.check(ops)).toBeUndefined();
+    this.#copy.apply(ops, ++this.#seq);
+    this.#recent = [...this.#recent, { seq: this.#seq, ops }];
+    return this.view();
+  }
+
+  amend(set: Amendment): Seen {
+    return this.edit({ op: "amend", id: "a", set });
+  }
+
+  refit(list: keyof Quay, rows: string): Seen {
+    const plan = this.#copy.state();
+    return this.edit(
+      ...(opsFor({ ...draftOf(plan), [list]: rowsOf(rows) }, plan, plan) as PlanOp[]),
+    );
+  }
+}
+
+describe("a draft that has C2 and C3 instead of C1 and C2", () => {
+  test.each([
+    ["C1>Big C2 C3 C4", "C2 C3"],
+    ["C1 C2 C3>Big C4", "C2 Big"],
+    ["C1 C2>Big C3>Huge C4", "Big Huge"],
+    ["C1 C2 C3>C4 C4>C3", "C2 C4"],
+    ["C1>C2 C2>C3 C3>C4 C4>C5", "C3 C4"],
+    ["C1>C3 C2 C3>C1 C4", "C2 C1"],
+    ["C4 C3 C2 C1", "C2 C3"],
+    ["C2>Big C3 C4 C1>Huge +C5", "Big C3"],
+    ["C1 C2 C3>Big C4 +C5", "C2 Big"],
+  ])("follows the cranes %s, and has %s", (rows, cranes) => {
+    const board = new Board();
+    const draft = followed(board.typing({ cranes: ["C2", "C3"] }), board.refit("cranes", rows));
+    expect([draft.call.cranes.join(" "), draft.clashes]).toEqual([cranes, []]);
+  });
+
+  test.each(["C1 C2 C4", "C1 C2 C4>C3"])(
+    "says that it has lost C3 when the cranes become %s",
+    (rows) => {
+      const board = new Board();
+      const draft = followed(board.typing({ cranes: ["C2", "C3"] }), board.refit("cranes", rows));
+      expect(draft.call.cranes).toEqual(["C2"]);
+      expect(draft.remarks).toEqual(["Crane C3 has been removed or renamed. Check the cranes."]);
+    },
+  );
+
+  test("loses C3 if that is removed, and another crane takes its name in a second edit", () => {
+    const board = new Board();
+    const typed = board.typing({ cranes: ["C2", "C3"] });
+    board.refit("cranes", "C1 C2 C4");
+    const draft = followed(typed, board.refit("cranes", "C1 C2 C4>C3"));
+    expect([draft.call.cranes, draft.remarks.length]).toEqual([["C2"], 1]);
+  });
+
+  test("does not guess whether names were swapped in edits that it missed", () => {
+    const board = new Board();
+    const typed = board.typing({ cranes: ["C2", "C3"] });
+    const draft = followed(typed, { ...board.refit("cranes", "C1 C2 C3>C4 C4>C3"), recent: [] });
+    expect([draft.call.cranes, draft.remarks.length]).toEqual([["C2"], 1]);
+  });
+
+  test("is not merged with the cranes of another berth", () => {
+    const board = new Board();
+    const typed = board.typing({ cranes: ["C2", "C3"] });
+    const draft = followed(typed, board.amend({ berth: "B3", cranes: ["C3", "C4"] }));
+    expect(draft).toMatchObject({
+      call: { berth: "B3", cranes: ["C2", "C3"] },
+      clashes: ["cranes"],
+    });
+  });
+});
+
+test("a booking follows its berth's new name, and has none if the berth is removed", () => {
+  const board = new Board();
+  const call = { ...board.typing({ berth: "B2", cranes: [] }).call, id: "new" };
+  const renamed = followed(
+    draftFor("north", board.view(), call, true),
+    board.refit("berths", "B1 B2>Deep B3"),
+  );
+  expect([renamed.call.berth, renamed.remarks, hasTyping(renamed)]).toEqual([
+    "Deep",
+    ["Berth B2 is now called Deep."],
+    false,
+  ]);
+  expect(followed(renamed, board.refit("berths", "B1 B3")).call.berth).toBe("");
+});
+
+test("changes to other parts of the call are taken in without a clash", () => {
+  const board = new Board();
+  const typed = board.typing({ note: "Mine", fields: { IMO: "1" } });
+  const draft = followed(typed, board.amend({ start: 2, fields: { Agent: "Theirs" } }));
+  expect(draft).toMatchObject({
+    base: { version: 1 },
+    call: { note: "Mine", start: 2, fields: { IMO: "1", Agent: "Theirs" } },
+    clashes: [],
+  });
+});
+
+describe.each([
+  ["note", { note: "Mine" }, { note: "Theirs" }, { note: "Later" }],
+  ["vessel", { vessel: "Mine" }, { vessel: "" }, { vessel: "Later" }],
+  ["berth", { berth: "B2" }, { berth: "B3" }, { berth: "B1" }],
+  ["end", { end: 5 }, { end: 6 }, { end: 7 }],
+  ["field IMO", { fields: { IMO: "1" } }, { fields: { IMO: "2" } }, { fields: { IMO: "3" } }],
+] as const)("when both planners change the %s", (topic, mine, theirs, later) => {
+  test("the clash lasts until one value is chosen", () => {
+    const board = new Board();
+    const draft = followed(
+      followed(board.typing(mine), board.amend(theirs)),
+      board.amend({ start: 1 }),
+    );
+    expect(draft).toMatchObject({ call: mine, base: theirs, clashes: [topic] });
+    expect(decided(draft, topic, "typed")).toMatchObject({ call: mine, clashes: [] });
+    expect(decided(draft, topic, "saved")).toMatchObject({ call: theirs, clashes: [] });
+  });
+
+  test("a further change asks again", () => {
+    const board = new Board();
+    const draft = decided(followed(board.typing(mine), board.amend(theirs)), topic, "typed");
+    expect(followed(draft, board.amend(later)).clashes).toEqual([topic]);
+  });
+
+  test("the same value is no clash", () => {
+    const board = new Board();
+    expect(followed(board.typing(mine), board.amend(mine)).clashes).toEqual([]);
+  });
+});
+
+describe("the quay's form", () => {
+  test.each([
+    ["B1>Deep B2 B3 +B4", "B1 B2 B3 +B4", "Deep B2 B3 B4 B4", []],
+    ["B1>Deep B2>Mine B3", "B1 B2>Theirs B3", "Deep Theirs B3", ["renaming B2 to Mine"]],
+    ["B1 +New B2>Mine B3", "B1 B2>B3 B3>B2", "B1 New B3 B2", ["renaming B2 to Mine"]],
+    ["B1>Deep B2", "B1 B2>B3 B3>B2", "Deep B3 B2", ["removing B3"]],
+    ["B2 B1>Deep B3", "B1 B3 B2", "Deep B3 B2", ["the order of the berths"]],
+    ["B2 B1 +B4", "B1 B2 B3 +B4", "B2 B1 B4 B4", []],
+  ])("%s, after a colleague's %s, becomes %s", (mine, theirs, names, lost) => {
+    const board = new Board();
+    const seen = board.view();
+    const form = { berths: rowsOf(mine), cranes: rowsOf("C1>Big C2 C3 C4"), timeZone: "UTC" };
+    const now = board.refit("berths", theirs);
+    expect(changesAnother(form, seen, now) || !opsFor(form, seen.state, now.state)).toBe(true);
+
+    const merged = carriedOver(form, seen, now);
+
+    expect([merged.draft.berths.map(({ name }) => name).join(" "), merged.lost]).toEqual([
+      names,
+      lost,
+    ]);
+    expect(merged.draft).toMatchObject({ cranes: form.cranes, timeZone: "UTC" });
+  });
+
+  test("renames a berth that a colleague has only moved", () => {
+    const board = new Board();
+    const seen = board.view();
+    const form = { ...draftOf(seen.state), berths: rowsOf("B1 B2>Mine B3") };
+    expect(changesAnother(form, seen, board.refit("berths", "B1 B3 B2"))).toBe(false);
+  });
+});

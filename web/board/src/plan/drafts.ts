@@ -1,0 +1,76 @@
+/** Keeps what has been typed into calls' panels until it is saved or discarded, whatever is on screen. */
+
+import type { Edit } from "@tessera/client";
+import type { PlanOp } from "@tessera/client/berth-plan";
+import { carried, type Draft, draftFor, followed } from "./draft.ts";
+import { type PlanBoard, wantedBy } from "./moves.ts";
+
+export class Drafts {
+  #all: readonly Draft[] = [];
+  readonly #listeners = new Set<() => void>();
+
+  readonly current = (): readonly Draft[] => this.#all;
+
+  readonly subscribe = (listener: () => void): (() => void) => {
+    this.#listeners.add(listener);
+    return () => this.#listeners.delete(listener);
+  };
+
+  find(board: string, id: string): Draft | undefined {
+    return this.#all.find((draft) => draft.board === board && draft.call.id === id);
+  }
+
+  put(draft: Draft): void {
+    const former = this.find(draft.board, draft.call.id);
+    this.#set(former ? this.#all.with(this.#all.indexOf(former), draft) : [...this.#all, draft]);
+  }
+
+  discard(isUnwanted: (draft: Draft) => boolean): void {
+    this.#set(this.#all.filter((draft) => !isUnwanted(draft)));
+  }
+
+  follow({ id, current }: PlanBoard): void {
+    this.#set(this.#all.map((draft) => (draft.board === id ? followed(draft, current()) : draft)));
+  }
+
+  /** Forgets the draft once the edit that `send` makes of it is confirmed. */
+  async save(draft: Draft, board: PlanBoard, send: () => Edit | undefined): Promise<void> {
+    const saving = { ...draft, isSaving: true };
+    this.put(saving);
+    const outcome = await send()?.outcome;
+    if (outcome?.status === "confirmed") this.discard((each) => each === saving);
+    else this.put(followed(draft, board.current()));
+  }
+
+  /** If the edit moves a ship to another board, its draft goes with it, and returns if that fails. */
+  async accompany(move: Edit, boards: readonly PlanBoard[]): Promise<void> {
+    const [leaving, arriving] = ["cancel", "book"].map((kind) =>
+      move.parts.find(({ ops }) => (ops[0] as PlanOp).op === kind),
+    );
+    const [from, to] = [leaving, arriving].map((part) =>
+      boards.find(({ id }) => id === part?.board),
+    );
+    if (!leaving || !arriving || !from || !to) return;
+    const left = this.find(from.id, (leaving.ops[0] as PlanOp & { op: "cancel" }).id);
+    const booked = wantedBy(arriving.ops as PlanOp[], to.current().state);
+    if (!left || left.isSaving || !booked) return;
+
+    this.#replace(left, draftFor(to.id, to.current(), { ...booked, version: -move.id }));
+    const { status } = await move.outcome;
+    const arrived = this.find(to.id, booked.id);
+    if (status === "confirmed" || !arrived) return;
+    this.#replace(arrived, left);
+    this.follow(from);
+  }
+
+  #replace(draft: Draft, onto: Draft): void {
+    this.discard((each) => each === draft);
+    this.put(carried(draft, onto));
+  }
+
+  #set(all: readonly Draft[]): void {
+    if (all.length === this.#all.length && all.every((draft, i) => draft === this.#all[i])) return;
+    this.#all = all;
+    for (const listener of this.#listeners) listener();
+  }
+}
