@@ -77,13 +77,16 @@ final class SnapshotPacer {
     if (!isNew) {
       return json;
     }
-    if (!scrubLimiter.affords(json.length, clock.nanos())) {
-      content.verifyInPlace();
-    } else if (content.state() instanceof GuardedState guarded && guarded.mendUnlessSound(json)) {
-      cache.forget(content);
-      return cache.jsonOf(content);
-    } else {
+    boolean mayRestore = scrubLimiter.affords(json.length, clock.nanos());
+    if (content.state() instanceof GuardedState own) {
+      if (mayRestore ? own.mendUnlessSound(json) : own.mendUnlessItMatchesItsHash()) {
+        cache.forget(content);
+        return cache.jsonOf(content);
+      }
+    } else if (mayRestore) {
       content.verify(json);
+    } else {
+      content.verifyInPlace();
     }
     return json;
   }

@@ -4,6 +4,7 @@ import java.util.Optional;
 import tessera.app.App;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.app.VersionedState;
@@ -50,7 +51,7 @@ final class CopyingApp implements App {
         : new CopyingState(state);
   }
 
-  private static class CopyingState implements State {
+  private static class CopyingState implements SelfCheckingState {
     private final State state;
 
     CopyingState(State state) {
@@ -70,6 +71,11 @@ final class CopyingApp implements App {
     @Override
     public StateHash hash() {
       return state.hash();
+    }
+
+    @Override
+    public boolean matchesItsHash() {
+      return !(state instanceof SelfCheckingState own) || own.matchesItsHash();
     }
 
     @Override

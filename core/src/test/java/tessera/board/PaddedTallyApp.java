@@ -6,11 +6,22 @@ import java.util.Optional;
 import tessera.app.App;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.State;
 import tessera.app.StateHash;
 
 /** A user's app whose state is a number, followed by blanks. It keeps its hash as a sum. */
-record PaddedTallyApp(int paddingBytes) implements App {
+record PaddedTallyApp(int paddingBytes, Check check) implements App {
+  enum Check {
+    NONE,
+    SOUND,
+    ALWAYS_FAILS
+  }
+
+  PaddedTallyApp(int paddingBytes) {
+    this(paddingBytes, Check.NONE);
+  }
+
   @Override
   public String name() {
     return "padded";
@@ -23,7 +34,7 @@ record PaddedTallyApp(int paddingBytes) implements App {
 
   @Override
   public State restore(byte[] stateJson) {
-    var tally = new Tally();
+    Tally tally = check == Check.NONE ? new Tally() : new CheckingTally();
     tally.apply(stateJson, 0);
     return tally;
   }
@@ -31,9 +42,16 @@ record PaddedTallyApp(int paddingBytes) implements App {
   @Override
   public void validate(byte[] opsJson) {}
 
-  final class Tally implements State {
+  private final class CheckingTally extends Tally implements SelfCheckingState {
+    @Override
+    public boolean matchesItsHash() {
+      return check == Check.SOUND && total == keptHash;
+    }
+  }
+
+  class Tally implements State {
     long total;
-    private long keptHash;
+    long keptHash;
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {

@@ -9,14 +9,14 @@ import java.util.TreeMap;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
-import tessera.app.State;
+import tessera.app.SelfCheckingState;
 import tessera.app.StateHash;
 
 /**
  * The state of one warehouse. A hold reserves the quantity that it will take, so several holds can
  * share one item.
  */
-final class Stock implements State {
+final class Stock implements SelfCheckingState {
   private static final class Shelf {
     long count;
 
@@ -71,6 +71,14 @@ final class Stock implements State {
   @Override
   public StateHash hash() {
     return hash;
+  }
+
+  @Override
+  public boolean matchesItsHash() {
+    return shelves.entrySet().stream()
+        .map(shelf -> hashOf(shelf.getKey(), shelf.getValue().count))
+        .reduce(StateHash.ZERO, StateHash::plus)
+        .equals(hash);
   }
 
   @Override

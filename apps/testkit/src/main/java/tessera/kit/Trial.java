@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -57,6 +58,7 @@ final class Trial {
       for (int i = 0; i < steps; i++) {
         step();
       }
+      requireFlipsToBeNoticed();
       return transcript;
     } catch (RuntimeException | StackOverflowError thrown) {
       Violation violation = violation(Rule.NO_THROW, thrown.toString());
@@ -74,6 +76,23 @@ final class Trial {
       default -> anEdit().ifPresent(this::apply);
     }
     requireHoldsToApply();
+    requireToMatchItsHash();
+  }
+
+  /** Only the twin is asked, so that a check which changes it shows as a difference. */
+  private void requireToMatchItsHash() {
+    if (twin.state instanceof SelfCheckingState own) {
+      require(own.matchesItsHash(), Rule.SELF_CHECK, () -> "it is false of " + twin.json());
+      requireAlike(twin, Rule.SELF_CHECK);
+    }
+  }
+
+  private void requireFlipsToBeNoticed() {
+    if (original.state instanceof SelfCheckingState) {
+      Optional<String> missed =
+          BitFlips.unnoticedIn(() -> (SelfCheckingState) unheld().state, random);
+      require(missed.isEmpty(), Rule.SELF_CHECK, missed::orElseThrow);
+    }
   }
 
   private Optional<String> anEdit() {

@@ -10,6 +10,7 @@ import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.State;
 import tessera.app.StateHash;
 
@@ -17,7 +18,7 @@ import tessera.app.StateHash;
  * A test app with one selectable bug, whose state is a balance that must not fall below zero.
  * States and edits have the form "[n]".
  */
-final class BalanceApp implements State {
+final class BalanceApp implements SelfCheckingState {
   enum Bug {
     NONE,
     THROWS_WHEN_EMPTY,
@@ -31,6 +32,8 @@ final class BalanceApp implements State {
     RESTORES_TOO_LITTLE,
     HASHES_ITS_HISTORY,
     HASHES_TOO_LITTLE,
+    CHECKS_NOTHING,
+    CHECKS_WHAT_IS_HELD,
     HOLDS_NOTHING,
     SPENDS_WHAT_IS_TO_COME,
     APPLIES_HELD_PARTS_TWICE,
@@ -46,10 +49,12 @@ final class BalanceApp implements State {
   private long leaving;
   private long arriving;
   private long edits;
+  private long hashed;
 
   private BalanceApp(Bug bug, long balance) {
     this.bug = bug;
     this.balance = balance;
+    this.hashed = balance;
   }
 
   static App app(Bug bug) {
@@ -83,6 +88,7 @@ final class BalanceApp implements State {
       add(amount);
     } else if (bug == Bug.CHARGES_FOR_REJECTIONS) {
       balance--;
+      hashed--;
     }
     return rejection;
   }
@@ -96,6 +102,7 @@ final class BalanceApp implements State {
     }
     expect(amount, bug == Bug.HOLDS_NOTHING && amount < 0 ? 0 : 1);
     balance += bug == Bug.PAYS_AT_THE_HOLD ? amount : 0;
+    hashed = balance;
     return new Hold() {
       @Override
       public void apply(long seq) {
@@ -115,7 +122,13 @@ final class BalanceApp implements State {
   public StateHash hash() {
     return new StateHash(
         bug == Bug.HASHES_ITS_HISTORY ? edits : 0,
-        bug == Bug.HASHES_TOO_LITTLE ? balance % 8 : balance);
+        bug == Bug.HASHES_TOO_LITTLE ? hashed % 8 : hashed);
+  }
+
+  @Override
+  public boolean matchesItsHash() {
+    return bug == Bug.CHECKS_NOTHING
+        || hashed == balance - (bug == Bug.CHECKS_WHAT_IS_HELD ? leaving : 0);
   }
 
   @Override
@@ -153,6 +166,7 @@ final class BalanceApp implements State {
   private void add(long amount) {
     edits++;
     balance += amount + (bug == Bug.ROLLS_DICE ? ThreadLocalRandom.current().nextInt(1 << 30) : 0);
+    hashed = balance;
     if (bug == Bug.THROWS_WHEN_EMPTY && balance == 0) {
       throw new ArithmeticException("/ by zero");
     }
