@@ -32,6 +32,18 @@ final class Queries {
     return read(board, "");
   }
 
+  CompletableFuture<ProvenSnapshot> readWithSha256(String board) {
+    return Query.ask(persistence, pool, board, reading(board, ",\"sha256\":true"))
+        .thenApply(
+            answer -> {
+              if (answer.sha256.isEmpty()) {
+                throw new TesseraException(
+                    "not_possible", "the server is too old to give a SHA-256");
+              }
+              return new ProvenSnapshot(snapshot(answer), answer.sha256);
+            });
+  }
+
   CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
     return seen.knows(board)
         ? read(board, ",\"atLeast\":" + Math.max(seq, seen.markOf(board).seq()))

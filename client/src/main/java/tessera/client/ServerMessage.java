@@ -25,6 +25,7 @@ final class ServerMessage {
   String board = "";
   long seq;
   String hash = "";
+  String sha256 = "";
   long view;
   String subject = "";
   String client = "";
@@ -105,6 +106,7 @@ final class ServerMessage {
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();
       case "hash" -> hash = in.string();
+      case "sha256" -> sha256 = in.string();
       case "view" -> view = in.integer();
       case "subject" -> subject = in.string();
       case "client" -> client = in.string();

@@ -124,6 +124,12 @@ public final class Session implements AutoCloseable {
     return query(() -> queries.read(board));
   }
 
+  /** Works like {@link #read}, and has the server compute the SHA-256 of the state. */
+  public CompletableFuture<ProvenSnapshot> readWithSha256(String board) {
+    Json.boardId(board);
+    return query(() -> queries.readWithSha256(board));
+  }
+
   /**
    * Returns a snapshot that may be stale, and works in a minority partition too. It is never older
    * than {@code seq}, than this session's confirmed edits, or than anything that the session has

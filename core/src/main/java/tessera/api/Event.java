@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 
@@ -17,10 +18,30 @@ public sealed interface Event {
    */
   record Pending(String board, List<Held> pending) implements Event {}
 
-  /** The whole board, which replaces the watcher's copy. */
+  /**
+   * The whole board, which replaces the watcher's copy.
+   *
+   * @param sha256 the {@link StateDigest}, which a gateway adds for a reader that asks; it is not
+   *     sent to peers
+   */
   record Snapshot(
-      String board, long seq, StateHash hash, long view, byte[] stateJson, List<Held> pending)
-      implements Event {}
+      String board,
+      long seq,
+      StateHash hash,
+      long view,
+      byte[] stateJson,
+      List<Held> pending,
+      @Nullable String sha256)
+      implements Event {
+    public Snapshot(
+        String board, long seq, StateHash hash, long view, byte[] stateJson, List<Held> pending) {
+      this(board, seq, hash, view, stateJson, pending, null);
+    }
+
+    public Snapshot withSha256() {
+      return new Snapshot(board, seq, hash, view, stateJson, pending, StateDigest.of(stateJson));
+    }
+  }
 
   /** One applied edit: this board's part, the hash after it, and the edit's other boards. */
   record Edit(

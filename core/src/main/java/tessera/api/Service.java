@@ -80,4 +80,11 @@ public interface Service {
 
   /** Lists this server's replicas, in slices as {@link #placement} does. */
   Iterator<List<ReplicaInfo>> replicas();
+
+  /**
+   * Serializes this server's own replica of a board anew, and gives an {@link Answer.Found}. It
+   * waits a second for the replica to reach {@code at}. If it does not, or if it is beyond that
+   * already, the answer is an {@link Answer.Reached}.
+   */
+  void sample(String board, OptionalLong at, Consumer<Answer> answer);
 }

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import tessera.api.RestoreImage;
+import tessera.api.StateDigest;
 import tessera.app.App;
 import tessera.app.Format8Hash;
 import tessera.app.Hold;
@@ -15,6 +16,7 @@ import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.board.RestoreUpload;
 import tessera.board.machine.WatermarkBudget;
+import tessera.guard.AppFailure;
 import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
 
@@ -62,6 +64,18 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   }
 
   /**
+   * Returns the SHA-256 that a read of the restored board gives, unless its app cannot write it.
+   */
+  public Optional<String> sha256Of(BackupManifest.Entry board) {
+    byte[] saved = imageOf(board).state();
+    try {
+      return Optional.of(StateDigest.of(appOf(board).orElseThrow().restore(saved).toJson()));
+    } catch (AppFailure failure) {
+      return Optional.empty();
+    }
+  }
+
+  /**
    * Checks that the board is not too large to be restored. Without its app, its copy stands in for
    * its state at the cut.
    *
@@ -86,12 +100,12 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   }
 
   private RestoreImage imageOfCopy(BackupManifest.Entry board) {
-    ArchiveRecords.Copy copy = ArchiveRecords.copyIn(record(board, 0));
+    ArchiveRecords.Copy copy = ArchiveRecords.provenCopyIn(record(board, 0));
     return new RestoreImage(copy.seq(), copy.hash(), copy.stateJson(), board.judged());
   }
 
   private RestoreImage rollForward(BackupManifest.Entry board, App app) {
-    ArchiveRecords.Copy copy = ArchiveRecords.copyIn(record(board, 0));
+    ArchiveRecords.Copy copy = ArchiveRecords.provenCopyIn(record(board, 0));
     State state =
         app instanceof GuardedApp guarded
             ? guarded.fromBackup(copy.stateJson())

@@ -47,7 +47,13 @@ final class ReadHandler {
   void read(Request.Read read, Consumer<Answer> answer) {
     if (read.atLeast().isEmpty()) {
       whenCurrent(answer, this::show);
-    } else if (board.seq() < read.atLeast().getAsLong()) {
+    } else {
+      showAtLeast(read.atLeast().getAsLong(), answer);
+    }
+  }
+
+  void showAtLeast(long seq, Consumer<Answer> answer) {
+    if (board.seq() < seq) {
       answer.accept(board.refusal());
     } else if (board.mayShowNow()) {
       answer.accept(board.show());

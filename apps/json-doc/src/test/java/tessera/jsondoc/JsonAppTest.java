@@ -20,19 +20,16 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.BadInputException;
 import tessera.app.Format8Hash;
 import tessera.app.Hold;
 import tessera.app.Rejection;
 import tessera.app.SizedState;
 import tessera.app.State;
-import tessera.app.StateHash;
 import tessera.kit.AppCheck;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -106,58 +103,6 @@ class JsonAppTest {
       })
   void theHashOfDiskFormat8IsStillKnown(String document, String hash) {
     assertThat(Format8Hash.of(app.create(document.getBytes(UTF_8)))).hasToString(hash);
-  }
-
-  /**
-   * Each member is true or false. Subtracting neighbouring differences of their hashes from each
-   * other finds choices that cancel out (Wagner's generalised birthday search).
-   */
-  @Test
-  @ExpectedToFail(
-      value = "an object's hash is a sum of its members' hashes, and deployed clients compute it",
-      withExceptions = AssertionError.class)
-  void objectsThatAreMadeToCollideHaveDifferentHashes() {
-    record Sum(StateHash value, List<String> plus, List<String> minus) {}
-    var sums = new ArrayList<Sum>();
-    for (int i = 0; i < 1 << 18; i++) {
-      String name = "m" + i;
-      StateHash whenTrue = Hashes.ofMember(name, Scalar.TRUE.hash());
-      sums.add(
-          new Sum(
-              whenTrue.minus(Hashes.ofMember(name, Scalar.FALSE.hash())),
-              List.of(name),
-              List.of()));
-    }
-    while (sums.stream().noneMatch(sum -> sum.value().equals(StateHash.ZERO))) {
-      sums.sort(
-          comparingLong((Sum sum) -> sum.value().high())
-              .thenComparingLong(sum -> sum.value().low()));
-      var differences = new ArrayList<Sum>();
-      for (int i = 0; i < sums.size(); i += 2) {
-        Sum less = sums.get(i);
-        Sum more = sums.get(i + 1);
-        differences.add(
-            new Sum(
-                more.value().minus(less.value()),
-                Stream.concat(more.plus().stream(), less.minus().stream()).toList(),
-                Stream.concat(more.minus().stream(), less.plus().stream()).toList()));
-      }
-      sums = differences;
-    }
-    Sum zero =
-        sums.stream().filter(sum -> sum.value().equals(StateHash.ZERO)).findFirst().orElseThrow();
-
-    assertThat(hashOfFlags(zero.plus(), zero.minus()))
-        .isNotEqualTo(hashOfFlags(zero.minus(), zero.plus()));
-  }
-
-  private StateHash hashOfFlags(List<String> set, List<String> clear) {
-    String members =
-        Stream.concat(
-                set.stream().map("\"%s\":true"::formatted),
-                clear.stream().map("\"%s\":false"::formatted))
-            .collect(joining(",", "{", "}"));
-    return app.create(members.getBytes(UTF_8)).hash();
   }
 
   /**

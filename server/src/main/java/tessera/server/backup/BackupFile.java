@@ -12,10 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import tessera.api.StateDigest;
 import tessera.app.App;
 import tessera.backup.ArchiveFormat;
 import tessera.backup.BackupArchive;
@@ -97,14 +97,6 @@ public final class BackupFile implements Closeable {
     }
   }
 
-  static MessageDigest newDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
-  }
-
   /** Returns an id that distinguishes this backup from all others. */
   public long id() {
     return id;
@@ -121,7 +113,7 @@ public final class BackupFile implements Closeable {
   }
 
   static byte[] digestUpTo(long end, FileChannel channel) throws IOException {
-    MessageDigest digest = newDigest();
+    MessageDigest digest = StateDigest.newSha256();
     for (long offset = 0; offset < end; offset += BUFFER_BYTES) {
       digest.update(read(channel, offset, (int) Math.min(BUFFER_BYTES, end - offset)));
     }

@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Compares the hashes of one board's replicas. On a busy board no two are observed at the same
- * {@code seq}, so each is compared with the hash that the most advanced replica's history records
- * for that {@code seq}.
+ * Compares the running hashes of one board's replicas. On a busy board no two are observed at the
+ * same {@code seq}, so each is compared with the hash that the most advanced replica's history
+ * records for that {@code seq}.
  */
 public final class ReplicaAudit {
   /** One server's report on its replica. */
@@ -29,7 +29,14 @@ public final class ReplicaAudit {
   }
 
   /** A verdict, with an explanation unless the replicas agree. */
-  public record Finding(Verdict verdict, String grounds) {}
+  public record Finding(Verdict verdict, String grounds) {
+    /** Returns the finding for a board on which no difference was seen. */
+    static Finding lacking(List<String> uncompared) {
+      return uncompared.isEmpty()
+          ? new Finding(Verdict.AGREES, "")
+          : new Finding(Verdict.INCOMPLETE, "could not compare " + String.join(", ", uncompared));
+    }
+  }
 
   private ReplicaAudit() {}
 
@@ -63,8 +70,6 @@ public final class ReplicaAudit {
     if (!differences.isEmpty()) {
       return new Finding(Verdict.DIFFERS, String.join("; ", differences));
     }
-    return unseen.isEmpty()
-        ? new Finding(Verdict.AGREES, "")
-        : new Finding(Verdict.INCOMPLETE, "could not compare " + String.join(", ", unseen));
+    return Finding.lacking(unseen);
   }
 }

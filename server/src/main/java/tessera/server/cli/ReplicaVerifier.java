@@ -1,5 +1,6 @@
 package tessera.server.cli;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -23,10 +25,15 @@ import tessera.server.backup.ReplicaAudit;
 import tessera.server.backup.ReplicaAudit.Finding;
 import tessera.server.backup.ReplicaAudit.Sighting;
 import tessera.server.backup.ReplicaAudit.Verdict;
+import tessera.server.backup.StateAudit;
+import tessera.server.backup.StateAudit.Sample;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 
-/** Asks every server for its replicas, and compares the hashes of each board's replicas. */
+/**
+ * Asks every server for its replicas, and compares each board's by their running hashes and then by
+ * their SHA-256. The former also exposes a replica that is cut off, and so has a state of the past.
+ */
 final class ReplicaVerifier {
   /** A board that could not be compared is checked again, since a replica may have been moving. */
   private static final int LOOKS = 3;
@@ -43,6 +50,9 @@ final class ReplicaVerifier {
 
   /** The servers that timed out in this pass. They are skipped for the rest of it. */
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
+
+  private final ExecutorService samplers =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("tessera-verify", true));
 
   ReplicaVerifier(RemoteOptions remote) throws InterruptedException {
     this.remote = remote;
@@ -94,16 +104,46 @@ final class ReplicaVerifier {
         inParallel(
             rosters.keySet().stream().filter(this::isOpen).toList(),
             board ->
-                ReplicaAudit.judge(
+                judge(
                     board,
                     rosters.getOrDefault(board, List.of()),
-                    sightings.getOrDefault(board, List.of()),
-                    this::hashAt)));
+                    sightings.getOrDefault(board, List.of()))));
+  }
+
+  private Finding judge(String board, List<String> roster, List<Sighting> sightings) {
+    Finding byHashes = ReplicaAudit.judge(board, roster, sightings, this::hashAt);
+    if (byHashes.verdict() == Verdict.DIFFERS) {
+      return byHashes;
+    }
+    long seenSeq = sightings.stream().mapToLong(Sighting::seq).max().orElse(0);
+    return StateAudit.judge(roster, seenSeq, seq -> sampleAt(seq, board, roster));
+  }
+
+  private List<Sample> sampleAt(long seq, String board, List<String> roster) {
+    List<CompletableFuture<Optional<Sample>>> asked =
+        roster.stream()
+            .map(
+                server -> CompletableFuture.supplyAsync(() -> sample(server, board, seq), samplers))
+            .toList();
+    return asked.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+
+  private Optional<Sample> sample(String server, String board, long seq) {
+    JsonNode answer = get(server, "/v1/replicas/" + board + "?at=" + seq + "&" + only(server));
+    return answer.has("seq")
+        ? Optional.of(
+            new Sample(
+                server, answer.path("seq").asLong(), answer.path("sha256").stringValue(null)))
+        : Optional.empty();
   }
 
   private JsonNode replicasOn(ServerId server) {
-    String path = "/v1/replicas?cluster=" + clusterId + "&server=" + server.name();
-    return get(server.name(), path).path("replicas");
+    return get(server.name(), "/v1/replicas?" + only(server.name())).path("replicas");
+  }
+
+  /** Returns the parameters with which any other server at that address refuses a request. */
+  private String only(String server) {
+    return "cluster=" + clusterId + "&server=" + server;
   }
 
   private Optional<String> hashAt(String server, String board, long seq) {

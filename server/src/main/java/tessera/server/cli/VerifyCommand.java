@@ -14,6 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
+import tessera.backup.BackupManifest;
 import tessera.backup.Restore;
 import tessera.io.ReadOnlyDisk;
 import tessera.log.UnreadableLogException;
@@ -28,7 +29,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "verify",
-    description = "Compares all replicas' hashes, or checks a stopped server's disk or a backup.",
+    description =
+        "Compares all replicas by SHA-256, or checks a stopped server's disk or a backup.",
     footer = "Exits with 0 if all is well, 1 if not, and 3 if some replicas could not be compared.",
     sortOptions = false)
 @SuppressWarnings("NullAway.Init")
@@ -68,10 +70,19 @@ final class VerifyCommand implements Callable<Integer> {
       BackupArchive archive = file.archive(AppLoader.with(appJars));
       Restore.rehearse(archive);
       int boards = archive.manifest().boards().size();
-      remote.say(
-          RemoteOptions.object().put("boards", boards),
-          path + " is whole, and each of its " + boards + " boards has its hash.");
+      ObjectNode json = RemoteOptions.object().put("boards", boards);
+      if (remote.json) {
+        listStates(archive, json.putObject("states"));
+      }
+      remote.say(json, path + " is whole, and each of its " + boards + " boards has its hash.");
       return 0;
+    }
+  }
+
+  private static void listStates(BackupArchive archive, ObjectNode states) {
+    for (BackupManifest.Entry board : archive.manifest().boards()) {
+      ObjectNode state = states.putObject(board.spec().name()).put("seq", board.seq());
+      archive.sha256Of(board).ifPresent(sha256 -> state.put("sha256", sha256));
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.server.backup.ForgedStateTest.withoutProof;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BoardSpec;
 import tessera.api.DedupWatermarks;
 import tessera.api.Event;
+import tessera.api.StateDigest;
 import tessera.app.App;
 import tessera.app.StateHash;
 import tessera.backup.ArchiveRecords;
@@ -127,7 +129,8 @@ class BackupFileTest {
     var judged =
         new DedupWatermarks(6, List.of(new DedupWatermarks.Client("1:sc", 5, 7)), List.of());
     try (var writer = new BackupWriter(dir.resolve("backup"))) {
-      List<Integer> records = List.of(writer.append(copy), writer.append(page));
+      List<Integer> records =
+          List.of(writer.append(withoutProof(copy)), writer.append(withoutProof(page)));
       writer
           .finish(new BackupManifest(List.of(new BackupManifest.Entry(spec, 4, judged, records))))
           .close();
@@ -138,7 +141,7 @@ class BackupFileTest {
     int versionEnd = BackupFile.MAGIC.length + Integer.BYTES;
     var records = new CRC32C();
     records.update(
-        file, versionEnd, file.length - versionEnd - BackupFile.newDigest().getDigestLength());
+        file, versionEnd, file.length - versionEnd - StateDigest.newSha256().getDigestLength());
     assertThat(records.getValue()).isEqualTo(81485160L);
   }
 

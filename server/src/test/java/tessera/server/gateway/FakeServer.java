@@ -161,6 +161,11 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   }
 
   @Override
+  public void sample(String board, OptionalLong at, Consumer<Answer> answer) {
+    submit(new Request.Read(board, at), 0, reply -> answer.accept(reply.answer()));
+  }
+
+  @Override
   public ServerId name() {
     return S1;
   }

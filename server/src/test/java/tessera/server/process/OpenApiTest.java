@@ -52,6 +52,9 @@ class OpenApiTest {
     expect(200, "POST", "/v1/edits", EDIT.formatted(1, "doc", "remove"));
     expect(409, "POST", "/v1/edits", EDIT.formatted(2, "doc", "remove"));
     expect(200, "GET", "/v1/boards/doc?atLeast=1", "");
+    expect(200, "GET", "/v1/boards/doc?sha256=true", "");
+    expect(200, "GET", "/v1/replicas/doc", "");
+    expect(200, "GET", "/v1/replicas/doc?at=99", "");
     expect(200, "GET", "/v1/boards/doc/history?after=0&limit=5", "");
     expect(200, "POST", "/v1/reads", "{'boards': ['doc']}");
   }

@@ -63,6 +63,7 @@ public final class GatewayResources {
   public final LongAdder overloads = new LongAdder();
   public final AtomicLong slowReaders = new AtomicLong();
   final LongAdder slowSenders = new LongAdder();
+  final StateDigester digester = new StateDigester();
 
   public GatewayResources(int loops) {
     this(loops, false);

@@ -1,11 +1,14 @@
 package tessera.server.gateway.connection;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -158,8 +161,8 @@ public final class ServiceBridge {
   }
 
   /**
-   * Submits a request, and calls {@code reply} exactly once on the loop. It is for HTTP, which has
-   * one answer outstanding at a time.
+   * Submits a request, and calls {@code reply} exactly once on the loop. The caller must check that
+   * its connection has room for the answer.
    */
   public void submit(
       Request request, long timeoutMillis, RequestCharge charge, Consumer<Reply> reply) {
@@ -172,6 +175,35 @@ public final class ServiceBridge {
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postReply(given, releasing(charge, once));
     callCharged(service -> submitInTime(service, request, pendingCall, answer), charge, once);
+  }
+
+  /**
+   * Returns a recipient for a read that is about to be submitted. It adds the SHA-256 of each state
+   * to the reply, and calls {@code then} on the loop within the read's timeout.
+   */
+  public Consumer<Reply> addingSha256(long timeoutMillis, Consumer<Reply> then) {
+    long startNanos = System.nanoTime();
+    return reply -> {
+      long bytes = ResponseJson.bytes(reply.answer());
+      Supplier<Reply> digested =
+          () -> new Reply(StateDigester.withSha256(reply.answer()), reply.sooner());
+      if (bytes <= StateDigester.SMALL_BYTES) {
+        then.accept(digested.get());
+        return;
+      }
+      long leftMillis = timeoutMillis - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      var call = new PendingCall(timeouts, Math.max(0, leftMillis), late -> then.accept(behind()));
+      Consumer<Reply> once = unlessAnswered(call, then);
+      Runnable work =
+          () -> {
+            if (call.take()) {
+              onLoop(once).accept(digested.get());
+            }
+          };
+      if (!resources.digester.offer(bytes, work)) {
+        once.accept(overloaded("this server is asked for the SHA-256 of too many large states"));
+      }
+    };
   }
 
   /** Like {@link #submit}, but the request is first recorded in the audit log. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -96,6 +97,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/cluster", Exchange::cluster),
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", Exchange::replicas),
+          new Route(GET, "/v1/replicas/([^/]*)", Exchange::sample),
           new Route(GET, "/v1/secrets", Exchange::secrets),
           new Route(GET, "/v1/audit", Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
@@ -269,7 +271,7 @@ public final class HttpRoutes {
     void read() {
       RequestValidator bearer = bearer();
       ClientRequest message = fromUrl();
-      submit(bearer.read(message), message);
+      submitRead(bearer.read(message), message);
     }
 
     void create() {
@@ -288,7 +290,7 @@ public final class HttpRoutes {
       RequestValidator bearer = bearer();
       ClientRequest message = fromBody();
       changesNothing = true;
-      submit(bearer.cut(message), message);
+      submitRead(bearer.cut(message), message);
     }
 
     void init() {
@@ -430,6 +432,29 @@ public final class HttpRoutes {
           () -> HttpResponses.ok(json -> ResponseJson.replicas(json, replicas)));
     }
 
+    void sample() {
+      bearer().requireAdmin("sample this server's replicas");
+      String name = RequestValidator.boardId(board);
+      OptionalLong at = RequestValidator.optional(count("at"));
+      Consumer<Reply> answer =
+          bridge.addingSha256(
+              RequestValidator.timeoutMillis(fromUrl()),
+              reply ->
+                  respond(
+                      ResponseJson.status(reply.answer()).equals(HttpResponseStatus.OK)
+                          ? HttpResponses.ok(json -> ResponseJson.sample(json, reply.answer()))
+                          : HttpResponses.of(reply)));
+      Consumer<RequestCharge> ask =
+          charge ->
+              bridge.<Answer>inquire(
+                  (service, found, unused) -> service.sample(name, at, found),
+                  ResponseJson::bytes,
+                  charge,
+                  found -> answer.accept(new Reply(found, null)),
+                  this::refuse);
+      inNamedCluster(HttpResponses::of, () -> charged(ask));
+    }
+
     void secrets() {
       bearer().requireAdmin("ask which secrets this server holds");
       List<String> held = securityConfig.tokens().secrets().fingerprints();
@@ -544,12 +569,27 @@ public final class HttpRoutes {
       return Long.parseLong(values.get(0));
     }
 
+    private boolean flag(String name) {
+      List<String> values = query.getOrDefault(name, List.of("false"));
+      if (values.size() > 1 || !List.of("true", "false").contains(values.get(0))) {
+        throw RequestDeniedException.malformed("\"" + name + "\" must be true or false");
+      }
+      return values.get(0).equals("true");
+    }
+
+    private void submitRead(Request request, ClientRequest message) {
+      submit(request, message, flag("sha256") || message.sha256);
+    }
+
     private void submit(Request request, ClientRequest message) {
+      submit(request, message, false);
+    }
+
+    private void submit(Request request, ClientRequest message, boolean addsSha256) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
-      charged(
-          charge ->
-              bridge.submit(
-                  request, timeoutMillis, charge, reply -> respond(HttpResponses.of(reply))));
+      Consumer<Reply> show = reply -> respond(HttpResponses.of(reply));
+      Consumer<Reply> answer = addsSha256 ? bridge.addingSha256(timeoutMillis, show) : show;
+      charged(charge -> bridge.submit(request, timeoutMillis, charge, answer));
     }
 
     /** Submits a request, after recording it if it is an administrative action. */

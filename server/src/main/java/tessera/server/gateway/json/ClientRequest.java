@@ -37,6 +37,7 @@ public final class ClientRequest {
   public long after = ABSENT;
   public long limit = ABSENT;
   public boolean local;
+  public boolean sha256;
   public byte @Nullable [] dataJson;
 
   public @Nullable String app;

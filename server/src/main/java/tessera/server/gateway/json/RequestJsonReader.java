@@ -107,6 +107,7 @@ public final class RequestJsonReader {
       case "limit" -> message.limit = count(name);
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
+      case "sha256" -> message.sha256 = flag(name);
       case "setAside" -> message.setAside = flag(name);
       case "confirm" -> message.confirm = flag(name);
 

@@ -1,5 +1,7 @@
 package tessera.server.gateway.json;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Locale;
@@ -151,6 +153,9 @@ public final class ResponseJson {
   private static void board(JsonWriter json, Event.Snapshot snapshot) {
     json.field("board", snapshot.board()).field("seq", snapshot.seq());
     json.field("hash", snapshot.hash()).field("view", snapshot.view());
+    if (snapshot.sha256() != null) {
+      json.field("sha256", snapshot.sha256());
+    }
     pending(json.rawField("state", snapshot.stateJson()), snapshot.pending());
   }
 
@@ -185,6 +190,17 @@ public final class ResponseJson {
       json.field("pending", replica.pending()).field("status", replica.status()).endObject();
     }
     json.endArray();
+  }
+
+  /** Writes the answer to {@link Service#sample}, which has a digest in place of the state. */
+  public static void sample(JsonWriter json, Answer answer) {
+    if (answer instanceof Answer.Found found) {
+      Event.Snapshot state = found.snapshot();
+      json.field("seq", state.seq()).field("hash", state.hash());
+      json.field("sha256", requireNonNull(state.sha256()));
+    } else {
+      json.field("seq", ((Answer.Reached) answer).seq());
+    }
   }
 
   public static long bytesOfServers(List<Service.ServerInfo> servers) {

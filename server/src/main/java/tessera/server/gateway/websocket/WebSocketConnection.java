@@ -248,6 +248,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, early);
       return;
     }
+    if (message.sha256 && request instanceof Request.Read) {
+      Consumer<Reply> answer = reply -> sender.answer(ref, sender.unlessBacklogged(reply));
+      bridge.submit(
+          request, timeoutMillis, chargeFor(message), bridge.addingSha256(timeoutMillis, answer));
+      return;
+    }
     int bytes = message.bytes + RequestCharge.OVERHEAD_BYTES;
     if (!inFlight.hasRoomFor(bytes, subject())) {
       sender.answer(ref, bridge.tooManyInFlight());

@@ -107,12 +107,16 @@ final class WebSocketSender {
     return isAuthenticated ? unsent.hasRoomFor(charge) : unsent.isWithinAllowance(charge);
   }
 
+  /** Replaces a board with a refusal if the client has too much to read already. */
+  Reply unlessBacklogged(Reply reply) {
+    return reply.answer() instanceof Answer.Found found
+            && !unsent.isHalfEmpty(ResponseJson.bytes(found))
+        ? backlogged()
+        : reply;
+  }
+
   void postAnswer(String ref, PendingCall pendingCall, Reply reply) {
-    Reply sent =
-        reply.answer() instanceof Answer.Found found
-                && !unsent.isHalfEmpty(ResponseJson.bytes(found))
-            ? backlogged()
-            : reply;
+    Reply sent = unlessBacklogged(reply);
     long charge = ResponseJson.bytes(sent.answer()) + ref.length();
     if (tryCharge(charge)) {
       bridge.post(
