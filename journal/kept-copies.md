@@ -38,7 +38,7 @@ The directory's `recovered-N.NAME` for a displaced board stays a second mechanis
 | Find the copy's last 64 edits in the board's history, by id and hash, from the same `seq` on | Chosen (`RedundancyCheck`). |
 
 The history must come from a replica of a later era. With an ordinary request, a stale mirror could lead to the other lost server, which has exactly the same edits.
-A copy that was released is not kept again if a later loss goes back behind it. It can still be salvaged for a week.
+A copy that was released is not kept again if a later loss goes back behind it. It can still be salvaged for a week. ([That has since changed.](bug-a-redundant-copy-was-the-last.md))
 
 ## Reading
 

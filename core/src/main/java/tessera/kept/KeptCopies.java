@@ -61,6 +61,7 @@ public final class KeptCopies {
   private final SetAsideCopies setAside;
   private final FrozenLogs frozen;
   private final RedundancyCheck redundancy;
+  private final CoveredCopies covered;
   private final Consumer<Runnable> afterSync;
   private final TimeoutQueue deadlines;
   private final CopyReader reader;
@@ -90,6 +91,7 @@ public final class KeptCopies {
     this.setAside = setAside;
     this.frozen = frozen;
     this.redundancy = redundancy;
+    this.covered = new CoveredCopies(setAside, redundancy, clock);
     this.afterSync = afterSync;
     this.deadlines = deadlines;
     this.reader = new CopyReader(setAside, apps, roomBytes, this::onReadThrough, clock, metrics);
@@ -149,7 +151,7 @@ public final class KeptCopies {
               Answer.Invalid.Reason.NOT_POSSIBLE,
               name + " is a frozen replica, from which its board may yet have to go on"));
     } else if (request instanceof Command.Delete) {
-      release(kept, SetAsideCopy.Cause.DELETED);
+      release(kept, SetAsideCopy.Cause.DELETED, 0);
       afterSync.accept(() -> answer.accept(deleted(name)));
     } else if (request instanceof Request.History history) {
       readHistory(kept, history, new PatientAnswer(name, answer));
@@ -215,7 +217,7 @@ public final class KeptCopies {
   private void examineFirst() {
     Kept kept = unexamined.getFirst();
     if (isOfDirectory(kept.copy)) {
-      setAside.release(kept.copy, SetAsideCopy.Cause.REDUNDANT);
+      setAside.release(kept.copy, SetAsideCopy.Cause.REDUNDANT, 0);
     }
     if (byName.containsKey(kept.name) && kept.summary == null) {
       submit(kept, new Request.Barrier(kept.name), unused -> onExamined());
@@ -237,15 +239,20 @@ public final class KeptCopies {
       kept.summary = summary.withoutEdits();
       if (!kept.copy.isInPlace()) {
         redundancy.begin(
-            kept.copy.name(), summary, () -> release(kept, SetAsideCopy.Cause.REDUNDANT));
+            kept.copy.name(),
+            summary,
+            era -> {
+              release(kept, SetAsideCopy.Cause.REDUNDANT, era);
+              covered.watch();
+            });
       }
     }
   }
 
   /** Even a deletion only lets the copy expire, since no command destroys a last copy at once. */
-  private void release(Kept kept, SetAsideCopy.Cause cause) {
+  private void release(Kept kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
-      setAside.release(kept.copy, cause);
+      setAside.release(kept.copy, cause, coveringEra);
     }
   }
 

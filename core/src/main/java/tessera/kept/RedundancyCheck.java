@@ -3,10 +3,14 @@ package tessera.kept;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.board.machine.BoardRefusals;
 import tessera.discovery.BoardResolver;
+import tessera.group.api.Roster;
+import tessera.group.api.SetAsideCopy;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.TimeoutQueue;
@@ -18,6 +22,9 @@ import tessera.routing.TimeoutQueue;
  *
  * <p>Only a replica of a later era than the copy's may give that history. A replica of the copy's
  * own era has the same edits, and may not have heard yet that it is superseded too.
+ *
+ * <p>That era must have a second server. A sole survivor has a replica set aside in order to refill
+ * it, and until that is done, the copy is all that would be left if the survivor died.
  */
 public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueue deadlines) {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -26,26 +33,47 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
   /** The pauses double, so the tries cover about an hour. */
   private static final int MAX_TRIES = 13;
 
-  /** Calls back at most once, possibly within this call. */
-  void begin(String board, CopySummary copy, Runnable onProven) {
+  /**
+   * Calls back at most once, possibly within this call.
+   *
+   * @param onProven gets the era that has the copy's edits, or 0 if the copy has no board in it
+   */
+  void begin(String board, CopySummary copy, IntConsumer onProven) {
     if (copy.isInDoubt()) {
       return;
     }
     if (copy.app().isEmpty()) {
-      onProven.run();
+      onProven.accept(0);
     } else if (!board.isEmpty()) {
       new Proof(this, board, copy, onProven).attempt();
     }
+  }
+
+  /** Calls back if the era that covers the copy has ended in a loss, and so may lack edits now. */
+  void review(SetAsideCopy copy, Runnable onOutdated) {
+    resolver.resolveAfresh(
+        copy.name(),
+        deadlines.nanos() + TIMEOUT_NANOS,
+        route -> {
+          if (route.roster().era() != copy.coveringEra()) {
+            onOutdated.run();
+          }
+        },
+        failure -> {
+          if (failure.equals(BoardRefusals.writtenOff(copy.name()))) {
+            onOutdated.run();
+          }
+        });
   }
 
   private static final class Proof {
     private final RedundancyCheck check;
     private final String board;
     private final CopySummary copy;
-    private final Runnable onProven;
+    private final IntConsumer onProven;
     private int tries;
 
-    Proof(RedundancyCheck check, String board, CopySummary copy, Runnable onProven) {
+    Proof(RedundancyCheck check, String board, CopySummary copy, IntConsumer onProven) {
       this.check = check;
       this.board = board;
       this.copy = copy;
@@ -60,10 +88,11 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
 
     private void onRoute(Route route, long deadlineNanos) {
       List<CopySummary.Mark> edits = copy.lastEdits();
-      if (route.roster().era() <= copy.era()) {
+      Roster roster = route.roster();
+      if (roster.era() <= copy.era() || roster.isDecreed() || roster.size() == 1) {
         tryAgainLater();
       } else if (edits.isEmpty()) {
-        onProven.run();
+        onProven.accept(roster.era());
       } else {
         compare(route, edits.get(0).seq() - 1, edits, deadlineNanos);
       }
@@ -94,7 +123,7 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
         }
       }
       if (count == left.size()) {
-        onProven.run();
+        onProven.accept(route.roster().era());
       } else {
         compare(
             route, events.get(count - 1).seq(), left.subList(count, left.size()), deadlineNanos);

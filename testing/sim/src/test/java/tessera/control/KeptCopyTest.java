@@ -22,6 +22,8 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -183,6 +185,77 @@ class KeptCopyTest extends TwoSidesScenario {
 
     assertThat(status(A).keptCopies()).isEmpty();
     assertConfirmedEditsAreKept(A);
+  }
+
+  /** F has a replica set aside in order to refill it, and dies before that is done. */
+  @Test
+  void aCopyIsKeptWhileOnlyASoleSurvivorHasItsEdits() {
+    makeBoard();
+    addMegabyte();
+    Stream.of(berths(64)).forEach(berth -> add(berth, D));
+    fleet.runFor(NOTICED);
+    Stream.of(A, B, C, D, E).forEach(server -> fleet.network().narrow(server, 50_000));
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+
+    fleet.restart(D, E);
+    await(() -> setAsideOn(D) + setAsideOn(E) > 0);
+    ServerId invited = setAsideOn(D) > 0 ? D : E;
+    fleet.runFor(NOTICED.multipliedBy(2));
+    assertThat(board.roster()).containsExactly(F);
+    fleet.crash(F, invited.equals(D) ? E : D);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertThat(keptStatesOf("north", A)).singleElement().asString().contains("lost63");
+  }
+
+  /** E has missed an edit that D and F have, and returns only when F's era is lost too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRedundantCopyIsKeptAgainIfItsBoardGoesBackBehindIt(boolean restarts) {
+    List<ServerId> successors = releaseCopyOfDThatIsAheadOfE();
+
+    fleet.crash(successors.toArray(ServerId[]::new));
+    fleet.restart(restarts ? new ServerId[] {D, E} : new ServerId[] {E});
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(successors, "north", true), E);
+    fleet.runFor(AGES);
+
+    assertThat(stateOf("north", E)).doesNotContain("second");
+    assertConfirmedEditsAreKept(E);
+    fleet.lapse(Duration.ofDays(8).toNanos());
+    fleet.runFor(AGES);
+    assertConfirmedEditsAreKept(E);
+  }
+
+  @Test
+  void aRedundantCopyIsKeptAgainIfItsBoardIsWrittenOff() {
+    List<ServerId> successors = releaseCopyOfDThatIsAheadOfE();
+
+    fleet.crash(successors.toArray(ServerId[]::new));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(successors, "north", true), D);
+    fleet.runFor(AGES);
+
+    assertThat(keptStatesOf("north", D)).singleElement().asString().contains("second");
+  }
+
+  @Test
+  void aRedundantCopyIsReleasedAgainIfALaterLossKeepsItsEdits() {
+    List<ServerId> lost =
+        releaseCopyOfDThatIsAheadOfE().stream().filter(id -> !id.equals(F)).toList();
+
+    fleet.crash(lost.toArray(ServerId[]::new));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(lost, "north", true), D);
+    fleet.runFor(AGES);
+
+    assertThat(status(D).keptCopies()).isEmpty();
+    assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D))))
+        .extracting(SetAsideCopy::coveringEra)
+        .containsExactly(2);
   }
 
   @Test
@@ -386,6 +459,37 @@ class KeptCopyTest extends TwoSidesScenario {
     board = fleet.createBoard(name, D, E, F);
     assertThat(addTo(name, "first", D)).isInstanceOf(Answer.Confirmed.class);
     fleet.runFor(NOTICED);
+  }
+
+  /** Returns the servers of the new era. D knows only its own boards, and is not among them. */
+  private List<ServerId> releaseCopyOfDThatIsAheadOfE() {
+    var fewKeepers = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), 3);
+    makeBoard(FleetLayout.of(9).with(fewKeepers), "north");
+    fleet.crash(E);
+    assertThat(add("second", D)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(NOTICED);
+    acceptLossOfTwo();
+    awaitRoster(board, 3, D, E);
+    returnAndAwaitCopy(D);
+    assertThat(status(A).keptCopies()).isEmpty();
+    assertThat(board.roster()).doesNotContain(D);
+    return board.roster();
+  }
+
+  private void addMegabyte() {
+    String call =
+        "[{\"op\":\"book\",\"call\":{\"id\":\"c%d\",\"berth\":\"first\",\"start\":%d,\"end\":%d,"
+            + "\"note\":\"%s\"}}]";
+    for (int n = 1; n <= 250; n++) {
+      byte[] ops = call.formatted(n, n, n + 1, "x".repeat(4_000)).getBytes(UTF_8);
+      long now = fleet.server(D).wallMillis();
+      var edit = new Request.Edit("s", "bulk", n, now, 0, List.of(new Request.Part("north", ops)));
+      assertThat(ask(edit, D)).isInstanceOf(Answer.Confirmed.class);
+    }
+  }
+
+  private long setAsideOn(ServerId server) {
+    return fleet.server(server).metric("set_aside_copies");
   }
 
   private static String[] berths(int count) {

@@ -21,6 +21,7 @@ import tessera.log.Log;
  *     records into one checkpoint
  * @param parts the number of parts, or 0 if the copy has not been divided
  * @param wasIntact false if the replica's own log was damaged, or was still being filled
+ * @param coveringEra the era of the group that was found to have all that this copy has, or 0
  */
 public record SetAsideCopy(
     int number,
@@ -32,7 +33,8 @@ public record SetAsideCopy(
     long bytes,
     boolean isPacked,
     int parts,
-    boolean wasIntact) {
+    boolean wasIntact,
+    int coveringEra) {
   /** Why the replica was erased. */
   public enum Cause {
     /** The group was deleted, or an operator has deleted a copy that was declared lost. */
@@ -72,7 +74,7 @@ public record SetAsideCopy(
 
   /** Describes the log of a frozen replica, which can be read like a copy before it is one. */
   public static SetAsideCopy inPlace(GroupId group, String name, long bytes) {
-    return new SetAsideCopy(0, group, name, Cause.DECLARED_LOST, 0, 0, bytes, false, 0, true);
+    return new SetAsideCopy(0, group, name, Cause.DECLARED_LOST, 0, 0, bytes, false, 0, true, 0);
   }
 
   public boolean isInPlace() {
@@ -81,13 +83,23 @@ public record SetAsideCopy(
 
   public SetAsideCopy dividedInto(int count) {
     return new SetAsideCopy(
-        number, group, name, cause, wallMillis, hour, bytes, isPacked, count, wasIntact);
+        number,
+        group,
+        name,
+        cause,
+        wallMillis,
+        hour,
+        bytes,
+        isPacked,
+        count,
+        wasIntact,
+        coveringEra);
   }
 
-  /** Returns this copy with another cause, under which it ages from that hour. */
-  public SetAsideCopy released(Cause other, long sinceHour, boolean isIntact) {
+  /** Returns this copy with another cause, whose age counts from that hour. */
+  public SetAsideCopy withCause(Cause other, int era, long sinceHour, boolean isIntact) {
     return new SetAsideCopy(
-        number, group, name, other, wallMillis, sinceHour, bytes, isPacked, parts, isIntact);
+        number, group, name, other, wallMillis, sinceHour, bytes, isPacked, parts, isIntact, era);
   }
 
   /** Returns this copy as the log describes it now, unless it has been erased. */
@@ -112,11 +124,13 @@ public record SetAsideCopy(
         in.number(),
         in.remaining() == 0 || in.flag(),
         in.remaining() == 0 ? 0 : in.int31(),
-        in.remaining() == 0 || in.flag());
+        in.remaining() == 0 || in.flag(),
+        in.remaining() == 0 ? 0 : in.int31());
   }
 
   public void write(Encoder out) {
     out.number(number).number(group.number()).string(name).choice(cause);
     out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts).flag(wasIntact);
+    out.number(coveringEra);
   }
 }

@@ -103,17 +103,40 @@ public final class SetAsideCopies {
     List.copyOf(lost.values()).forEach(listener);
   }
 
-  /** Lets a copy that was declared lost expire like any other, counting from now. */
-  public void release(SetAsideCopy copy, SetAsideCopy.Cause cause) {
+  /**
+   * Lets a copy that was declared lost expire like any other, counting from now.
+   *
+   * @param coveringEra the era that has all that the copy has, if that is the reason, or else 0
+   */
+  public void release(SetAsideCopy copy, SetAsideCopy.Cause cause, int coveringEra) {
     invariant(lost.remove(copy.number()) != null, "a copy is released once");
     lostBytes -= copy.bytes();
+    changeCause(copy, cause, coveringEra);
+    LOG.info("Copy {} of board {} will now expire ({})", copy.number(), copy.name(), cause);
+  }
+
+  /** Returns the copies that were released because an era has all that they have, oldest first. */
+  public List<SetAsideCopy> covered() {
+    return oldestFirst.stream().filter(copy -> copy.coveringEra() > 0).toList();
+  }
+
+  /** Takes back the release of a {@link #covered} copy, unless that is done or it has expired. */
+  public void keepAgain(SetAsideCopy copy) {
+    if (oldestFirst.remove(copy)) {
+      bytes -= copy.bytes();
+      lostListener.accept(changeCause(copy, SetAsideCopy.Cause.DECLARED_LOST, 0));
+    }
+  }
+
+  private SetAsideCopy changeCause(SetAsideCopy copy, SetAsideCopy.Cause cause, int coveringEra) {
     Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
     // A new state clears the ledger's own mark of damage.
     boolean isIntact = copy.wasIntact() && !ledger.wasDamaged();
-    SetAsideCopy released = copy.nowIn(log).orElseThrow().released(cause, hour, isIntact);
-    ledger.putState(describe(released));
-    track(released);
-    LOG.info("Copy {} of board {} will now expire ({})", copy.number(), copy.name(), cause);
+    SetAsideCopy changed =
+        copy.nowIn(log).orElseThrow().withCause(cause, coveringEra, hour, isIntact);
+    ledger.putState(describe(changed));
+    track(changed);
+    return changed;
   }
 
   /** Returns a cursor at the beginning of the copy. */
@@ -136,7 +159,8 @@ public final class SetAsideCopies {
             replica.contentBytes(),
             false,
             0,
-            isIntact);
+            isIntact,
+            0);
     SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
     track(copy);
     added.increment();
