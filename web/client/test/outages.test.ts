@@ -204,6 +204,27 @@ test("a client keeps its connections to servers' own addresses while they are cu
   expect(cluster.requests("hello")).toHaveLength(SERVERS.length);
 });
 
+test("a board stays stalled while the majority is behind what it shows", async () => {
+  const notes = await openNotes();
+  notes.edit(APPEND);
+  await world.run(100);
+  setAll("cut off");
+  await world.run(4_000);
+
+  const behind = cluster.board("notes").snapshot(0);
+  cluster.tamper = (it) => {
+    if (it.type === "live") return { ...it, type: "stalled", reason: "gone on" };
+    return "state" in it ? { ...it, ...behind } : it;
+  };
+  setAll("up");
+  await world.run(10_000);
+  expect(notes.current()).toMatchObject({ status: { kind: "stalled" }, seq: 1 });
+
+  cluster.tamper = (it) => it;
+  await world.run(10_000);
+  expect(notes.current().status.kind).toBe("live");
+});
+
 describe("after a reload, a board is never live without the edits that were confirmed before", () => {
   async function reopen() {
     const before = await openNotes();

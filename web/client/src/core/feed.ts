@@ -210,9 +210,12 @@ export class Feed {
     this.#probing = true;
     while (this.stalled !== undefined && !this.#closed) {
       const wasCurrent = this.#hasMetMajority;
+      const position = this.#owner.position();
+      const seen = "after" in position ? position.after : 0;
       const answer = await (wasCurrent ? this.#read(retries) : this.#readCurrent(retries));
-      // A board that is in doubt is not stalled.
-      const isServed = answer.status === "ok" || (wasCurrent && answer.reason === "in_doubt");
+      // A board that is in doubt is not stalled. One that is behind the copy has gone on without it.
+      const isServed =
+        answer.status === "ok" ? answer.seq >= seen : wasCurrent && answer.reason === "in_doubt";
       if (isServed && this.stalled !== undefined) {
         this.restart();
         if (!this.#hasMetMajority && answer.status === "ok") this.#onRead(answer);

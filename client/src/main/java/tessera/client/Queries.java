@@ -52,13 +52,14 @@ final class Queries {
 
   /**
    * Looks for the board's majority, and tells whether it was found. Only the majority can answer a
-   * default read, or refuse one because the board is in doubt.
+   * default read, or refuse one because the board is in doubt. One that has not reached that {@code
+   * seq} follows another directory than the session did, and does not count.
    */
-  CompletableFuture<Boolean> findMajority(String board) {
+  CompletableFuture<Boolean> findMajority(String board, long seq) {
     return Query.ask(Persistence.UNLESS_IN_DOUBT, pool, board, reading(board, ""))
         .handle(
             (answer, failure) ->
-                failure == null
+                (failure == null && answer.seq >= seq)
                     || (failure instanceof TesseraException no
                         && no.reason().equals(Query.IN_DOUBT)));
   }

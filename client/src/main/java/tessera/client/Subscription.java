@@ -245,7 +245,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       pool.environment.schedule(PROBE_GAP_MILLIS, this::probe);
     } else if (probing) {
       queries
-          .findMajority(board)
+          .findMajority(board, seq)
           .thenAccept(
               found -> {
                 if (found && stalled) {

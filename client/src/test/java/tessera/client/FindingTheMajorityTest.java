@@ -74,6 +74,21 @@ final class FindingTheMajorityTest {
   }
 
   @Test
+  void aStalledWatchIsLiveAgainOnlyOnAMajorityThatHasReachedItsSeq() {
+    var events = new ArrayList<Event>();
+    world.session.watch("east", 41, events::add);
+    Request watch = world.next();
+    watch.answer("'status':'ok'");
+
+    watch.socket().say("'type':'stalled','board':'east','reason':'no_majority'");
+    world.next().answer("'status':'ok','board':'east','seq':40,'hash':'h','view':2,'state':{}");
+    assertThat(events).last().isInstanceOf(Event.Stalled.class);
+
+    world.next().answer("'status':'ok','board':'east','seq':41,'hash':'h','view':2,'state':{}");
+    assertThat(events).last().isInstanceOf(Event.Live.class);
+  }
+
+  @Test
   void aStalledWatchIsLiveAgainOnABoardThatIsInDoubt() {
     var events = new ArrayList<Event>();
     world.session.watch("east", events::add);

@@ -163,10 +163,11 @@ final class WatchSubscriptions {
     private boolean acceptsStalledFeed;
 
     /**
-     * Whether a working replica has said that its application cannot write the state. Every other
-     * replica works too and will say the same, so only a snapshot or an edit ends this stall.
+     * Whether a working replica has said that it cannot supply the watchers, because its
+     * application cannot write the state or they are ahead of the board. Every other replica works
+     * too and will say the same, so only a snapshot or an edit ends this stall.
      */
-    private boolean awaitsApp;
+    private boolean isStalledEverywhere;
 
     private @Nullable RosterIterator candidates;
     private TimeoutQueue.@Nullable Deadline nextSearch;
@@ -260,7 +261,7 @@ final class WatchSubscriptions {
       // drop the snapshot, and do so every time if it takes longer than the pause to arrive.
       if (stalled && cursor.isStalled()) {
         searchAfter(SEARCH_PAUSE_NANOS);
-      } else if (!stalled && !awaitsApp) {
+      } else if (!stalled && !isStalledEverywhere) {
         onEvent(new Event.Live(route.board()));
       }
     }
@@ -268,8 +269,8 @@ final class WatchSubscriptions {
     @Override
     public void onEvent(Event event) {
       if (event instanceof Event.Stalled) {
-        // A live feed is closed when its replica stalls, so this can only be the application.
-        awaitsApp |= feedOpened && feedOpenedLive;
+        // A live feed is closed when its replica stalls, so the cause lies elsewhere.
+        isStalledEverywhere |= feedOpened && feedOpenedLive;
         // Only that member may be partitioned, so the others are tried until one is live.
         searchAfter(SEARCH_PAUSE_NANOS);
       } else if (event instanceof Event.Live) {
@@ -283,8 +284,8 @@ final class WatchSubscriptions {
         }
         mergeWithLeading();
       }
-      if (awaitsApp && (event instanceof Event.Snapshot || event instanceof Event.Edit)) {
-        awaitsApp = false;
+      if (isStalledEverywhere && (event instanceof Event.Snapshot || event instanceof Event.Edit)) {
+        isStalledEverywhere = false;
         if (feedOpenedLive) {
           onEvent(new Event.Live(route.board()));
         }

@@ -26,6 +26,9 @@ public final class BoardWatcher {
   /** The estimated size of an event, excluding its operations. */
   private static final int EVENT_BYTES = 256;
 
+  private static final String AHEAD =
+      "the board has gone on without seq %d, which this watch has seen: load the board afresh";
+
   private sealed interface Phase {}
 
   private enum Simple implements Phase {
@@ -60,7 +63,7 @@ public final class BoardWatcher {
   private final BoardCounters counters;
   private final Consumer<Event> events;
   private Phase phase = Simple.NEW;
-  private boolean awaitsApp;
+  private boolean isStalledUntilSnapshot;
   private boolean isChecked;
 
   // What the watcher has been told.
@@ -143,7 +146,8 @@ public final class BoardWatcher {
 
   /**
    * A watcher that is ahead of this replica may be ahead of the whole board, if a restore has lost
-   * the board that it knew. The edits that will have its numbers are then not those that it saw.
+   * the board that it knew, or an adoption has set aside the era that it followed. The edits that
+   * will have its numbers are then not those that it saw, and it may wait for them for ever.
    */
   private void checkLead() {
     Group group = board.group();
@@ -153,7 +157,7 @@ public final class BoardWatcher {
       group.afterBarrier(
           () -> {
             if (board.canAnswer() && board.seq() < claimed) {
-              needsSnapshot = true;
+              stallUntilSnapshot(AHEAD.formatted(claimed));
             }
           },
           () -> isChecked = false);
@@ -265,12 +269,12 @@ public final class BoardWatcher {
       return;
     }
     if (!(shown instanceof Answer.Found found)) {
-      onAppFailed();
+      stallUntilSnapshot("the application cannot write this board's state");
       return;
     }
     enter(Simple.LIVE);
     needsSnapshot = false;
-    awaitsApp = false;
+    isStalledUntilSnapshot = false;
     Event.Snapshot snapshot = found.snapshot();
     seq = snapshot.seq();
     view = snapshot.view();
@@ -278,14 +282,17 @@ public final class BoardWatcher {
     send(snapshot);
   }
 
-  /** Reports a stall, and retries after each later edit, since any of them may repair the state. */
-  private void onAppFailed() {
+  /** Reports a stall, and retries after each later edit, since any of them may end its cause. */
+  private void stallUntilSnapshot(String reason) {
+    if (!isRunning()) {
+      return;
+    }
     enter(Simple.WAITING);
     needsSnapshot = true;
-    awaitsApp = true;
+    isStalledUntilSnapshot = true;
     if (!toldStalled) {
       toldStalled = true;
-      send(new Event.Stalled(board.name(), "the application cannot write this board's state"));
+      send(new Event.Stalled(board.name(), reason));
     }
   }
 
@@ -297,7 +304,7 @@ public final class BoardWatcher {
     if (!toldStalled && group.status() == Group.Status.STALLED) {
       toldStalled = true;
       send(new Event.Stalled(board.name(), BoardRefusals.whyStalled(group)));
-    } else if (toldStalled && !awaitsApp && group.status() == Group.Status.MEMBER) {
+    } else if (toldStalled && !isStalledUntilSnapshot && group.status() == Group.Status.MEMBER) {
       toldStalled = false;
       send(new Event.Live(board.name()));
     }

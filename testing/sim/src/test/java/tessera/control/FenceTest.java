@@ -103,6 +103,25 @@ class FenceTest extends TwoDirectoriesScenario {
         .isInstanceOf(Event.Live.class);
   }
 
+  /** The board goes on far below that {@code seq}, so no event can ever follow it. */
+  @Test
+  void aWatchOfAnEraThatIsSetAsideDoesNotEndUpLive() {
+    strayC(4);
+    var events = new ArrayList<Event>();
+    watchOnC(new ArrayList<>(), events);
+    heal();
+
+    adopt(List.of(C), A);
+    confirm("reunited", C);
+    fleet.runFor(AGES);
+
+    assertThat(events)
+        .filteredOn(it -> it instanceof Event.Stalled || it instanceof Event.Live)
+        .last()
+        .asString()
+        .contains("Stalled");
+  }
+
   /** The first has the fence in its directory's header, and the second only on its own disk. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
