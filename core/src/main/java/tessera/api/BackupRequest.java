@@ -137,7 +137,7 @@ public sealed interface BackupRequest extends Request {
    * board is already open.
    *
    * @param heapBytes the heap that the board will take, which its servers reserve with the first
-   *     piece. It is 0 if it is not known, as in logs of disk format 8 and earlier
+   *     piece. It is 0 if it is not known, as in logs of disk format 7 and earlier
    */
   record Load(String board, long origin, int offset, byte[] piece, int heapBytes)
       implements Import {

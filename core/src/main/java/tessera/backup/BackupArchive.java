@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import tessera.api.RestoreImage;
 import tessera.api.StateDigest;
 import tessera.app.App;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -144,7 +144,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   }
 
   private static void requireHash(State state, StateHash hash, long seq) {
-    if (!Format8Hash.matches(state, hash)) {
+    if (!Format7Hash.matches(state, hash)) {
       throw new BackupException("its hash at seq " + seq + " is " + state.hash() + ", not " + hash);
     }
   }

@@ -8,7 +8,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.RestoreImage;
 import tessera.app.App;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.app.State;
 import tessera.base.ByteSource;
 import tessera.base.Decoder;
@@ -129,7 +129,7 @@ public final class RestoreUpload {
     try {
       RestoreImage whole = RestoreImage.fromBytes(image.open().readAll());
       State state = named.restore(whole.state());
-      if (whole.seq() < 0 || !Format8Hash.matches(state, whole.hash())) {
+      if (whole.seq() < 0 || !Format7Hash.matches(state, whole.hash())) {
         return null;
       }
       var content = new BoardContent(board, named, state, whole.seq(), observer);

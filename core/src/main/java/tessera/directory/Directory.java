@@ -42,7 +42,7 @@ public final class Directory implements State, StreamedState, EraAware {
    *
    * @param era left out until edits have been lost, so that older data keeps its hash
    * @param isRestoring true during a restore, false after it, and otherwise left out
-   * @param founded the time of the founding in seconds, left out if that was before disk format 9
+   * @param founded the time of the founding in seconds, left out if that was before disk format 10
    * @param cluster the id at the founding
    * @param recovered the id that the cluster has taken since, left out until it has
    * @param fence left out until the directory has first been fenced

@@ -31,7 +31,7 @@ record DirectoryExcerpt(
    * A group that was deleted or abandoned. It is listed explicitly, because absence from an excerpt
    * proves nothing.
    *
-   * @param isWrittenOff null in excerpts from before disk format 8
+   * @param isWrittenOff null in excerpts from before disk format 10
    */
   record Orphan(GroupId group, boolean wasDeleted, @Nullable Boolean isWrittenOff) {
     Orphan(GroupId group, boolean wasDeleted) {

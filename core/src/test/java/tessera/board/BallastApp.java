@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
 import tessera.app.App;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -46,7 +46,7 @@ final class BallastApp implements App {
     return new String(opsJson, UTF_8).equals(DOUBLE) ? bytes : numberIn(opsJson);
   }
 
-  static final class Ballast implements SizedState, Format8Hash {
+  static final class Ballast implements SizedState, Format7Hash {
     int serializations;
     private long bytes;
 
@@ -82,7 +82,7 @@ final class BallastApp implements App {
     }
 
     @Override
-    public StateHash hashInFormat8() {
+    public StateHash hashInFormat7() {
       return new StateHash(8, bytes);
     }
 

@@ -449,7 +449,7 @@ class BoardMemoryTest {
   }
 
   private static void deliverFromElsewhere(ScriptedReplica target, Request.Edit edit) {
-    var timestamps = new Timestamps(0, target.board.machine().dedupTable().tick(), 0);
+    var timestamps = new Timestamps(0, target.board.machine().dedupTable().tick(), 0, 0);
     var id = new EditId(edit.subject(), edit.client(), edit.n());
     target.deliver(
         new BoardMessage.Edit(id, edit.atMillis(), 0, timestamps, edit.parts().get(0).opsJson())
@@ -458,7 +458,7 @@ class BoardMemoryTest {
   }
 
   private void replay(EditId id, long atMillis, long agedTick) {
-    var timestamps = new Timestamps(0, agedTick, agedTick);
+    var timestamps = new Timestamps(0, agedTick, agedTick, 0);
     byte[] ops = {'0'};
     replica.board.machine().deliver(new BoardMessage.Edit(id, atMillis, 0, timestamps, ops), 1);
   }

@@ -270,7 +270,7 @@ class ForgettingTest {
   @Test
   void replicasWhoseLogicalClocksDifferHaveDifferentHashes() {
     var other = ScriptedReplica.created();
-    byte[] tick = new BoardMessage.Forget(new Timestamps(0, 0, 0)).toBytes();
+    byte[] tick = new BoardMessage.Forget(new Timestamps(0, 0, 0, 0)).toBytes();
 
     other.board.onMessage(2, tick, Application.NO_TICKET);
 

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.base.Encoder;
 import tessera.group.api.Application;
 
@@ -66,7 +66,7 @@ class Format6Test {
 
     var page = (Answer.Edits) replica.ask(new Request.History("north", 1, 1));
 
-    assertThat(page.events().get(0).hash()).isEqualTo(Format8Hash.of(replica.board.state()));
+    assertThat(page.events().get(0).hash()).isEqualTo(Format7Hash.of(replica.board.state()));
   }
 
   private static byte[] outcomesOf(ScriptedReplica holder) {

@@ -132,7 +132,7 @@ class HistoryTest {
   }
 
   @Test
-  void batchesOfFormat8AreKeptAlthoughAReplayComputesOtherHashes() {
+  void batchesOfFormat7AreKeptAlthoughAReplayComputesOtherHashes() {
     byte[] checkpoint = replica.board.snapshot();
     long position = replica.position();
     replica.applyEdits(SHEET + 3, "1");

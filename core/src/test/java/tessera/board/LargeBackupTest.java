@@ -93,6 +93,6 @@ final class LargeBackupTest {
       BoardStateMachine board, String subject, String client, long atMillis) {
     var id = new EditId(subject, client, 1);
     return board.deliver(
-        new BoardMessage.Edit(id, atMillis, 0, new Timestamps(0, 0, 0), "1".getBytes(UTF_8)), 1);
+        new BoardMessage.Edit(id, atMillis, 0, new Timestamps(0, 0, 0, 0), "1".getBytes(UTF_8)), 1);
   }
 }

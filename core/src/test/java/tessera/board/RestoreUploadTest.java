@@ -16,7 +16,7 @@ import tessera.group.api.Application;
 class RestoreUploadTest {
   @ParameterizedTest
   @CsvSource({"0, true", "8, true", "7, false"})
-  void aLoggedRestoreOpensWithThePresentHashOrThatOfDiskFormat8(long high, boolean opens) {
+  void aLoggedRestoreOpensWithThePresentHashOrThatOfDiskFormat7(long high, boolean opens) {
     var judged = new DedupWatermarks(0, List.of(), List.of());
     var image = new RestoreImage(1, new StateHash(high, 5), "5".getBytes(UTF_8), judged);
     var north = new ScriptedReplica();

@@ -1,7 +1,9 @@
 package tessera.board;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.board.Answers.brief;
 
 import java.time.Duration;
@@ -10,13 +12,17 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Eras;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.base.UnknownFormatException;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.CommitRecord;
 import tessera.board.machine.Timestamps;
 import tessera.board.machine.Vote;
 import tessera.group.api.Application;
+import tessera.group.api.View;
 
 /**
  * Tests a board with a hand-written delivery order, for cases that a simulated fleet would take too
@@ -32,6 +38,7 @@ final class StateMachineTest {
     // An undecided hold keeps the decider from applying, and so the commitment open.
     var inTheWay = (Answer.Voted) deliver(ask(1, "1"));
     deliver(decide(2, nowMillis, new Vote("south", 5)));
+    ratify(2);
     deliver(remind(2, nowMillis, 5, 1));
 
     // A resend without "at" was stamped anew, and made south hold its part again.
@@ -50,10 +57,11 @@ final class StateMachineTest {
   void aVoteThatItsOwnAttemptReleasedNeverCommitsEither() {
     long fastMillis = nowMillis + Duration.ofHours(1).toMillis();
     deliver(decide(1, nowMillis, new Vote("south", 5)));
+    ratify(1);
 
     // The attempt is told of the earlier commit, and so releases its vote. A twin shares that vote.
     assertThat(deliver(decide(1, fastMillis, new Vote("south", 6))))
-        .isEqualTo(new Answer.Verdict(5, null));
+        .isEqualTo(new Answer.Verdict(5, Eras.FIRST));
     deliver(remind(1, nowMillis, 5, 1));
     north.pass(Duration.ofMinutes(20));
     north.applyEdits(1, "0");
@@ -215,6 +223,39 @@ final class StateMachineTest {
   }
 
   @Test
+  void aCommitOfFormat7IsAppliedWithoutARatification() {
+    BoardMessage.Decide present = decide(1, nowMillis, new Vote("south", 5));
+    var former = new BoardMessage.Decide(present.own(), present.votes(), null, -1, null);
+
+    assertThat(deliver(BoardMessage.read(former.toBytes()))).isEqualTo(new Answer.Verdict(5, null));
+    assertThat(north.tally()).isEqualTo(1);
+  }
+
+  @Test
+  void aLossOfFormat8IsRefusedAndNotReplayedByOtherRules() {
+    north.applyEdits(1, "5");
+    View last = north.view();
+    var logged =
+        new View(last.number() + 1, last.members(), last.configuration(), nowMillis, 0, true);
+
+    assertThatThrownBy(() -> north.board.machine().onView(logged, north.board.jumps()))
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("format version 8");
+  }
+
+  @Test
+  void aCheckpointOfAnUnreleasedFormatIsRefusedAndNotTakenForDamage() {
+    byte[] checkpoint = north.board.snapshot();
+    for (byte format : new byte[] {8, 9}) {
+      checkpoint[0] = format;
+
+      assertThatThrownBy(() -> new ScriptedReplica().board.restore(checkpoint))
+          .isInstanceOf(UnknownFormatException.class)
+          .hasMessageContaining("format version " + format);
+    }
+  }
+
+  @Test
   void aCommitThatALossFindsUnratifiedIsDropped() {
     north.deliver(decideInFormat10(1).toBytes(), Application.NO_TICKET);
     north.decree();
@@ -246,8 +287,8 @@ final class StateMachineTest {
   }
 
   private BoardMessage decideInFormat10(long n) {
-    BoardMessage.Decide former = decide(n, nowMillis, new Vote("south", 5));
-    return new BoardMessage.Decide(former.own(), former.votes(), null, north.board.seq(), null);
+    BoardMessage.Decide present = decide(n, nowMillis, new Vote("south", 5));
+    return new BoardMessage.Decide(present.own(), present.votes(), null, north.board.seq(), null);
   }
 
   private void voteAndApply(long n, long settled) {
@@ -268,10 +309,17 @@ final class StateMachineTest {
   }
 
   /** North decides an edit that adds one to its tally. */
-  private static BoardMessage.Decide decide(long n, long atMillis, Vote vote) {
+  private BoardMessage.Decide decide(long n, long atMillis, Vote vote) {
     var own =
-        new BoardMessage.Edit(id(n), atMillis, 0, new Timestamps(0, 0, 0), "1".getBytes(UTF_8));
-    return new BoardMessage.Decide(own, List.of(vote), null);
+        new BoardMessage.Edit(id(n), atMillis, 0, new Timestamps(0, 0, 0, 0), "1".getBytes(UTF_8));
+    return new BoardMessage.Decide(own, List.of(vote), null, north.board.seq(), Eras.FIRST);
+  }
+
+  private void ratify(long n) {
+    CommitRecord decided = requireNonNull(north.board.machine().decisions().find(id(n)));
+    deliver(
+        new BoardMessage.Asked(
+            new MultiBoardStep.Commit("north", id(n), decided.ownVote(), decided.timestamp())));
   }
 
   private static BoardMessage remind(long n, long atMillis, long vote, long seq) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Optional;
 import tessera.app.App;
 import tessera.app.BadInputException;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -41,7 +41,7 @@ final class TallyApp implements App {
     }
   }
 
-  private static final class Tally implements State, Format8Hash {
+  private static final class Tally implements State, Format7Hash {
     private long total;
 
     Tally(long total) {
@@ -89,7 +89,7 @@ final class TallyApp implements App {
     }
 
     @Override
-    public StateHash hashInFormat8() {
+    public StateHash hashInFormat7() {
       return new StateHash(8, total);
     }
 

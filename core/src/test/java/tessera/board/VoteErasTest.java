@@ -81,7 +81,7 @@ final class VoteErasTest {
     Eras voted = Eras.FIRST.with("south", 2);
     var own =
         new BoardMessage.Edit(
-            MOVE, north.clock.wallMillis(), 0, new Timestamps(0, 0, 0), "1".getBytes(UTF_8));
+            MOVE, north.clock.wallMillis(), 0, new Timestamps(0, 0, 0, 0), "1".getBytes(UTF_8));
     north.deliver(
         new BoardMessage.Decide(own, List.of(new Vote("south", 5)), null, 0, voted).toBytes(),
         Application.NO_TICKET);

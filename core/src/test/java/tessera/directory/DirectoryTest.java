@@ -63,7 +63,7 @@ class DirectoryTest {
   }
 
   @Test
-  void aDeletionOfDiskFormat9LeavesTheNameOfAnUnfoundedBoardFree() {
+  void aDeletionOfDiskFormat7LeavesTheNameOfAnUnfoundedBoardFree() {
     startFleet(3);
     apply(create("north", 3, "{}"));
     String logged = new String(new DirectoryChange.Delete("north", List.of()).toJson(), UTF_8);

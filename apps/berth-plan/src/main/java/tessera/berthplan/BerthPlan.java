@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Format7Reasons;
-import tessera.app.Format8Versions;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -19,8 +18,7 @@ import tessera.app.VersionedState;
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan
-    implements SizedState, SelfCheckingState, VersionedState, Format7Reasons, Format8Versions {
+final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, Format7Reasons {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -111,15 +109,6 @@ final class BerthPlan
 
   @Override
   public void renewVersionsAfter(long certainSeq, long version) {
-    allowingOverflow(
-        () -> {
-          renewVersionsInFormat8(certainSeq, version);
-          return this;
-        });
-  }
-
-  @Override
-  public void renewVersionsInFormat8(long certainSeq, long version) {
     // The ids are copied, because they point into memory that an edit may move.
     List<Utf8Text> ids =
         calls.inOrderOfId().stream()
@@ -127,7 +116,8 @@ final class BerthPlan
             .map(call -> Utf8Text.of(call.id().toString()))
             .toList();
     for (Utf8Text id : ids) {
-      var unused = apply(List.of(new Op.Amend(id, OptionalLong.empty(), Op.Fields.NONE)), version);
+      List<Op> touch = List.of(new Op.Amend(id, OptionalLong.empty(), Op.Fields.NONE));
+      var unused = allowingOverflow(() -> apply(touch, version));
     }
   }
 

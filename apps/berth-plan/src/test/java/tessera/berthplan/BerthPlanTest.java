@@ -487,16 +487,6 @@ class BerthPlanTest {
     assertThat(edit(cancel("c2"))).isEqualTo(APPLIED);
   }
 
-  @Test
-  void aLogOfFormat8LeavesAHeldCallItsVersion() {
-    edit(book("held", "B1", 0, 1), book("free", "B2", 0, 1));
-    plan.hold(json("[" + cancel("held") + "]"));
-
-    plan.renewVersionsInFormat8(0, 9);
-
-    assertThat(plan.calls().inOrderOfId()).extracting(Call::version).containsExactly(9L, 1L);
-  }
-
   private String edit(String... ops) {
     var rejection = plan.apply(json("[" + String.join(",", ops) + "]"), seq + 1);
     seq += rejection.isEmpty() ? 1 : 0;

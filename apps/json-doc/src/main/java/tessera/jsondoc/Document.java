@@ -2,7 +2,7 @@ package tessera.jsondoc;
 
 import java.util.List;
 import java.util.Optional;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -15,7 +15,7 @@ import tessera.app.StateHash;
  * the values that it locks and on the space that is left. A hold therefore keeps the patch's locks
  * and reserves its peak growth.
  */
-final class Document implements SizedState, SelfCheckingState, Format8Hash {
+final class Document implements SizedState, SelfCheckingState, Format7Hash {
   /** The largest document, in the units of {@link Value#size}. */
   static final int MAX_SIZE = 16 << 20;
 
@@ -64,7 +64,7 @@ final class Document implements SizedState, SelfCheckingState, Format8Hash {
   }
 
   @Override
-  public StateHash hashInFormat8() {
+  public StateHash hashInFormat7() {
     return FormerHash.of(root);
   }
 

@@ -3,7 +3,7 @@ package tessera.jsondoc;
 import tessera.app.StateHash;
 
 /**
- * The hash of a document up to disk format 8, in which the hashes of an array's elements were the
+ * The hash of a document up to disk format 7, in which the hashes of an array's elements were the
  * coefficients of a polynomial. It is computed only to check what was stored then.
  */
 final class FormerHash {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.app.BadInputException;
-import tessera.app.Format8Hash;
+import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.Rejection;
 import tessera.app.SizedState;
@@ -101,8 +101,8 @@ class JsonAppTest {
         "[[],{},null,\"a\",1,1,2,1]|b8f21918c0031e40a4b409bd33a445cb",
         "{\"a\":1,\"b\":[true]}|972519472b65bff06f32482334b23878"
       })
-  void theHashOfDiskFormat8IsStillKnown(String document, String hash) {
-    assertThat(Format8Hash.of(app.create(document.getBytes(UTF_8)))).hasToString(hash);
+  void theHashOfDiskFormat7IsStillKnown(String document, String hash) {
+    assertThat(Format7Hash.of(app.create(document.getBytes(UTF_8)))).hasToString(hash);
   }
 
   /**

@@ -193,8 +193,8 @@ public final class EditHistory {
   }
 
   /**
-   * A batch from before disk format 9 cannot be checked. Its hashes may be {@link
-   * tessera.app.Format8Hash former ones}, which a replay does not compute.
+   * A batch of disk format 7 or earlier cannot be checked. Its hashes may be {@link
+   * tessera.app.Format7Hash former ones}, which a replay does not compute.
    */
   private static boolean agrees(byte[] stored, long expected) {
     return !HistoryRecord.isMarked(stored) || checksumOf(stored) == expected;

@@ -25,8 +25,8 @@ public record HistoryRecord(
   /** The maximum size of an encoded record without a part. */
   static final int MAX_BYTES = 41;
 
-  /** From disk format 9 on, a batch in the log begins with this, which is no position. */
-  private static final long FORMAT_9 = -1;
+  /** From disk format 10 on, a batch in the log begins with this, which is no position. */
+  private static final long BATCH_MARK = -1;
 
   /** From disk format 10 on, a record that has its part begins with this. */
   private static final long WITH_PART = -2;
@@ -37,19 +37,19 @@ public record HistoryRecord(
 
   /** Returns a batch as it is written to the log. */
   static byte[] marked(byte[] batch) {
-    var out = new Encoder().number(FORMAT_9);
+    var out = new Encoder().number(BATCH_MARK);
     out.raw(batch, 0, batch.length);
     return out.toBytes();
   }
 
   static boolean isMarked(byte[] batch) {
-    return batch.length > 0 && new Decoder(batch).number() == FORMAT_9;
+    return batch.length > 0 && new Decoder(batch).number() == BATCH_MARK;
   }
 
   /** Returns the records of a batch, without any mark. */
   private static byte[] unmarked(byte[] batch) {
     var in = new Decoder(batch);
-    return in.remaining() > 0 && in.number() == FORMAT_9
+    return in.remaining() > 0 && in.number() == BATCH_MARK
         ? Arrays.copyOfRange(batch, batch.length - in.remaining(), batch.length)
         : batch;
   }

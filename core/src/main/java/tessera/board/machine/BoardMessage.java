@@ -111,9 +111,9 @@ public sealed interface BoardMessage {
    *
    * @param isTentative whether the message has no effect, and is answered with {@link
    *     Answer.Verdict#WAIT}, if a hold that may be stale could be why it is held. Logs of disk
-   *     format 8 and earlier lack this flag
+   *     format 7 and earlier lack this flag
    * @param mayNotGrow whether the edit is refused, and has no effect, if it makes the JSON of a
-   *     user's app longer. Logs of disk format 9 and earlier lack this flag
+   *     user's app longer. Logs of disk format 7 and earlier lack this flag
    * @param fingerprint that of the whole edit. Logs of disk format 10 and earlier lack it
    */
   record Edit(
@@ -187,7 +187,7 @@ public sealed interface BoardMessage {
    * @param own the edit, with this board's part
    * @param objection the no vote with the highest priority, or null if every other board voted yes
    * @param beganAtSeq this board's {@code seq} before the votes were asked for, or {@link
-   *     #OF_FORMAT_9}
+   *     #OF_FORMAT_7}
    * @param eras those in which the boards voted. Logs of disk format 10 and earlier lack them
    */
   record Decide(
@@ -197,12 +197,8 @@ public sealed interface BoardMessage {
       long beganAtSeq,
       @Nullable Eras eras)
       implements BoardMessage {
-    /** Marks a message of disk format 9 or earlier, whose commit needs no ratification. */
-    static final long OF_FORMAT_9 = -1;
-
-    public Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection) {
-      this(own, votes, objection, OF_FORMAT_9, null);
-    }
+    /** Marks a message of disk format 7 or earlier, whose commit needs no ratification. */
+    static final long OF_FORMAT_7 = -1;
 
     static Decide read(Decoder in) {
       Edit own = Edit.read(in);
@@ -210,7 +206,7 @@ public sealed interface BoardMessage {
       Answer.Rejected objection =
           in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
       boolean isTentative = Edit.readFlag(in);
-      long beganAtSeq = in.remaining() > 0 ? in.number() : OF_FORMAT_9;
+      long beganAtSeq = in.remaining() > 0 ? in.number() : OF_FORMAT_7;
       Eras eras = in.remaining() > 0 ? Eras.read(in) : null;
       return new Decide(
           own.with(isTentative, false, Edit.readFingerprint(in)),
@@ -220,8 +216,8 @@ public sealed interface BoardMessage {
           eras);
     }
 
-    boolean isOfFormat9() {
-      return beganAtSeq == OF_FORMAT_9;
+    boolean isOfFormat7() {
+      return beganAtSeq == OF_FORMAT_7;
     }
 
     @Override
@@ -240,7 +236,7 @@ public sealed interface BoardMessage {
       if (objection != null) {
         AnswerCodec.write(objection, out);
       }
-      if (isOfFormat9()) {
+      if (isOfFormat7()) {
         return own.endWithFlag(out);
       }
       out.flag(own.isTentative()).number(beganAtSeq);

@@ -116,7 +116,7 @@ public final class DecisionTable {
     BoardMessage.Edit edit = decide.own();
     // A survivor resends what it could not send before a loss. The lost servers may have aborted
     // the edit meanwhile, and released these votes.
-    if (!decide.isOfFormat9() && content.mayHaveJumpedSince(decide.beganAtSeq())) {
+    if (!decide.isOfFormat7() && content.mayHaveJumpedSince(decide.beganAtSeq())) {
       return BoardRefusals.overtakenByLoss();
     }
     Answer own =
@@ -221,7 +221,7 @@ public final class DecisionTable {
             decide.eras(),
             new TreeMap<>());
     add(commitRecord);
-    if (decide.isOfFormat9()) {
+    if (decide.isOfFormat7()) {
       timestampQueue.commit(ownVote, commitRecord.timestamp(), null);
     }
     return commitRecord.verdict();

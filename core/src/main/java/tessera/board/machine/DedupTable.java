@@ -91,7 +91,7 @@ public final class DedupTable {
       if (!isClosed(atMillis)) {
         return null;
       }
-      if (timestamps.format() >= 9) {
+      if (timestamps.format() >= Timestamps.PRESENT_FORMAT) {
         return BoardRefusals.closedTime(); // It may well be new, so "expired" could be untrue.
       }
     }

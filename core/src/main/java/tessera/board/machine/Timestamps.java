@@ -11,21 +11,22 @@ import tessera.base.Encoder;
  * @param floorMillis the oldest {@code at} that the wall clocks allow now, or 0 if they are unknown
  * @param seenTick the board's tick when the sender looked for the edit's outcome and found none
  * @param agedTick a tick that the board had reached ten minutes before, by the monotonic clock
- * @param format the disk format in which this was logged, whose rules decide the edit
+ * @param format the disk format in which this was logged, whose rules decide the edit: 6, 7 or
+ *     {@link #PRESENT_FORMAT}
  * @param namedDays for how long before the floor {@link ForgottenEdits} keep their clients' names.
- *     It is 0 before format 9
+ *     It is 0 in formats 6 and 7
  */
 public record Timestamps(
     long floorMillis, long seenTick, long agedTick, int format, int namedDays) {
-  /** For a message that carries none. */
-  static final Timestamps NONE = new Timestamps(0, 0, 0);
+  /** The mark that disk formats 10 and 11 write. Their rules for an edit began before 10 did. */
+  static final int PRESENT_FORMAT = 9;
 
-  public Timestamps(long floorMillis, long seenTick, long agedTick) {
-    this(floorMillis, seenTick, agedTick, 8);
-  }
+  /** For a message that carries none, as the steps of formats 6 and 7 did. */
+  static final Timestamps NONE = new Timestamps(0, 0, 0, 7, 0);
 
-  public Timestamps(long floorMillis, long seenTick, long agedTick, int format) {
-    this(floorMillis, seenTick, agedTick, format, 0);
+  /** Makes the timestamps of a message that is logged now. */
+  public Timestamps(long floorMillis, long seenTick, long agedTick, int namedDays) {
+    this(floorMillis, seenTick, agedTick, PRESENT_FORMAT, namedDays);
   }
 
   /** In format 6 the floor could only rise, and served as the logical clock too. */
@@ -42,7 +43,8 @@ public record Timestamps(
     long floorMillis = isFormat6 ? first : in.number();
     long seenTick = isFormat6 ? first - second : in.number();
     long agedTick = seenTick - in.number();
-    return new Timestamps(floorMillis, seenTick, agedTick, format, format >= 9 ? in.int31() : 0);
+    return new Timestamps(
+        floorMillis, seenTick, agedTick, format, format >= PRESENT_FORMAT ? in.int31() : 0);
   }
 
   void write(Encoder out) {
@@ -52,7 +54,7 @@ public record Timestamps(
       out.number(0).number(format - 6).number(floorMillis).number(seenTick);
     }
     out.number(seenTick - agedTick);
-    if (format >= 9) {
+    if (format >= PRESENT_FORMAT) {
       out.number(namedDays);
     }
   }

@@ -1,6 +1,8 @@
 package tessera.base;
 
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The versions of the wire and disk formats. {@code docs/formats.md} says how a format may change,
@@ -10,8 +12,11 @@ public final class Formats {
   /** The wire versions that this build supports. Two servers use the newest that both support. */
   public static final Range WIRE = new Range(8, 8);
 
-  /** The disk versions that this build can read. */
+  /** The oldest and the newest disk version that this build can read. */
   public static final Range DISK = new Range(6, 11);
+
+  /** The disk versions in that range that no release wrote, and that this build does not read. */
+  private static final Range UNRELEASED = new Range(8, 9);
 
   /**
    * The disk version that this build writes. It lags one release behind what the build can read, so
@@ -54,21 +59,40 @@ public final class Formats {
 
   private Formats() {}
 
+  public static boolean isReadable(long diskVersion) {
+    return DISK.contains(diskVersion) && !UNRELEASED.contains(diskVersion);
+  }
+
+  /** Lists the disk versions that this build can read, for a message. */
+  public static String readableVersions() {
+    return IntStream.rangeClosed(DISK.oldest(), DISK.newest())
+        .filter(Formats::isReadable)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining(", "));
+  }
+
   /**
    * Stops a server that finds data in a version that it would misread. Such data is not treated as
    * corrupt.
    */
   public static void requireReadable(String what, long version) {
-    if (!DISK.contains(version)) {
-      throw new UnknownFormatException(
-          "%s has format version %d, but this release reads only %s: %s"
-              .formatted(
-                  what,
-                  version,
-                  DISK,
-                  version > DISK.newest()
-                      ? "run the newer release that wrote it"
-                      : "upgrade one release at a time, or let the server refill an empty disk"));
+    if (!isReadable(version)) {
+      throw unreadable(what, version);
     }
+  }
+
+  public static UnknownFormatException unreadable(String what, long version) {
+    return new UnknownFormatException(
+        "%s has format version %d, but this release reads only %s: %s"
+            .formatted(what, version, readableVersions(), remedyFor(version)));
+  }
+
+  private static String remedyFor(long version) {
+    if (UNRELEASED.contains(version)) {
+      return "run the release that writes format 10, make a backup, and restore it with this one";
+    }
+    return version > DISK.newest()
+        ? "run the newer release that wrote it"
+        : "upgrade one release at a time, or let the server refill an empty disk";
   }
 }

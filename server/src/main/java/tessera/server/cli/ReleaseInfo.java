@@ -11,8 +11,8 @@ import tessera.base.Formats;
  */
 public final class ReleaseInfo implements IVersionProvider {
   static String describe() {
-    return "Tessera %s (speaks wire %s, reads disk %s, writes disk %d)"
-        .formatted(name(), Formats.WIRE, Formats.DISK, Formats.DISK_WRITTEN);
+    return "Tessera %s (speaks wire %s; reads disk %s; writes disk %d)"
+        .formatted(name(), Formats.WIRE, Formats.readableVersions(), Formats.DISK_WRITTEN);
   }
 
   @Override

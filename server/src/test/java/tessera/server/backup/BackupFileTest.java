@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -74,7 +75,7 @@ class BackupFileTest {
   }
 
   @Test
-  void aBackupAndACheckpointOfDiskFormat8HaveTheFormerHashOfAnArray(@TempDir Path dir)
+  void aBackupAndACheckpointOfDiskFormat7HaveTheFormerHashOfAnArray(@TempDir Path dir)
       throws IOException {
     var app = new JsonApp();
     byte[] array = "[1,2]".getBytes(UTF_8);
@@ -88,7 +89,7 @@ class BackupFileTest {
           .isNotEqualTo(former);
     }
     assertThat(
-            BoardStateMachine.digestOf(new Decoder(checkpoint), 8, new AppRegistry(List.of(app))))
+            BoardStateMachine.digestOf(new Decoder(checkpoint), 7, new AppRegistry(List.of(app))))
         .isEqualTo(BoardContent.digest(7, former));
   }
 
@@ -111,6 +112,28 @@ class BackupFileTest {
 
     assertThat(formatOf(write(dir, APP, STATE, HASH))).isEqualTo(9);
     assertThat(formatOf(write(dir, APP, replayLog, HASH))).isEqualTo(10);
+  }
+
+  @Test
+  void onlyTheHeadersThatReleasesWriteAreRead(@TempDir Path dir) throws IOException {
+    Path path = write(dir, HASH);
+    for (int format : List.of(6, 7, 9, 10)) {
+      BackupFile.open(withFormat(path, format)).close();
+    }
+    for (int format : List.of(5, 8, 99)) {
+      assertThatThrownBy(() -> BackupFile.open(withFormat(path, format)))
+          .hasMessageContaining("has format " + format + ", and needs");
+    }
+  }
+
+  private static Path withFormat(Path file, int format) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    ByteBuffer.wrap(bytes).putInt(BackupFile.MAGIC.length, format);
+    MessageDigest digest = BackupFile.newDigest();
+    int end = bytes.length - digest.getDigestLength();
+    digest.update(bytes, 0, end);
+    ByteBuffer.wrap(bytes).put(end, digest.digest());
+    return Files.write(file, bytes);
   }
 
   private static int formatOf(Path file) throws IOException {

@@ -21,7 +21,7 @@ final class Format7ReasonsTest {
       "{'op':'book','call':{'id':'%s','berth':'B1','start':0,'end':10}}";
 
   @ParameterizedTest
-  @CsvSource({"7, missing", "8, held"})
+  @CsvSource({"7, missing", "9, held"})
   void anEditThatFailsBeforeItReachesAHeldWindow(int format, String reason) {
     var app = new BerthPlanApp();
     State plan = app.create(json("{'berths':['B1']}"));
@@ -31,7 +31,7 @@ final class Format7ReasonsTest {
     byte[] ops = json("[{'op':'cancel','id':'nowhere'}," + BOOKING.formatted("new") + "]");
     var edit =
         new BoardMessage.Edit(
-            new EditId("ines", "c", 1), 1, 0, new Timestamps(0, 0, 0, format), ops);
+            new EditId("ines", "c", 1), 1, 0, new Timestamps(0, 0, 0, format, 0), ops);
 
     Answer answer = machine.deliver(BoardMessage.read(edit.toBytes()), 1);
 

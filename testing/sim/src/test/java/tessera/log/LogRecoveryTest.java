@@ -8,7 +8,10 @@ import static tessera.log.LogFixture.replay;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tessera.base.Formats;
 import tessera.base.UnknownFormatException;
 import tessera.log.Log.Namespace;
@@ -583,17 +586,22 @@ final class LogRecoveryTest {
     assertThat(replay(rig.group(1))).containsExactly("kept");
   }
 
-  @Test
-  void aLaterFormatIsTurnedDownWithAClearError() {
+  static IntStream unreadableFormats() {
+    return IntStream.of(8, 9, Formats.DISK.newest() + 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("unreadableFormats")
+  void aLaterOrUnreleasedFormatIsTurnedDownWithAClearError(int format) {
     rig.settle();
     byte[] header = rig.disk.readNow(0, 0, BatchHeader.BYTES);
-    ByteBuffer fields = ByteBuffer.wrap(header).putInt(8, Formats.DISK.newest() + 1);
+    ByteBuffer fields = ByteBuffer.wrap(header).putInt(8, format);
     fields.putInt(4, new Checksum(fields.getLong(12)).of(0, header, 8, header.length - 8));
     rig.overwrite(0, header);
 
     assertThatThrownBy(rig::restart)
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("format version " + (Formats.DISK.newest() + 1));
+        .hasMessageContaining("format version " + format);
   }
 
   @Test

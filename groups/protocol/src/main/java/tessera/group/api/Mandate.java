@@ -19,7 +19,7 @@ import tessera.base.ServerId;
  * @param lost the servers that the forced reconfiguration took off the roster, and those of the
  *     loss before if nothing was changed in between.
  * @param keptProgress the {@link Application#progress} of the replica that was forced, or null if
- *     there was none, and before disk format 9
+ *     there was none, and before disk format 10
  * @param descent the latest forced reconfigurations that led to this chain, its own first. It is
  *     null if the only one left the group's first chain, and before disk format 10.
  * @param chosenMillis when an operator last chose this chain itself, if that was before {@code

@@ -16,7 +16,7 @@ import tessera.base.Member;
  *     Roster#era era}, and otherwise 0. It is always 0 in a log of disk format 7 or earlier
  * @param certainProgress in such a view, the {@link Application#progress} of what the coordinator
  *     had delivered. The lost servers may have had other entries in place of the later ones
- * @param isOfFormat8 whether such a view was logged in disk format 8
+ * @param isOfFormat8 whether such a view was logged in disk format 8, which boards no longer replay
  */
 public record View(
     long number,

@@ -32,7 +32,7 @@ public record Admissions(List<Entry> entries) {
    * The admissions of one server's incarnations, and of its logs.
    *
    * @param members the incarnations that views have named, or were about to name, after the
-   *     admission of a log, by the numbers of those views. Disk format 8 has none
+   *     admission of a log, by the numbers of those views
    */
   public record Entry(
       ServerId server, Succession processes, Succession copies, Succession members) {

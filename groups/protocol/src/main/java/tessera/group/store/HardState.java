@@ -23,7 +23,7 @@ import tessera.log.Ledger;
  * it is not <em>intact</em>. Only a flush restores these properties.
  */
 public final class HardState {
-  /** The identity of every log that was created before disk format 8. */
+  /** The identity of every log that was created before disk format 10. */
   private static final long UNNAMED_COPY = -1;
 
   /** The flushed epoch of such a log until its first flush. It has no admissions to miss. */

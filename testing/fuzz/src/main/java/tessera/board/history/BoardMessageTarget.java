@@ -41,8 +41,9 @@ public final class BoardMessageTarget implements Target {
         new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras)),
         edit(1, "a"),
         edit(2, "a"),
-        new BoardMessage.Decide(edit(3, "b"), List.of(new Vote("o", 4)), null),
-        new BoardMessage.Decide(edit(4, "c"), List.of(), rejected),
+        new BoardMessage.Decide(edit(3, "b"), List.of(new Vote("o", 4)), null, 0, eras),
+        new BoardMessage.Asked(new MultiBoardStep.Commit("n", new EditId("s", "c", 3), 2, 4)),
+        new BoardMessage.Decide(edit(4, "c"), List.of(), rejected, 0, eras),
         new BoardMessage.Asked(
             new MultiBoardStep.Ask(
                 "n", new EditId("s", "d", 1), 9, List.of("m", "n"), 2, equip("d"))),
@@ -53,7 +54,7 @@ public final class BoardMessageTarget implements Target {
 
   private static BoardMessage.Edit edit(long n, String berth) {
     return new BoardMessage.Edit(
-        new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1), equip(berth));
+        new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1, 30), equip(berth), true, false, n);
   }
 
   private static byte[] equip(String berth) {

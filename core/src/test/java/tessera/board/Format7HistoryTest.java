@@ -20,7 +20,7 @@ import tessera.board.machine.Timestamps;
 import tessera.group.api.Application;
 
 /** Tests the history of a board whose hash has changed since its edits were logged. */
-class Format8HistoryTest {
+class Format7HistoryTest {
   private static final int EDITS = 3 * RECORDS_PER_BATCH + 5;
   private static final byte[] ONE = "1".getBytes(UTF_8);
 
@@ -28,7 +28,7 @@ class Format8HistoryTest {
 
   @Test
   void theHistoryOutlivesTheUpgradeAndLaterRestartsWithItsFormerHashes() {
-    logInFormat8();
+    logInFormat7();
 
     replica.restart();
     replica.redeliverAfter(0);
@@ -46,7 +46,7 @@ class Format8HistoryTest {
 
   @Test
   void aReplicaThatWasBehindRecordsTheSameHashes() {
-    logInFormat8();
+    logInFormat7();
     replica.notes.records.clear();
 
     replica.restart();
@@ -71,14 +71,14 @@ class Format8HistoryTest {
     return new MultiBoardStep.Commit("north", id, vote, vote);
   }
 
-  /** Leaves on the disk the messages and the batches that a server of disk format 8 wrote. */
-  private void logInFormat8() {
+  /** Leaves on the disk the messages and the batches that a server of disk format 7 wrote. */
+  private void logInFormat7() {
     var batches = new ArrayList<byte[]>();
     var batch = new Encoder();
     for (int n = 1; n <= EDITS; n++) {
       var id = new EditId("s", "c", n);
       long now = replica.clock.wallMillis();
-      var edit = new BoardMessage.Edit(id, now, 0, new Timestamps(0, 0, 0, 8), ONE);
+      var edit = new BoardMessage.Edit(id, now, 0, new Timestamps(0, 0, 0, 7, 0), ONE);
       replica.deliver(edit.toBytes(), Application.NO_TICKET);
       // The position, the size, the view and the hash. The scripted log replays no view.
       batch.number(replica.position()).number(65).number(0).fixed64(8).fixed64(n);
