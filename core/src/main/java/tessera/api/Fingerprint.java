@@ -109,7 +109,7 @@ public final class Fingerprint {
           break;
         }
         at += plain + 1;
-        return endString(hash, word & ((1L << plain * Byte.SIZE) - 1), length + plain);
+        return endString(hash, word & ((1L << (plain * Byte.SIZE)) - 1), length + plain);
       }
       hash = mix(hash, word);
     }
@@ -181,7 +181,8 @@ public final class Fingerprint {
     long exponent = 0;
     int zeros = 0;
     boolean isFraction = false;
-    for (int next; isDigit(next = current()) || next == '.'; at++) {
+    while (isDigit(current()) || current() == '.') {
+      int next = take();
       exponent -= isFraction ? 1 : 0;
       if (next == '.') {
         isFraction = true;
