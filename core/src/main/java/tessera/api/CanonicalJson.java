@@ -161,7 +161,7 @@ final class CanonicalJson {
       to--;
     }
     BigInteger exponent = parts.length == 1 ? BigInteger.ZERO : new BigInteger(parts[1]);
-    long point = (dot < 0 ? all.length() : dot) - from;
+    int point = (dot < 0 ? all.length() : dot) - from;
     return from == to
         ? "0"
         : layOut(all.substring(from, to), exponent.add(BigInteger.valueOf(point)));
