@@ -129,7 +129,7 @@ class BackupFileTest {
   private static Path withFormat(Path file, int format) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     ByteBuffer.wrap(bytes).putInt(BackupFile.MAGIC.length, format);
-    MessageDigest digest = BackupFile.newDigest();
+    MessageDigest digest = StateDigest.newSha256();
     int end = bytes.length - digest.getDigestLength();
     digest.update(bytes, 0, end);
     ByteBuffer.wrap(bytes).put(end, digest.digest());
