@@ -103,14 +103,21 @@ public final class BoardTable {
   }
 
   /**
-   * Returns the frozen replicas that have a state, other than the directory's. Behind a fence, a
-   * replica without a view counts too: it may never get one, and shows less than its log holds.
+   * Returns the frozen replicas that may have users' edits. Behind a fence, a replica without a
+   * view counts too: it may never get one, and shows less than its log holds.
    */
   public List<Board> frozen() {
     return byId.values().stream()
         .filter(it -> it.group().isFrozen() || (isFenced.getAsBoolean() && lacksView(it)))
-        .filter(it -> it.isCreated() && !(it.state() instanceof EraAware))
+        .filter(BoardTable::mayHaveEdits)
         .toList();
+  }
+
+  /** A replica that has restarted may have delivered nothing of its log, not even the creation. */
+  private static boolean mayHaveEdits(Board replica) {
+    return replica.isCreated()
+        ? !(replica.state() instanceof EraAware)
+        : replica.group().isFrozen() && !replica.group().hasOnlyViews();
   }
 
   private static boolean lacksView(Board replica) {

@@ -155,7 +155,7 @@ final class CopyReplay {
   private void finish(Salvage ended, boolean isWhole) {
     BoardStateMachine machine = ended.machine();
     if (machine == null) {
-      summary = new CopySummary("", 0, 0, renumbering, ended.era(), !isWhole, List.of());
+      summary = new CopySummary("", "", 0, 0, renumbering, ended.era(), !isWhole, List.of());
       return;
     }
     BoardContent content = machine.content();
@@ -183,6 +183,7 @@ final class CopyReplay {
                 .toList();
     summary =
         new CopySummary(
+            content.name(),
             content.app().name(),
             content.seq(),
             found.applyAsLong(ended.firstSeq()),

@@ -10,7 +10,8 @@ import tessera.app.StateHash;
 /**
  * What a replay of a whole copy has found.
  *
- * @param app is empty if the copy ends before its board was made
+ * @param board is empty if the copy ends before its board was made
+ * @param app is empty then too
  * @param historyAfter the {@code seq} at which the copy's log begins
  * @param renumbering gives an edit's final {@code seq}, from the one at which it was applied
  * @param era that of the copy's last view
@@ -18,6 +19,7 @@ import tessera.app.StateHash;
  * @param lastEdits is empty only if the board was never edited
  */
 record CopySummary(
+    String board,
     String app,
     long seq,
     long historyAfter,
@@ -39,6 +41,6 @@ record CopySummary(
   }
 
   CopySummary withoutEdits() {
-    return new CopySummary(app, seq, historyAfter, renumbering, era, isInDoubt, List.of());
+    return new CopySummary(board, app, seq, historyAfter, renumbering, era, isInDoubt, List.of());
   }
 }

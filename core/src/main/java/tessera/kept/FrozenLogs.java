@@ -8,6 +8,7 @@ import tessera.api.KeptCopyName;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.directory.DirectoryApp;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Ledger;
@@ -19,6 +20,7 @@ public record FrozenLogs(ServerId self, BoardTable boards, Log log) {
   Map<String, GroupId> byName(String prefix) {
     var names = new LinkedHashMap<String, GroupId>();
     boards.frozen().stream()
+        .filter(board -> !board.group().id().equals(DirectoryApp.GROUP))
         .filter(board -> board.name().startsWith(prefix))
         .forEach(board -> names.put(nameOf(board), board.group().id()));
     return names;

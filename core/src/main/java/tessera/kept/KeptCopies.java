@@ -55,6 +55,11 @@ public final class KeptCopies {
       this.name = name;
       this.copy = copy;
     }
+
+    /** A replica that restarted before it knew its first message to be safe had no name. */
+    String original() {
+      return copy.name().isEmpty() && summary != null ? summary.board() : copy.name();
+    }
   }
 
   private final ServerId self;
@@ -239,7 +244,6 @@ public final class KeptCopies {
       kept.summary = summary.withoutEdits();
       if (!kept.copy.isInPlace()) {
         redundancy.begin(
-            kept.copy.name(),
             summary,
             era -> {
               release(kept, SetAsideCopy.Cause.REDUNDANT, era);
@@ -252,7 +256,7 @@ public final class KeptCopies {
   /** Even a deletion only lets the copy expire, since no command destroys a last copy at once. */
   private void release(Kept kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
-      setAside.release(kept.copy, cause, coveringEra);
+      setAside.release(kept.copy.named(kept.original()), cause, coveringEra);
     }
   }
 
@@ -260,7 +264,7 @@ public final class KeptCopies {
     CopySummary summary = kept.summary;
     return new Report.KeptCopy(
         kept.name,
-        kept.copy.name(),
+        kept.original(),
         self,
         summary == null ? "" : summary.app(),
         summary == null ? null : summary.seq(),

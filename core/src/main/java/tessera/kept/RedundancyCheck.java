@@ -38,14 +38,14 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
    *
    * @param onProven gets the era that has the copy's edits, or 0 if the copy has no board in it
    */
-  void begin(String board, CopySummary copy, IntConsumer onProven) {
+  void begin(CopySummary copy, IntConsumer onProven) {
     if (copy.isInDoubt()) {
       return;
     }
     if (copy.app().isEmpty()) {
       onProven.accept(0);
-    } else if (!board.isEmpty()) {
-      new Proof(this, board, copy, onProven).attempt();
+    } else {
+      new Proof(this, copy, onProven).attempt();
     }
   }
 
@@ -68,14 +68,12 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
 
   private static final class Proof {
     private final RedundancyCheck check;
-    private final String board;
     private final CopySummary copy;
     private final IntConsumer onProven;
     private int tries;
 
-    Proof(RedundancyCheck check, String board, CopySummary copy, IntConsumer onProven) {
+    Proof(RedundancyCheck check, CopySummary copy, IntConsumer onProven) {
       this.check = check;
-      this.board = board;
       this.copy = copy;
       this.onProven = onProven;
     }
@@ -83,7 +81,10 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
     void attempt() {
       long deadlineNanos = check.deadlines.nanos() + TIMEOUT_NANOS;
       check.resolver.resolveAfresh(
-          board, deadlineNanos, route -> onRoute(route, deadlineNanos), unused -> tryAgainLater());
+          copy.board(),
+          deadlineNanos,
+          route -> onRoute(route, deadlineNanos),
+          unused -> tryAgainLater());
     }
 
     private void onRoute(Route route, long deadlineNanos) {
@@ -99,7 +100,7 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
     }
 
     private void compare(Route route, long after, List<CopySummary.Mark> left, long deadlineNanos) {
-      var page = new Request.History(board, after, left.size());
+      var page = new Request.History(copy.board(), after, left.size());
       check.router.submit(
           route,
           new Request.HistoryCopy(route.roster().era(), page),

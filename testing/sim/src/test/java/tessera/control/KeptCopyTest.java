@@ -428,6 +428,36 @@ class KeptCopyTest extends TwoSidesScenario {
     assertConfirmedEditsAreKept(via);
   }
 
+  /** D cannot tell, after its restart, that the message which made the board was safe. */
+  @Test
+  void aReplicaThatDoesNotKnowItsNameIsListedUnderItsBoardAndReleased() {
+    beginUnchecked(FleetLayout.of(6));
+    board = fleet.createBoard("north", D, E, F);
+    fleet.runFor(NOTICED);
+    acceptLossOfTwo();
+    awaitRoster(board, 3, D, E);
+    List<ServerId> successors = board.roster();
+    successors.forEach(server -> fleet.network().cut(D, server));
+    fleet.restart(D);
+    await(() -> !status(D).frozen().isEmpty());
+    fleet.runFor(NOTICED);
+
+    assertThat(status(D).frozen())
+        .as("the name that D knows")
+        .extracting(Report.Replica::board)
+        .containsExactly("");
+    assertThat(status(D).keptCopies())
+        .extracting(Report.KeptCopy::original)
+        .containsExactly("north");
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(status(A).keptCopies()).isEmpty();
+    assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D))))
+        .extracting(SetAsideCopy::name)
+        .containsExactly("north");
+  }
+
   /** The directory goes on from A, and D stays with the servers that were declared lost. */
   @Test
   void aFencedServerListsReadsAndDeletesItsCopy() {

@@ -15,7 +15,7 @@ import tessera.log.Log;
  * them moved, and they are then divided into parts ({@link tessera.group.store.SetAsideParts}).
  *
  * @param number identifies the copy on this server. It is reused after the copy is deleted
- * @param name the application's name when the copy was made
+ * @param name the application's name, which is empty if the replica had yet to deliver it
  * @param hour the server's count of running hours when the copy began to age
  * @param isPacked whether the copy is of disk format 7, which packed the replica's checkpoint and
  *     records into one checkpoint
@@ -92,6 +92,21 @@ public record SetAsideCopy(
         bytes,
         isPacked,
         count,
+        wasIntact,
+        coveringEra);
+  }
+
+  public SetAsideCopy named(String other) {
+    return new SetAsideCopy(
+        number,
+        group,
+        other,
+        cause,
+        wallMillis,
+        hour,
+        bytes,
+        isPacked,
+        parts,
         wasIntact,
         coveringEra);
   }

@@ -104,7 +104,8 @@ public final class SetAsideCopies {
   }
 
   /**
-   * Lets a copy that was declared lost expire like any other, counting from now.
+   * Lets a copy that was declared lost expire like any other, counting from now. It takes the name
+   * that is given here.
    *
    * @param coveringEra the era that has all that the copy has, if that is the reason, or else 0
    */
@@ -133,7 +134,10 @@ public final class SetAsideCopies {
     // A new state clears the ledger's own mark of damage.
     boolean isIntact = copy.wasIntact() && !ledger.wasDamaged();
     SetAsideCopy changed =
-        copy.nowIn(log).orElseThrow().withCause(cause, coveringEra, hour, isIntact);
+        copy.nowIn(log)
+            .orElseThrow()
+            .named(copy.name())
+            .withCause(cause, coveringEra, hour, isIntact);
     ledger.putState(describe(changed));
     track(changed);
     return changed;
