@@ -49,6 +49,8 @@ The plan was that an empty server should prefer a descendant among its seeds. Bu
   A scenario that wipes the restored seeds showed it. The replicas were kept as copies, so no edit was lost.
 - **We took a change of id to end the old directory.** When a majority of its members were adopted together, they kept it working under the new id, and went on following it. An adoption now gives up that replica.
 - **A report of rivals could outlive an adoption.** A server that was adopted while it waited for its barrier then took its own new directory for a rival, and fenced the fleet. The random simulation found that.
+- **A change for the old directory reached the new one.** A restarted server had a report of its era waiting for a directory that was gone. It was adopted with `--set-aside`, the report went through, and the era that had just been set aside froze the working board.
+  That showed on four of six seeds of a named scenario. Emptying the sender's queue would not do, since a parent or the router may hold the change too. Each change now names its cluster id, and a member of another directory refuses it.
 
 ## What it costs
 

@@ -1,5 +1,7 @@
 package tessera.discovery;
 
+import org.jspecify.annotations.Nullable;
+import tessera.group.ServerIdentity;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -32,6 +34,7 @@ public final class DirectoryClient {
   /** Beyond this many requests that wait for the mirror, new ones are refused. */
   static final int MAX_CATCH_UPS = 50_000;
 
+  private static final String CLUSTER_MARK = "@";
   private static final long CALL_NANOS = SECONDS.toNanos(5);
 
   /** If the mirror stays behind for this long, it switches to another source. */
@@ -83,6 +86,7 @@ public final class DirectoryClient {
   }
 
   private final Member self;
+  private final ServerIdentity identity;
   private final DirectoryUplink uplink;
   private final DirectoryMirror mirror;
   private final TimeoutQueue deadlines;
@@ -97,6 +101,7 @@ public final class DirectoryClient {
 
   public DirectoryClient(
       Member self,
+      ServerIdentity identity,
       MirrorSubscriber mirrorSubscriber,
       DirectoryUplink uplink,
       DirectoryMirror mirror,
@@ -104,6 +109,7 @@ public final class DirectoryClient {
       Clock clock,
       Metrics metrics) {
     this.self = self;
+    this.identity = identity;
     this.uplink = uplink;
     this.mirror = mirror;
     this.deadlines = deadlines;
@@ -133,7 +139,7 @@ public final class DirectoryClient {
     var edit =
         new Request.Edit(
             self.server().name(),
-            Long.toHexString(self.incarnation()),
+            Long.toHexString(self.incarnation()) + clusterSuffix(),
             n,
             clock.wallMillis(),
             openEdits.first() - 1,
@@ -145,6 +151,23 @@ public final class DirectoryClient {
           openEdits.remove(n);
           answer.accept(outcome);
         });
+  }
+
+  /**
+   * Refuses a change that was made under another cluster id. It may have waited in any queue while
+   * its servers were adopted, and would bring this directory an era or a deletion of another.
+   */
+  public @Nullable Answer refusalOf(Request request) {
+    return request instanceof Request.Edit edit
+            && edit.client().contains(CLUSTER_MARK)
+            && !edit.client().endsWith(clusterSuffix())
+        ? RoutingRefusals.catchingUp("the change was meant for another directory")
+        : null;
+  }
+
+  /** It is empty for a server that has yet to learn its cluster, and then matches any. */
+  private String clusterSuffix() {
+    return identity.cluster() == 0 ? "" : CLUSTER_MARK + Long.toHexString(identity.cluster());
   }
 
   /** Notes where the directory is said to be, in an era that the mirror has yet to reach. */
