@@ -30,7 +30,11 @@ A server raises the fence on its own disk at once, and hands it to the directory
 - **The model's ranks flip at every outage.** If the serving directory pauses for two seconds, a stray descendant outranks it, serves, and then gives way again. So a directory counts as working for any side that has found it working and is fenced by it.
 - **A server that was down may bring an old fence back.** The header counts how often it was lifted, and a report from before the last lift is dropped.
 
-We first meant a recorded fence to last until a command lifted it. That breaks the rule about strays: a directory of one member that meets a stray rival is rightly fenced, and would stay so after it had grown. The header therefore holds the rivals' standings, and the fence is the `Verdict` on those.
+We first let a recorded fence end when its directory came to outrank the other, as the model has it. In 15 of 4,000 random seeds, the directory of a fenced sole survivor then grew to two members half a minute after the heal,
+and took the clients from its working ancestor. That is a rollback without a command, and in one seed both sides served for 0.2 s. A recorded fence now lasts until a command lifts it, and its directory no longer counts as working for that rival.
+The price is that a directory which met a stray rival while it had one member stays fenced after it has grown.
+
+A side whose directory has no majority is still ranked again when it regains one, as after `vouch`. Making that fence last too would let a stray stop a fleet whose servers restart a few seconds apart.
 
 A removal lifts the fence only of a server that is silent. If it lifted the fence of one that runs, that server would not know, and both sides would serve.
 

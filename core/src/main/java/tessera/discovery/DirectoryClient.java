@@ -1,7 +1,5 @@
 package tessera.discovery;
 
-import org.jspecify.annotations.Nullable;
-import tessera.group.ServerIdentity;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
@@ -22,6 +21,7 @@ import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
+import tessera.group.ServerIdentity;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryClient;
 import tessera.runtime.Clock;
@@ -44,10 +43,6 @@ public final class DirectoryProbe {
     this.retry = clock.timer(this::ask);
   }
 
-  static boolean hasSeveralMembers(Directory copy) {
-    return copy.roster().size() > 1;
-  }
-
   /** Calls back within {@link #PATIENCE_NANOS}, and possibly within this call. */
   public void check(Consumer<Health> then) {
     if (clock.nanos() < freshUntilNanos && cluster == mirror.directory().cluster()) {
@@ -64,7 +59,7 @@ public final class DirectoryProbe {
   private void ask() {
     directory.catchUp(
         deadlineNanos,
-        () -> conclude(hasSeveralMembers(mirror.directory()) ? Health.WORKS : Health.ALONE),
+        () -> conclude(mirror.directory().roster().size() > 1 ? Health.WORKS : Health.ALONE),
         refused -> {
           if (clock.nanos() + 2 * RETRY_NANOS < deadlineNanos) {
             retry.setAfter(RETRY_NANOS);

@@ -16,7 +16,6 @@ import tessera.api.Request;
 import tessera.api.Standing;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
-import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FenceRecord;
 import tessera.group.ServerIdentity;
@@ -24,9 +23,8 @@ import tessera.log.Log;
 
 /**
  * Whether this server is fenced, and what it then refuses. It is fenced while the directory's
- * {@link FenceRecord} or its own {@link LocalRivals} name a server that its directory does not
- * outrank. The other side's silence lifts nothing, since that side may go on serving behind a
- * partition.
+ * {@link FenceRecord} or its own {@link LocalRivals} name any server. The other side's silence
+ * lifts nothing, since that side may go on serving behind a partition.
  *
  * <p>A server that has been adopted stays fenced until its mirror is of the new directory, because
  * only that tells its replicas which of their eras are over.
@@ -141,8 +139,7 @@ public final class Fence implements DirectoryMirror.Listener {
     }
     List<Standing> now =
         Stream.concat(
-                record().rivals().stream().filter(this::outlastsGrowth),
-                local.all().stream().map(LocalRivals.Entry::rival))
+                record().rivals().stream(), local.all().stream().map(LocalRivals.Entry::rival))
             .distinct()
             .toList();
     if (!now.equals(rivals)) {
@@ -156,15 +153,6 @@ public final class Fence implements DirectoryMirror.Listener {
       }
       listeners.forEach(Runnable::run);
     }
-  }
-
-  /**
-   * A directory answers when it records a rival, so it worked then unless it had one member. Its
-   * rank can thus change only by growing, and a later outage lifts or raises nothing.
-   */
-  boolean outlastsGrowth(Standing recorded) {
-    Directory copy = mirror.directory();
-    return Verdict.of(copy.clusterId(), DirectoryProbe.hasSeveralMembers(copy), recorded).fences();
   }
 
   private Answer.Refused refusalFor(List<Standing> others) {

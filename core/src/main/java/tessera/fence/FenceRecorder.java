@@ -77,7 +77,7 @@ public final class FenceRecorder {
                 || !Verdict.of(
                         mirror.directory().clusterId(), health == Health.WORKS, entry.rival())
                     .fences()
-                || (record.with(entry.rival()).isEmpty() && isFencedBy(record)));
+                || record.with(entry.rival()).isEmpty());
     if (fence.unrecorded().isEmpty()) {
       pause();
     } else {
@@ -86,10 +86,6 @@ public final class FenceRecorder {
           new DirectoryChange.RecordFence(record.cluster(), record.lifts(), rival),
           outcome -> directory.afterMirroring(outcome, this::pause));
     }
-  }
-
-  private boolean isFencedBy(FenceRecord record) {
-    return record.rivals().stream().anyMatch(fence::outlastsGrowth);
   }
 
   private void pause() {

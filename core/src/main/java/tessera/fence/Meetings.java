@@ -121,7 +121,11 @@ public final class Meetings implements ClusterCheck.Fencing {
         mirror.isWhole()
             ? fence.rivals().stream()
             : fence.unrecorded().stream().map(LocalRivals.Entry::rival);
-    List<Standing> known = Stream.concat(rivals, running().stream()).distinct().toList();
+    List<Standing> known =
+        Stream.concat(rivals, running().stream())
+            .filter(it -> it.cluster().id() != adoption.cluster().id())
+            .distinct()
+            .toList();
     return new Report.Encounters(fence.isUp(), known.stream().map(this::describe).toList(), known);
   }
 
@@ -163,7 +167,7 @@ public final class Meetings implements ClusterCheck.Fencing {
         health -> {
           if (lifts == fence.record().lifts() && own.equals(adoption.cluster())) {
             rivals.stream()
-                .filter(rival -> verdictOn(rival, health == Health.WORKS).fences())
+                .filter(rival -> verdictOn(rival, worksFor(rival.cluster().id(), health)).fences())
                 .forEach(fence::raise);
           }
         });
@@ -213,11 +217,20 @@ public final class Meetings implements ClusterCheck.Fencing {
   /** Only kin need to know whether the directory works, so others cause it no load. */
   private void introduceTo(long cluster, Consumer<Report.Introduction> then) {
     if (isOfOwnLineage(cluster) && !strangers.contains(cluster)) {
-      probe.check(
-          health -> then.accept(introduction(health == Health.WORKS && fence.isMirrorCurrent())));
+      probe.check(health -> then.accept(introduction(worksFor(cluster, health))));
     } else {
       then.accept(introduction(false));
     }
+  }
+
+  /**
+   * A directory that has recorded a rival no longer counts as working for it. A stray's directory
+   * would otherwise take the clients away from a fleet by growing, although nobody gave a command.
+   */
+  private boolean worksFor(long cluster, Health health) {
+    return health == Health.WORKS
+        && fence.isMirrorCurrent()
+        && fence.record().rivals().stream().noneMatch(it -> it.cluster().id() == cluster);
   }
 
   private Report.Introduction introduction(boolean works) {
@@ -268,7 +281,14 @@ public final class Meetings implements ClusterCheck.Fencing {
       fence.forgetUnrecorded(entry -> entry.rival().cluster().id() == cluster);
     }
     if (verdictOn(theirs, works) == Verdict.FENCE_AND_ASK_TO_JOIN) {
-      adoptee.askToJoin(theirs);
+      probe.check(health -> joinUnless(health == Health.WORKS, theirs));
+    }
+  }
+
+  /** The servers of a directory that works, though it is fenced, wait for the operator. */
+  private void joinUnless(boolean works, Standing descendant) {
+    if (verdictOn(descendant, works) == Verdict.FENCE_AND_ASK_TO_JOIN) {
+      adoptee.askToJoin(descendant);
     }
   }
 
@@ -294,13 +314,7 @@ public final class Meetings implements ClusterCheck.Fencing {
     var known = new ArrayList<>(running());
     fence.unrecorded().forEach(entry -> known.add(entry.rival()));
     if (fence.isMirrorCurrent() && mirror.directory().roster().contains(self.server())) {
-      List<Standing> recorded = fence.record().rivals();
-      known.addAll(recorded);
-      List<Address> outranked =
-          recorded.stream().filter(it -> !fence.outlastsGrowth(it)).map(Standing::address).toList();
-      if (!outranked.isEmpty()) {
-        recorder.lift(outranked, unused -> {});
-      }
+      known.addAll(fence.record().rivals());
     }
     for (int left = Math.min(known.size(), REVISITS_PER_PAUSE); left > 0; left--) {
       turn = (turn + 1) % known.size();

@@ -155,6 +155,17 @@ class FenceTest extends TwoDirectoriesScenario {
   }
 
   @Test
+  void aFencedStrayThatGainsASecondMemberTakesNoClientFromTheFleet() {
+    strayC(5);
+    heal();
+
+    adopt(List.of(E), C);
+
+    assertThat(status(C).directory()).containsExactlyInAnyOrder(C, E);
+    assertOnlyTheseServe(List.of(A, B, D), "working");
+  }
+
+  @Test
   void aServerThatIsCutOffFromItsDirectoryAsItMeetsAStrayFencesNobodyElse() {
     strayC(6);
     ServerId outsider =
@@ -216,7 +227,7 @@ class FenceTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  void aRemovalLiftsTheFenceOfAServerThatIsOffUntilItRunsAgain() {
+  void aRemovalLiftsTheFenceOfAServerThatIsOffAndItsReturnMakesNoSecondSideServe() {
     twoWorkingRivals();
     assertTurnedDown(new Command.Remove(C), A, NOT_POSSIBLE, "adopt it, or stop it");
     fleet.crash(C, D);
@@ -231,7 +242,7 @@ class FenceTest extends TwoDirectoriesScenario {
     assertOnlyTheseServe(List.of(A, B), "west");
     fleet.restart(C, D);
     fleet.runFor(AGES);
-    assertFenced(fleet.serverIds());
+    assertOnlyTheseServe(List.of(A, B), "west");
   }
 
   /** E has met the other side while it could not reach its directory, and has told nobody. */

@@ -91,6 +91,7 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     order(new Command.AcceptLoss(List.of(A, B, D), Command.ALL_BOARDS, true), C);
     order(new Command.Drain(C), A);
     fleet.runFor(AGES);
+    await(() -> fleet.server(C).directory().roster().size() > 1);
     confirm("earlier", C);
     confirm("working", D);
     fleet.network().heal();

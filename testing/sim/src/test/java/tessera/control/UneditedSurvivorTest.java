@@ -52,6 +52,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
   @Test
   void aSurvivorWhoseDirectoryWasRecoveredTooGoesOnOnceItAdoptsTheOthers() {
     goOnFromF("AF", Command.ALL_BOARDS);
+    await(() -> fleet.server(F).directory().roster().size() > 1);
     fleet.network().heal();
     fleet.runFor(AGES);
     assertThat(add("fenced", D)).isInstanceOf(Answer.Refused.class);
