@@ -35,6 +35,12 @@ public final class DirectoryMirror {
     default void onBoardGone(BoardEntry board) {}
 
     /**
+     * Called, before {@link #onBoardGone}, for a board that the directory never made. The former
+     * copy had it from an old disk of the directory's sole member.
+     */
+    default void onStrayBoard(BoardEntry board) {}
+
+    /**
      * Called after the other callbacks, once the mirror has applied an incremental {@link #isStep
      * step} or replaced its copy.
      */
@@ -261,9 +267,26 @@ public final class DirectoryMirror {
   /** Whether the directory has grown, with no loss, from the one member that this copy lists. */
   private boolean isOutgrownBy(Event.Snapshot snapshot) {
     Directory next = listsSoleMember() ? wholeCopyIn(snapshot) : null;
-    return next != null
+    return next != null && isOutgrownBy(next);
+  }
+
+  private boolean isOutgrownBy(Directory next) {
+    return listsSoleMember()
+        && next.isWhole()
         && next.roster().era() == 0
         && next.roster().epoch() > directory.roster().epoch();
+  }
+
+  /** Whether a directory that has lost no edit can never have had that entry. */
+  private static boolean isStray(BoardEntry board, Directory whole) {
+    BoardEntry listed = whole.boardOf(board.group());
+    if (listed == null) {
+      return !whole.isWrittenOff(board.group())
+          && !(whole.wasDeleted(board.group()) && whole.wasDeleted(board.name()));
+    }
+    return !listed.name().equals(board.name())
+        || (listed.roster().epoch() == board.roster().epoch()
+            && !listed.roster().servers().equals(board.roster().servers()));
   }
 
   private boolean listsSoleMember() {
@@ -278,6 +301,7 @@ public final class DirectoryMirror {
   private void adopt(Directory next) {
     // The failed edit may have changed an entry without notifying the listeners.
     boolean notifiesAll = needsSnapshot;
+    boolean isOutgrown = !isOfAnotherDirectory && isOutgrownBy(next);
     Directory old = directory;
     needsSnapshot = false;
     directory = next;
@@ -295,6 +319,9 @@ public final class DirectoryMirror {
     }
     for (BoardEntry board : old.boards()) {
       BoardEntry now = directory.boardOf(board.group());
+      if (isOutgrown && isStray(board, next)) {
+        notifications.add(listener -> listener.onStrayBoard(board));
+      }
       if (now == null || (isDisowned && !now.name().equals(board.name()))) {
         collector.onBoard(board, null);
       }

@@ -19,7 +19,7 @@ import tessera.group.replica.ReplicaManager;
  * it replays its log, and an old one may overtake the directory with edits of its own. But no
  * roster can follow a roster of one unless its member has logged it.
  */
-public final class OldDiskCheck {
+public final class OldDiskCheck implements DirectoryMirror.Listener {
   private final ServerId self;
   private final DirectoryMirror mirror;
   private final ReplicaManager groups;
@@ -32,6 +32,16 @@ public final class OldDiskCheck {
     this.groups = groups;
     this.boards = boards;
     boards.addCloseListener(this::onClosed);
+    mirror.addListener(this);
+  }
+
+  /** Keeps the edits of a board that the old replica made. Its number may be another board's. */
+  @Override
+  public void onStrayBoard(BoardEntry board) {
+    Board replica = boards.get(board.group());
+    if (replica != null && replica.name().equals(board.name()) && replica.hasAppliedEdits()) {
+      groups.disown(board.group());
+    }
   }
 
   /** Takes the epoch of the directory's roster from a peer's mirror that knows of no loss. */

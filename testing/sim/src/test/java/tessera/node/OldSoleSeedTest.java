@@ -1,5 +1,6 @@
 package tessera.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.node.Machines.name;
 
@@ -117,14 +118,73 @@ final class OldSoleSeedTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"unused", "another board's", "a deleted board's"})
+  void aBoardThatItMadeBesideServersThatMissedTheGrowthBecomesAKeptCopy(String itsGroupNumber) {
+    SimulatedDisk.Image alone = growWithoutTwoServers();
+    if (!itsGroupNumber.equals("unused")) {
+      assertThat(machines.get(2).create("north", 2, 3, 6)).isEqualTo(CREATED);
+    }
+    if (itsGroupNumber.equals("a deleted board's")) {
+      assertThat(machines.get(2).ask(new Command.Delete("north"))).isInstanceOf(Report.class);
+    }
+
+    makeSouthOnAndMeet(alone);
+
+    for (int number : ALL) {
+      assertThat(machines.get(number).read("south")).isInstanceOf(Answer.Invalid.class);
+    }
+    assertThatTheStrayEditIsKept();
+    assertThat(machines.get(2).create("east", 1, 4, 5)).isEqualTo(CREATED);
+    assertThat(machines.get(4).book("east", "later")).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void soDoesOneThatHasTheNameAndTheNumberOfARealBoard() {
+    SimulatedDisk.Image alone = growWithoutTwoServers();
+    assertThat(machines.get(2).create("south", 2, 3, 6)).isEqualTo(CREATED);
+    assertThat(machines.get(2).book("south", "real")).isInstanceOf(Answer.Confirmed.class);
+
+    makeSouthOnAndMeet(alone);
+
+    assertThatTheRealSouthGoesOn();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "servers that have not seen the directory grow cannot expose the old disk",
+      value = "its replicas pass for those of the real board's former members",
       withExceptions = AssertionError.class)
-  void aBoardThatItMadeBesideServersThatMissedTheGrowthIsKept() {
-    makeSouthBesideStaleServers();
+  void soDoesItIfTheRealBoardHasChangedItsRoster() {
+    SimulatedDisk.Image alone = growWithoutTwoServers();
+    assertThat(machines.get(2).create("south", 2, 3, 6)).isEqualTo(CREATED);
+    assertThat(machines.get(2).book("south", "real")).isInstanceOf(Answer.Confirmed.class);
+    machines.startEmpty(List.of(1), 7);
+    machines.awaitReady(7);
+    assertThat(machines.get(2).ask(new Command.Drain(name(6)))).isInstanceOf(Report.class);
+    machines.await("s6 is empty", () -> machines.get(2).node.directory().replicasOn(name(6)) == 0);
 
-    assertReadEverywhere("south");
+    makeSouthOnAndMeet(alone);
+
+    assertThatTheRealSouthGoesOn();
+  }
+
+  @Test
+  void aBoardThatWasDeletedWhileAServerMissedTheGrowthLeavesNoKeptCopy() {
+    found();
+    assertThat(machines.get(1).create("south", 4, 5, 6)).isEqualTo(CREATED);
+    assertThat(machines.get(4).book("south", "call")).isInstanceOf(Answer.Confirmed.class);
+    machines.runSeconds(2);
+    machines.get(4).kill();
+    resizeDirectory();
+    awaitGrowth(1, 2, 3);
+    assertThat(machines.get(2).ask(new Command.Delete("south"))).isInstanceOf(Report.class);
+    machines.runSeconds(5);
+
+    machines.restart(4);
+    machines.runSeconds(20);
+
+    machines.awaitReady(ALL);
+    assertThat(keptCopiesSeenBy(2)).isEmpty();
   }
 
   @Test
@@ -177,18 +237,59 @@ final class OldSoleSeedTest {
     assertThat(machines.get(4).node.directory().isWhole()).isFalse();
   }
 
+  private void makeSouthOnAndMeet(SimulatedDisk.Image alone) {
+    makeSouthOn(alone);
+    assertThat(machines.get(4).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
+    machines.heal();
+    machines.runSeconds(20);
+    machines.awaitReady(ALL);
+  }
+
+  private void assertThatTheRealSouthGoesOn() {
+    for (int number : ALL) {
+      assertThat(stateOf("south", number)).contains("real").doesNotContain("stray");
+    }
+    assertThatTheStrayEditIsKept();
+  }
+
+  private void assertThatTheStrayEditIsKept() {
+    for (int number : ALL) {
+      assertThat(keptCopiesSeenBy(number))
+          .allMatch(copy -> copy.original().equals("south"))
+          .anyMatch(copy -> stateOf(copy.board(), number).contains("stray"));
+    }
+  }
+
+  private String stateOf(String board, int number) {
+    Answer answer = machines.get(number).read(board);
+    assertThat(answer).as("%s through s%d", board, number).isInstanceOf(Answer.Found.class);
+    return new String(((Answer.Found) answer).snapshot().stateJson(), UTF_8);
+  }
+
+  private List<Report.KeptCopy> keptCopiesSeenBy(int number) {
+    return ((Report.Fleet) machines.get(number).ask(new Command.Status())).keptCopies();
+  }
+
   private void makeSouthBesideStaleServers() {
+    makeSouthOn(growWithoutTwoServers());
+    machines.heal();
+    machines.runSeconds(10);
+    machines.awaitReady(ALL);
+  }
+
+  private SimulatedDisk.Image growWithoutTwoServers() {
     SimulatedDisk.Image alone = found();
     machines.cutOff(4, 5);
     resizeDirectory();
     awaitGrowth(1, 2, 3, 6);
+    return alone;
+  }
+
+  private void makeSouthOn(SimulatedDisk.Image alone) {
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
     machines.awaitReady(1, 4, 5);
     assertThat(machines.get(1).create("south", 1, 4, 5)).isEqualTo(CREATED);
-    machines.heal();
-    machines.runSeconds(10);
-    machines.awaitReady(ALL);
   }
 
   /** Returns a copy of the seed's disk from when it was the directory's only member. */
