@@ -110,6 +110,31 @@ class BoardMemoryTest {
   }
 
   @Test
+  void aSubjectThatSuchFloodsShutOutIsToldSoAndIsServedOnceTheyAreForgotten() {
+    ScriptedReplica bystander = neighbour("0");
+    var boards = new ArrayList<>(List.of(bystander));
+    for (int i = 0; i < 12; i++) {
+      String subject = "flood" + i;
+      boards.add(neighbour("0"));
+      fill(boards.get(i + 1), n -> edit(subject, "c" + n, 1, 0, "0"));
+    }
+
+    long taken = fill(bystander, n -> edit("other", "c", n, 0, "0"));
+    assertThat(taken).isPositive();
+    assertThat(bystander.board.seq()).isEqualTo(taken);
+
+    for (long second = 0; second < ofMinutes(12).toSeconds(); second++) {
+      idle(replica, ofSeconds(1));
+      boards.forEach(ScriptedReplica::settle);
+      boards.forEach(ScriptedReplica::deliverAll);
+    }
+
+    for (long n = taken + 1; n <= taken + 1_000; n++) {
+      assertThat(bystander.ask(edit("other", "c", n, 0, "0"))).isInstanceOf(Answer.Confirmed.class);
+    }
+  }
+
+  @Test
   void subjectsThatFloodInTurnDoNotShutOutOneThatSettles() {
     for (int i = 0; i < 40; i++) {
       String subject = "flood" + i;

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.board.machine.BoardMessage;
@@ -141,13 +140,24 @@ class ForgettingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no bounded memory can tell a new edit from every forgotten one of the same time",
-      withExceptions = AssertionError.class)
-  void aNewEditIsAppliedHoweverLongTheClocksWereAhead() {
+  void suchRefusalsHaveNoEffectAndEndOnceRealTimeHasPassedTheNamelessClients() {
     runAheadForWeeksAndReturnToThatTime();
+    long tally = replica.tally();
 
-    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+    int hours = 0;
+    Answer answer;
+    while ((answer = replica.ask(replica.edit("new", hours + 1, 0, "1")))
+        instanceof Answer.Refused refused) {
+      assertThat(refused.message()).contains("clock");
+      assertThat(replica.tally()).isEqualTo(tally);
+      replica.pass(ofHours(1));
+      // The clocks were ahead for 14 days and 6 hours, and the last week's names are kept.
+      assertThat(ofHours(++hours)).isLessThan(ofDays(7).plusHours(8));
+    }
+
+    assertThat(hours).isPositive();
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    assertThat(replica.tally()).isEqualTo(tally + 1);
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.gateway.EmbeddedGateway.Client;
@@ -40,14 +39,18 @@ final class PipelinedTimeoutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "HTTP/1.1 allows no answer to overtake the one before it",
-      withExceptions = AssertionError.class)
-  void itIsAnsweredInTimeBehindOneWithALongerTimeout() {
+  void oneThatRanOutOfTimeIsRefusedUnservedAsSoonAsTheOneBeforeIsAnswered() {
     read(1_000);
     pass(2_000);
+    assertThat(client.heard).as("the first request keeps its own timeout").isEmpty();
 
-    assertThat(client.heard).isNotEmpty();
+    unanswered.remove().accept(new Reply(new Answer.Unknown("first"), null));
+    gateway.turn();
+    client.runPendingTasks();
+    gateway.turn();
+
+    assertThat(client.heard).containsSubsequence("first", "refused", "too far behind");
+    assertThat(gateway.service.requests).hasSize(1);
   }
 
   private void read(long timeoutMillis) {

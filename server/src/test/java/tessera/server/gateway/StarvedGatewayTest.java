@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.gateway.EmbeddedGateway.Client;
@@ -30,11 +29,13 @@ final class StarvedGatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an edit whose timeout has passed before the server could read it is refused",
-      withExceptions = AssertionError.class)
-  void anEditWithAVeryShortTimeoutIsNotRefused() {
-    assertThat(answerToAnEditWithin(106)).isNotEmpty().doesNotContain("refused");
+  void anEditWhoseTimeoutHasPassedIsRefusedWithoutEffectAndCanBeSentAgain() {
+    assertThat(answerToAnEditWithin(106))
+        .contains("refused", "overloaded", "too far behind", "retryAfterMs");
+    assertThat(gateway.service.requests).isEmpty();
+
+    assertThat(answerToAnEditWithin(300_000)).contains("confirmed");
+    assertThat(gateway.service.requests).hasSize(1);
   }
 
   @Test
@@ -57,16 +58,13 @@ final class StarvedGatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the gateway's thread can answer, and it has no processor",
-      withExceptions = AssertionError.class)
-  void anEditWithAVeryShortTimeoutIsAnsweredInTime() {
+  void itsAnswerIsLateOnlyByTheTimeWithoutAProcessor() {
     long sentNanos = gateway.loop.eventLoop().ticker().nanoTime();
 
-    answerToAnEditWithin(106);
+    assertThat(answerToAnEditWithin(106)).contains("too far behind");
 
     assertThat(gateway.loop.eventLoop().ticker().nanoTime() - sentNanos)
-        .isLessThan(MILLISECONDS.toNanos(106));
+        .isEqualTo(MILLISECONDS.toNanos(STARVED_MILLIS));
   }
 
   private String answerToAnEditWithin(long timeoutMillis) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
@@ -21,7 +20,9 @@ import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.GroupSettings;
 import tessera.group.api.Roster;
+import tessera.group.api.SetAsideCopy;
 import tessera.group.api.View;
+import tessera.log.Log;
 import tessera.log.LogSettings;
 import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedDisk;
@@ -170,15 +171,26 @@ final class GrownGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a sole member cannot tell an old copy of its disk from a restart",
-      withExceptions = AssertionError.class)
-  void anOldDiskFromWhenItsServerWasAloneDeliversNothingNew() {
+  void whatSuchADiskDeliversAloneReachesNoOtherMemberAndStaysInItsCopy() {
     Program founder = startCutOffOn(foundAndGrow());
     founder.group().multicast("stray".getBytes(UTF_8));
+    requireNonNull(running.get("b")).group().multicast(" rightful".getBytes(UTF_8));
+    runSeconds(2);
+    assertThat(founder.text).isEqualTo("stray");
+
+    cutOff = "";
+    runSeconds(30);
+    founder.group().multicast(" later".getBytes(UTF_8));
     runSeconds(2);
 
-    assertThat(founder.text).doesNotContain("stray");
+    assertThat(running.values()).allMatch(each -> each.text.equals("old rightful later"));
+    assertThat(SetAsideCopy.allIn(founder.node.log()))
+        .singleElement()
+        .satisfies(
+            copy -> {
+              assertThat(copy.cause()).isEqualTo(SetAsideCopy.Cause.DECLARED_LOST);
+              assertThat(contentOf(copy, founder.node.log())).contains("stray");
+            });
   }
 
   @Test
@@ -255,6 +267,16 @@ final class GrownGroupTest {
     Program program = start("a", disk);
     runSeconds(5);
     return program;
+  }
+
+  private static String contentOf(SetAsideCopy copy, Log log) {
+    var content = new StringBuilder();
+    SetAsideReader.replay(
+        copy,
+        log,
+        state -> content.append(new String(state, UTF_8)),
+        (message, position) -> content.append(new String(message, UTF_8)));
+    return content.toString();
   }
 
   private SimulatedDisk newDisk() {

@@ -488,6 +488,26 @@ final class WhichClusterTest {
   }
 
   @Test
+  void whatTheSecondClusterConfirmedCanBeReadWhileItsServersAreCutOffAgain() {
+    foundSix();
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    machines.get(1).init();
+    machines.awaitReady(1, 2, 3);
+    assertThat(machines.get(1).create("south", 1, 2, 3)).isEqualTo(FOUNDED);
+    assertThat(machines.get(1).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
+    machines.heal();
+    machines.runSeconds(20);
+    assertStopped(1, 2, 3);
+
+    machines.cutOff(1, 2, 3);
+    machines.restart(1, 2, 3);
+    machines.awaitReady(1, 2, 3);
+
+    assertThat(stateOf(machines.get(2).read("south"))).contains("stray");
+  }
+
+  @Test
   void aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsStops() {
     foundSix();
     redirectGreetingsOfWipedSeed();
