@@ -1,5 +1,7 @@
 # A flipped bit in a large state or in an outcome was shown to clients
 
+What was left here is settled by [states that check themselves](users-states-check-themselves.md).
+
 ## How it showed
 
 A bit that flips in a replica's memory does not change a hash that is kept by sums. Readers were shown it if the state was over 256 KiB, was a user's app's, or was read very often. A resend got a wrong `seq` if the bit was in a remembered outcome.

@@ -1,5 +1,7 @@
 # Two different JSON arrays could be made to have one hash
 
+What was left here is settled by [the SHA-256 of a state](sha256-of-a-state.md).
+
 ## How it showed
 
 Two arrays of 4,096 zeros and ones with the same 128-bit hash were found in milliseconds, although the API says that different states have different hashes. No
