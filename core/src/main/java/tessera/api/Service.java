@@ -33,7 +33,8 @@ public interface Service {
       long seq,
       StateHash hash,
       int pending,
-      String status) {}
+      String status,
+      long memoryBytes) {}
 
   /** Answers exactly once, within the timeout, forwarding the request if it must. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply);

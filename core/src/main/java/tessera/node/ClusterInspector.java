@@ -215,7 +215,8 @@ final class ClusterInspector {
                 replica.seq(),
                 replica.hash(),
                 replica.pending().size(),
-                statusOf(replica, board).name().toLowerCase(Locale.ROOT)));
+                statusOf(replica, board).name().toLowerCase(Locale.ROOT),
+                replica.memoryBytes()));
       }
     }
     return replicas;

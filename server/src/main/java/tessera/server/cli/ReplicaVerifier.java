@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import tessera.base.ServerId;
 import tessera.server.backup.ReplicaAudit;
@@ -42,7 +43,14 @@ final class ReplicaVerifier {
   private static final Duration TOO_SLOW = Duration.ofSeconds(2);
   private static final int PARALLEL_REQUESTS = 16;
 
+  /**
+   * The boards that are sampled at once have at most this size in all, unless there is just one.
+   * More would keep the servers' other boards waiting.
+   */
+  private static final int MAX_SAMPLED_BYTES = 8 << 20;
+
   private final RemoteOptions remote;
+  private final Semaphore sampledBytes = new Semaphore(MAX_SAMPLED_BYTES, true);
   private final String token;
   private final String clusterId;
   private final Map<ServerId, URI> urls;
@@ -87,8 +95,11 @@ final class ReplicaVerifier {
     }
     silent.clear();
     Map<String, List<Sighting>> sightings = new HashMap<>();
+    Map<String, Long> sizes = new HashMap<>();
     for (var server : inParallel(urls.keySet(), this::replicasOn).entrySet()) {
       for (JsonNode replica : server.getValue()) {
+        sizes.merge(
+            replica.path("board").asString(), replica.path("memoryBytes").asLong(0), Math::max);
         sightings
             .computeIfAbsent(replica.path("board").asString(), unused -> new ArrayList<>())
             .add(
@@ -107,21 +118,35 @@ final class ReplicaVerifier {
                 judge(
                     board,
                     rosters.getOrDefault(board, List.of()),
-                    sightings.getOrDefault(board, List.of()))));
+                    sightings.getOrDefault(board, List.of()),
+                    sizes.getOrDefault(board, 0L))));
   }
 
-  private Finding judge(String board, List<String> roster, List<Sighting> sightings) {
+  private Finding judge(String board, List<String> roster, List<Sighting> sightings, long bytes) {
     Finding byHashes = ReplicaAudit.judge(board, roster, sightings, this::hashAt);
     if (byHashes.verdict() == Verdict.DIFFERS) {
       return byHashes;
     }
     long seenSeq = sightings.stream().mapToLong(Sighting::seq).max().orElse(0);
-    return StateAudit.judge(roster, seenSeq, seq -> sampleAt(seq, board, roster));
+    // Waiting for a replica that is cut off would take a second for each of its boards.
+    List<String> asked =
+        sightings.stream()
+            .filter(replica -> replica.seq() == seenSeq || !replica.status().equals("stalled"))
+            .map(Sighting::server)
+            .filter(roster::contains)
+            .toList();
+    int share = (int) Math.min(bytes, MAX_SAMPLED_BYTES);
+    sampledBytes.acquireUninterruptibly(share);
+    try {
+      return StateAudit.judge(roster, seenSeq, seq -> sampleAt(seq, board, asked));
+    } finally {
+      sampledBytes.release(share);
+    }
   }
 
-  private List<Sample> sampleAt(long seq, String board, List<String> roster) {
+  private List<Sample> sampleAt(long seq, String board, List<String> servers) {
     List<CompletableFuture<Optional<Sample>>> asked =
-        roster.stream()
+        servers.stream()
             .map(
                 server -> CompletableFuture.supplyAsync(() -> sample(server, board, seq), samplers))
             .toList();

@@ -196,7 +196,7 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   @Override
   public Iterator<List<ReplicaInfo>> replicas() {
     List<ReplicaInfo> all =
-        List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, 0, "member"));
+        List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, 0, "member", 0));
     return List.of(all).iterator();
   }
 

@@ -187,7 +187,8 @@ public final class ResponseJson {
         json.field("sequencer", replica.sequencer().name());
       }
       json.field("seq", replica.seq()).field("hash", replica.hash());
-      json.field("pending", replica.pending()).field("status", replica.status()).endObject();
+      json.field("pending", replica.pending()).field("status", replica.status());
+      json.field("memoryBytes", replica.memoryBytes()).endObject();
     }
     json.endArray();
   }
