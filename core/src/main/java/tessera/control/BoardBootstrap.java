@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,6 +106,9 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
    */
   private final Set<String> due = new LinkedHashSet<>();
 
+  /** The groups that an old disk of the directory's sole member gave out. */
+  private final Set<GroupId> strayGroups = new HashSet<>();
+
   public BoardBootstrap(
       Member self,
       DirectoryMirror mirror,
@@ -131,6 +135,11 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     this.stepper = clock.timer(this::stepDue);
     mirror.addListener(this);
     boards.addListener(this::onReplicaChanged);
+  }
+
+  @Override
+  public void onStrayBoard(BoardEntry board) {
+    strayGroups.add(board.group());
   }
 
   @Override
@@ -255,7 +264,8 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   /** An old disk of the directory's sole member may have given the number to another board. */
   private boolean isAnothersGroup(BoardEntry board) {
     Board replica = boards.get(board.group());
-    return replica != null && replica.isCreated() && !replica.name().equals(board.name());
+    return strayGroups.contains(board.group())
+        || (replica != null && replica.isCreated() && !replica.name().equals(board.name()));
   }
 
   private void monitorUntilOneIsUp(List<ServerId> roster) {
