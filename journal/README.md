@@ -138,6 +138,8 @@ system as it is now, and explains its terms.
 - [The JSON application: an incremental hash, and locks on paths](json-app.md). A hash that a browser can recompute.
 - [User applications that throw exceptions, and application versions](apps-that-throw.md). Undoing a half-made edit, and
   never mixing two versions of an application.
+- [A state is proven by a SHA-256 that is computed when asked](sha256-of-a-state.md). What proves a state, when the running hash can be forged.
+- [A user's state checks itself, and what no check can see](users-states-check-themselves.md). Finding a flipped bit in a large state.
 
 ### Edits on several boards
 
@@ -180,6 +182,19 @@ system as it is now, and explains its terms.
 - [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md). 3,200 simulated servers and 60
   real ones.
 
+### Recovery after a loss
+
+- [The directory issues each era, and no server chooses a side](issued-eras.md). Why the contests between sides were deleted, and the designs that were refuted.
+- [One command has the directory issue the eras](one-command-issues-the-eras.md). What `accept-loss` does, and what a repeat does.
+- [A recovered directory is a new cluster id](a-recovered-directory-is-a-new-cluster.md). How servers take the new id without a restart.
+- [The fence: what happens when two directories meet](the-fence.md). Why at most one side serves, and how servers of different ids talk.
+- [Kept copies](kept-copies.md). How the edits of a superseded replica stay readable.
+- [No `seq` of a board means two edits](no-seq-means-two-edits.md). Why a survivor's last edits get new numbers.
+- [Moves across a loss: votes are bound to eras, and halves are listed](moves-across-a-loss.md). What no rule can prevent, and how it is reported.
+- [A replacement is final: no supplanted log completes a quorum](replacement-is-final.md). A wait in place of a fork.
+- [Judging rival sides through the API](simulating-rival-sides.md). A random simulation with an operator who follows the guide.
+- [Which known issues are assumptions, and why](assumptions.md). The argument for each, and two cases where it did not hold.
+
 ### Operation and security
 
 - [Taking a consistent backup without pausing edits](backup.md). One consistent cut of 20,000 boards.
@@ -193,6 +208,9 @@ system as it is now, and explains its terms.
 - [Fuzzing the decoders, and bounding the memory that clients can use](bad-input.md). What fuzzing found, and how slow
   clients could exhaust a server.
 - [The launcher: builds named by a hash of their sources](launcher.md). Why a rebuild cannot harm a running server.
+- [Pinning a server to its cluster](pinning-the-cluster.md). What an empty disk cannot know.
+- [What changed in each format](format-history.md). Disk formats 6 to 11.
+- [Disk formats 8 and 9 are no longer read](unreleased-formats.md). Only releases keep their replay rules.
 
 ### Server performance
 
@@ -224,6 +242,8 @@ system as it is now, and explains its terms.
   tabs share a refresh token.
 - [Serving the web page through server failures, and demo faults without root](serving-the-page.md). Where the page may
   connect, and how it reloads.
+- [Guarding the names that an edit uses](guarding-names.md). Why a renumbering no longer moves a ship.
+- [Typing belongs to the page, and follows the board](unsaved-typing.md). How a form follows a colleague's changes.
 
 ### Testing and benchmarks
 
@@ -260,59 +280,59 @@ system as it is now, and explains its terms.
 - [Waiting for a spare segment](waiting-for-a-spare.md). Why a burst that outruns the log is not reported as a full disk.
 - [Checkpoints of a large directory](large-checkpoints.md). Why views changed when the log first reached its budget, and why a mirror is written in pieces.
 - [Independent reviews of changed tests and protocols](independent-reviews.md). Their verdicts, and the six defects that they and two torture runs found.
+- [The checks of the promises up to `b7cd8d86`](earlier-checks.md). The runs, and what each found.
 
 ## Bugs
 
 A review of `c04ea8f6` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
 which test shows it, and what the fix cost.
 
-### Open
+### Fixed, except for a known issue
 
-- [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
-- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
-- [A side gave way while its vote was on the way, and the move was half applied](bug-vote-outlives-its-side.md)
-- [A watch can start with a snapshot although history is whole](bug-watch-ahead-of-its-board.md)
-- [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
+Each leaves a case that is among [the known issues](../docs/known-issues.md#known-issues).
 
-### Fixed, except for a case that the README lists as a known issue
-
-- [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
-- [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
-- [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
-- [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
-- [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
 - [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
-- [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
+- [An old disk from when its server was alone forked the group](bug-old-disk-of-a-sole-member.md)
+- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
+- [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
+- [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
+- [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
+- [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
+- [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
+
+### Closed, within an assumption or a limit
+
+What each leaves is now [a stated assumption](assumptions.md), or a limit by design. The expected failures that these entries name have been replaced by passing tests.
+
+- [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
+- [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
+- [A flipped bit in a large state or in an outcome was shown to clients](bug-flipped-bits-behind-the-hash.md)
+- [Two different JSON arrays could be made to have one hash](bug-json-array-collisions.md)
 - [Requests were answered up to half a second late during a surge](bug-late-answers-in-a-surge.md)
 - [A server that was declared lost came back, and rolled the cluster back](bug-lost-server-rolls-the-cluster-back.md)
-- [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
-- [After a restore, a name that the backup lacked could mean a second board](bug-names-that-a-backup-lacks.md)
-- [An old disk from when its server was alone forked the group](bug-old-disk-of-a-sole-member.md)
+- [A namesake joined the wrong cluster through the groups that it was offered](bug-namesake-joins-through-its-groups.md)
 - [One name meant two boards after a loss of the directory](bug-one-name-means-two-boards.md)
 - [Two `accept-loss` commands that overlapped made two sides on a whole network](bug-overlapping-accept-loss.md)
 - [The timeouts of pipelined HTTP requests added up](bug-pipelined-timeouts-add-up.md)
 - [Reflected greetings kept a wiped server out, or let `init` found a second cluster](bug-reflected-greetings.md)
-- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
-- [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
-- [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [Two replaced servers and an old disk passed for the whole roster](bug-replaced-servers-and-an-old-disk.md)
-- [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
-- [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
 - [After an accepted loss, a board gave the lost `seq`s to other edits](bug-seq-reused-after-a-loss.md)
-- [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
-- [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
-- [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
+- [A starved server refuses an edit with a very short timeout, also during a drain](bug-short-timeout-on-a-starved-server.md)
 - [Servers of the old cluster went on confirming edits after a restore](bug-survivors-after-a-restore.md)
+- [A side gave way while its vote was on the way, and the move was half applied](bug-vote-outlives-its-side.md)
+- [A watch can start with a snapshot although history is whole](bug-watch-ahead-of-its-board.md)
 - [Wiped seeds never rejoined, and `init` then founded a second cluster](bug-wiped-seeds.md)
 
 ### Fixed
 
 - [A board was 404 in the first moment of a restore](bug-404-as-a-restore-begins.md)
+- [A kept copy without a name](bug-a-kept-copy-without-a-name.md)
+- [A redundant copy could become the last one](bug-a-redundant-copy-was-the-last.md)
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
@@ -320,8 +340,10 @@ which test shows it, and what the fix cost.
 - [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
+- [The backup before an upgrade could not roll it back](bug-backup-cannot-roll-back.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
 - [No backup could be made while a listed address refused the token](bug-backup-ends-at-a-stranger.md)
+- [A backup replaced the link or the pipe that it was given](bug-backup-misses-its-destination.md)
 - [A backup believed a server of another cluster, and saved no board](bug-backup-of-another-cluster.md)
 - [Backups and restores used up the gateway's budget for good](bug-backup-requests-leak-the-gateways-budget.md)
 - [A backup gave up before it had tried its `--url`](bug-backup-skips-its-url.md)
@@ -336,18 +358,22 @@ which test shows it, and what the fix cost.
 - [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
 - [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
 - [A flood of connections took the descriptors that were kept for the log](bug-connections-take-descriptors.md)
+- [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
 - [Damage that a full disk had copied was not counted at a restart](bug-copied-damage-is-not-counted.md)
 - [A checkpoint with a flipped bit was shown to readers after a restart](bug-corrupt-checkpoint-is-served.md)
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
 - [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
+- [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
 - [A closed dialog took the focus back, and browser tests failed by chance](bug-dialog-takes-the-focus-back.md)
+- [A different edit under a used name was confirmed, and not applied](bug-different-edit-under-a-used-name.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
+- [Servers confirmed edits into files that a clean-up job had emptied](bug-emptied-log-files.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
 - [A restore that had ended came back with a survivor of the directory](bug-ended-restore-comes-back.md)
 - [An erased replica's state stayed on the heap](bug-erased-replicas-stay-on-the-heap.md)
@@ -433,10 +459,12 @@ which test shows it, and what the fix cost.
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [A batch of membership messages could be too large for a link](bug-membership-batch-outgrows-a-link.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
+- [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
 - [A move that was under way at a mistaken `accept-loss` cost the working side](bug-move-under-way-counts-as-an-edit.md)
 - [The heap that a refusal named could be too small](bug-named-heap-too-small.md)
 - [A restart lost the servers that `accept-loss` was told to wait for](bug-named-servers-are-forgotten.md)
 - [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
+- [After a restore, a name that the backup lacked could mean a second board](bug-names-that-a-backup-lacks.md)
 - [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)
 - [A Java session never returned to its load balancer](bug-never-back-to-the-load-balancer.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)
@@ -447,6 +475,7 @@ which test shows it, and what the fix cost.
 - [A sole seed's old disk gave out group numbers again](bug-old-seed-gives-out-group-numbers-again.md)
 - [One board of a user's app made a whole backup useless](bug-one-board-spoils-a-backup.md)
 - [One DNS lookup that hung delayed all others](bug-one-lookup-delays-all.md)
+- [One name for all seeds founded several clusters](bug-one-name-for-all-seeds.md)
 - [One server that turned a token down ended a Java watch](bug-one-server-ends-a-watch.md)
 - [An undo, or the quay's form, erased a colleague's order of cranes](bug-order-of-cranes-is-overwritten.md)
 - [After an outage, one server that turned a token down still ended a Java watch](bug-outage-uses-up-a-second-opinion.md)
@@ -467,8 +496,10 @@ which test shows it, and what the fix cost.
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
+- [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
 - [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
+- [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
@@ -490,6 +521,7 @@ which test shows it, and what the fix cost.
 - [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
 - [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
 - [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
+- [Repeating a rejected undo took back another edit](bug-second-undo-undoes-another-edit.md)
 - [An empty seed followed a wrong seed into the cluster that was being founded there](bug-seed-follows-a-wrong-founding.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
@@ -521,6 +553,7 @@ which test shows it, and what the fix cost.
 - [A survivor that had never received its board did not give way](bug-survivor-without-a-board-insists.md)
 - [Survivors missed a restore although the network was whole](bug-survivors-miss-a-restore.md)
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
+- [A React text field saved garbled text](bug-text-field-is-garbled.md)
 - [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)
 - [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
 - [A link with a token replaced the signed-in planner](bug-token-in-a-link.md)
@@ -548,7 +581,9 @@ which test shows it, and what the fix cost.
 - [Both clients dropped `view` events after a restore](bug-views-dropped-after-a-restore.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
+- [A Java watch went on past an event that its listener had failed on](bug-watch-outlives-its-listener.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
+- [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 - [Tied boards gave up their working sides although nobody had edited a survivor](bug-working-side-given-up-on-a-guess.md)
 - [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
 - [The reclaiming of seeds stopped the wrong cluster](bug-wrong-cluster-reclaims-the-seeds.md)

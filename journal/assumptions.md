@@ -44,6 +44,8 @@ A server whose copy of the directory has one member, and is replaced by one that
 We first compared only names and group numbers. But both directories give out the same next number, so a name that is made on both sides can match in both. Different rosters under one epoch now tell those two apart.
 Once the real board has changed its roster, nothing in the entry does, and that case stays a known issue. Closing it needs an id for each founding, in the directory and in the replicas' messages.
 
+The first fix also delayed the next board that got such a number by 15 s, on three seeds of five. Its founders had just set that group aside, and formed no view. They now ask for another number at once.
+
 ## Promises that were reworded
 
 Eight of [the promises](../docs/promises.md) now say less than they did. Their former words were these.

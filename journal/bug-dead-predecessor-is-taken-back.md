@@ -1,3 +1,5 @@
+The wait that this fix left is closed by [a later decision](replacement-is-final.md).
+
 # A group took back a replaced process that had ended, and then waited for the operator
 
 ## How it showed

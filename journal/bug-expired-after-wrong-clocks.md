@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # After wrong clocks, a board called new edits `expired`
 
 ## How it showed

@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # Requests were answered up to half a second late during a surge
 
 ## How it showed

@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md). The boards that an old seed makes now become kept copies, except in [one case](assumptions.md#where-the-argument-did-not-hold), which has the only expected failure that is left.
+
 # An old disk from when its server was alone forked the group
 
 ## How it showed

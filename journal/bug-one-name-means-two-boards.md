@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # One name meant two boards after a loss of the directory
 
 ## How it showed

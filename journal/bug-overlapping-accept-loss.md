@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # Two `accept-loss` commands that overlapped made two sides on a whole network
 
 ## How it showed

@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # The timeouts of pipelined HTTP requests added up
 
 ## How it showed

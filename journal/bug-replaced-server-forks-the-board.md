@@ -1,3 +1,5 @@
+The wait that this fix left is closed by [a later decision](replacement-is-final.md).
+
 # A replaced server that still ran forked its boards
 
 ## How it showed

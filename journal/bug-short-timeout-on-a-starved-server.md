@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # A starved server refuses an edit with a very short timeout, also during a drain
 
 ## How it showed

@@ -1,3 +1,5 @@
+What this entry leaves open is now [a stated assumption](assumptions.md), and a passing test has replaced its expected failure.
+
 # Servers of the old cluster went on confirming edits after a restore
 
 ## How it showed
