@@ -31,8 +31,7 @@ Such a watcher is sent one state that it did not ask for.
 
 ## What is left
 
-The whole of it. A watch also starts with a snapshot, whatever history holds, in three other cases:
+The whole of it. A watch also starts with a snapshot, whatever history holds, in two other cases:
 
 - Its `after` is from before [a jump of `seq`](bug-seq-reused-after-a-loss.md).
-- The board takes over 8 MiB of edits before the first page of history has been read. `WatchTest.aBacklogThatOutgrowsItsBoundIsReadFromTheHistory` is expected to fail.
 - The replica that serves it lacks the edits, although another has them. Each keeps what its own disk allows. This case has no test.

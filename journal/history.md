@@ -30,7 +30,9 @@ it has.
 
 **Catching up with a busy board.** Reading until level never ends if the board moves during every
 read. A watcher reads up to where the board stood when it began, and keeps later events in a backlog
-of at most 8 MiB; past that it gets a snapshot. The history holds no views, so a replica keeps its
+of at most 8 MiB; past that it reads them from the history too. At first it got a snapshot then, which
+made a long catch-up skip edits however fast it read. Now it gets one only after losing 8 MiB of
+ground, since a crowd of watchers that cannot gain would otherwise read for ever. The history holds no views, so a replica keeps its
 last four in memory and puts them in their place; older ones are left out, never misplaced.
 
 An idle board takes about 640 bytes, apart from its group, its ledgers and its application's state

@@ -127,7 +127,7 @@ class WatchTest {
   }
 
   @Test
-  void aBacklogThatOutgrowsItsBoundBecomesASnapshot() {
+  void aWatcherThatLosesTooMuchGroundStartsInItsPlaceAndThenGetsASnapshot() {
     replica.applyEdits(1, "1");
     var seen = replica.watch(OptionalLong.of(0));
     replica.clock.runDueTimers();
@@ -135,7 +135,25 @@ class WatchTest {
     replica.applyEdits(33, "1" + " ".repeat(BoardWatcher.MAX_BACKLOG_BYTES / 32));
     replica.settle();
 
-    assertThat(seen).containsExactly("snapshot 33", "edit 34");
+    assertThat(seen).containsExactly("edit 1", "snapshot 34");
+  }
+
+  @Test
+  void aLongCatchUpThatGainsGroundSkipsNoEdit() {
+    String large = "1" + " ".repeat(BoardWatcher.MAX_BACKLOG_BYTES / 32);
+    replica.applyEdits(100, large);
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.clock.runDueTimers();
+
+    while (!replica.diskReads.isEmpty()) {
+      replica.diskReads.remove().run();
+      replica.applyEdits(2 * (replica.board.seq() - 100) < seen.size() ? 1 : 0, large);
+    }
+
+    assertThat(replica.board.seq()).isGreaterThan(164);
+    assertThat(seen)
+        .isEqualTo(
+            LongStream.rangeClosed(1, replica.board.seq()).mapToObj(i -> "edit " + i).toList());
   }
 
   @Test

@@ -17,10 +17,11 @@ import tessera.group.api.Group;
  * <p>A busy board advances during every read of its history, so a watcher that read until it had
  * caught up would never finish. Instead it reads only up to the {@code seq} at which it began, and
  * buffers later deliveries in a backlog. If the server has no room for that, it reads those from
- * the history too.
+ * the history too. A watcher that keeps losing ground is given a snapshot between two pages, since
+ * many such watchers would otherwise keep each other reading for ever.
  */
 public final class BoardWatcher {
-  /** A watcher whose backlog outgrows this is given a snapshot instead. */
+  /** Bounds a watcher's backlog, and the ground that it may lose while it catches up. */
   public static final int MAX_BACKLOG_BYTES = 8 << 20;
 
   /** The estimated size of an event, excluding its operations. */
@@ -46,8 +47,8 @@ public final class BoardWatcher {
     List<Event> backlog = new ArrayList<>();
     long backlogBytes;
 
-    /** The size of all deliveries since the catch-up began, in the backlog or not. */
-    long deliveredBytes;
+    /** The size of all deliveries since the catch-up began, less that of the pages read. */
+    long lostBytes;
 
     Runnable withdrawRead = () -> {};
 
@@ -185,18 +186,18 @@ public final class BoardWatcher {
     } else if (phase == Simple.LIVE) {
       send(event);
     } else if (phase instanceof CatchUp catchUp) {
-      int bytes = EVENT_BYTES + (event instanceof Event.Edit edit ? edit.opsJson().length : 0);
+      int bytes = sizeOf(event);
       catchUp.backlog.add(event);
       catchUp.backlogBytes += bytes;
-      catchUp.deliveredBytes += bytes;
-      boolean fits = history.budget().addBacklog(bytes);
-      if (catchUp.deliveredBytes > MAX_BACKLOG_BYTES) {
-        counters.backlogOverflows().increment();
-        sendSnapshot();
-      } else if (!fits) {
+      catchUp.lostBytes += bytes;
+      if (!history.budget().addBacklog(bytes) || catchUp.backlogBytes > MAX_BACKLOG_BYTES) {
         leaveBacklogToHistory(catchUp);
       }
     }
+  }
+
+  private static int sizeOf(Event event) {
+    return EVENT_BYTES + (event instanceof Event.Edit edit ? edit.opsJson().length : 0);
   }
 
   private void leaveBacklogToHistory(CatchUp catchUp) {
@@ -255,8 +256,12 @@ public final class BoardWatcher {
         send(catchUp.views.removeFirst());
       }
       send(edit);
+      catchUp.lostBytes -= sizeOf(edit);
     }
-    if (phase == catchUp) {
+    if (phase == catchUp && catchUp.lostBytes > MAX_BACKLOG_BYTES) {
+      counters.backlogOverflows().increment();
+      sendSnapshot();
+    } else if (phase == catchUp) {
       advance(catchUp);
     }
   }
