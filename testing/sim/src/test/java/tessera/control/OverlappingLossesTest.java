@@ -46,6 +46,7 @@ class OverlappingLossesTest extends TwoSidesScenario {
     assertThat(Stream.of(first, second)).anyMatch(it -> it.lastAnswer() instanceof Report);
     assertThat(Stream.of(G, E).flatMap(id -> fleet.server(id).replica(DirectoryApp.GROUP).stream()))
         .extracting(replica -> replica.group().roster().decree())
+        .doesNotContainNull()
         .satisfies(decrees -> assertThat(decrees.stream().distinct()).hasSize(1));
     assertThat(Stream.of(first, second).filter(it -> it.lastAnswer() instanceof Report)).hasSize(1);
     await(() -> fleet.directory().roster().size() == 3);

@@ -31,6 +31,9 @@ import tessera.sim.world.SimulatedDisk;
  * checkers know one order for each board, so the scenarios with two check for themselves.
  */
 class SoleSurvivorTest extends TwoDirectoriesScenario {
+  /** These sides must find each other sooner than those of other scenarios. */
+  private static final Duration AGES = Duration.ofSeconds(20);
+
   @Test
   void anOldDiskOfASoleSurvivorConfirmsNothingAndRejoins() {
     SimulatedBoard board = goOnFromF();
@@ -116,9 +119,10 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     for (ServerId via : allBut(C)) {
       assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
     }
+    confirm("later", B);
     assertFenced(List.of(C));
     adopt(List.of(C), A);
-    assertReunitedWith("before", "after");
+    assertReunitedWith("before", "after", "later");
     assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
     assertThat(status(C).servers())
         .hasSize(4)

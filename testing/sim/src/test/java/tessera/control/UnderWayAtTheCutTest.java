@@ -162,7 +162,6 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
   @Test
   void anEditThatOnlyTheSurvivorHadLoggedStaysIfItsResendWasConfirmed() {
     beginWithNorth();
-    fleet.runFor(NOTICED);
     await(() -> F.equals(north.on(F).replica().group().sequencer()));
     fleet.network().partition(LOST);
     Submission edit = submit("early", F, north);
@@ -170,29 +169,46 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
     part(edit);
     meet();
 
-    assertThat(stateVia(A).contains("early"))
-        .isEqualTo(edit.lastAnswer() instanceof Answer.Confirmed);
+    assertThat(edit.lastAnswer()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(stateVia(A)).contains("early");
   }
 
   @Test
   void aSecondLossCostsNoEditThatTheFirstWouldHaveSpared() {
     for (int micros = 0; micros <= 3_000; micros += 150) {
-      assertThat(boardsWithMoveAfter(2, micros))
-          .as("at %d µs", micros)
-          .isEqualTo(boardsWithMoveAfter(1, micros));
+      beginWithNorth();
+      Submission move = beginMove(fleet.createBoard("east", C, D, E), micros);
+      part(move);
+      boolean wasApplied = north.on(F).appliedEdits().contains(move.id());
+
+      loseNorthAgain();
+
+      assertThat(boardsWith("early").size())
+          .as("at %d µs, after %s", micros, move.answers())
+          .isIn(wasApplied || move.isConfirmed() ? List.of(2) : List.of(0, 2));
     }
   }
 
-  private List<String> boardsWithMoveAfter(int losses, int micros) {
-    beginWithNorth();
-    part(beginMove(fleet.createBoard("east", C, D, E), micros));
-    if (losses == 2) {
-      fleet.restart(F);
+  /** In the test above, the survivor's restart may abort the resend. Here that is answered first. */
+  @Test
+  void aMoveThatTheSurvivorsHaveFinishedOutlastsASecondLoss() {
+    for (int micros = 0; micros <= 3_000; micros += 150) {
+      beginWithNorth();
+      part(beginMove(fleet.createBoard("east", C, D, E), micros));
       fleet.runFor(NOTICED);
-      fleet.server(F).inNextTurn(() -> north.on(F).replica().group().acceptLoss(List.of(F), 0));
+      List<String> before = boardsWith("early");
+
+      loseNorthAgain();
+
+      assertThat(boardsWith("early")).as("at %d µs", micros).isEqualTo(before);
     }
+  }
+
+  private void loseNorthAgain() {
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    fleet.server(F).inNextTurn(() -> north.on(F).replica().group().acceptLoss(List.of(F), 0));
     meet();
-    return boardsWith("early");
   }
 
   private SimulatedBoard supersedeNorthBesideCentral() {
