@@ -43,14 +43,14 @@ class WatchTest {
     replica.applyEdits(3, "1");
     replica.settle();
 
-    assertThat(seen).containsExactly("snapshot 2", "edit 3");
+    assertThat(seen).containsExactly("stalled", "snapshot 2", "live", "edit 3");
   }
 
   /**
    * Its client may have known another board of this name, so no edit could be applied to its copy.
    */
   @Test
-  void aWatcherFromBeyondTheBoardIsShownNothingBeforeThat() {
+  void aWatcherFromBeyondTheBoardIsOnlyToldOfAStallBeforeThat() {
     var seen = replica.watch(OptionalLong.of(2));
     replica.settle();
 
@@ -58,7 +58,7 @@ class WatchTest {
     replica.installView();
     replica.settle();
 
-    assertThat(seen).isEmpty();
+    assertThat(seen).containsExactly("stalled");
   }
 
   @Test
@@ -193,7 +193,7 @@ class WatchTest {
     replica.ask(replica.edit(1, "1"));
 
     assertThat(behind).containsExactly("snapshot 2", "edit 3");
-    assertThat(ahead).containsExactly("snapshot 3");
+    assertThat(ahead).containsExactly("stalled", "snapshot 3", "live");
   }
 
   @Test
