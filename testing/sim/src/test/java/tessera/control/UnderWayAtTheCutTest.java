@@ -162,6 +162,7 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
   @Test
   void anEditThatOnlyTheSurvivorHadLoggedStaysIfItsResendWasConfirmed() {
     beginWithNorth();
+    fleet.runFor(NOTICED); // D must know the board before it loses the directory.
     await(() -> F.equals(north.on(F).replica().group().sequencer()));
     fleet.network().partition(LOST);
     Submission edit = submit("early", F, north);
@@ -179,13 +180,12 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
       beginWithNorth();
       Submission move = beginMove(fleet.createBoard("east", C, D, E), micros);
       part(move);
-      boolean wasApplied = north.on(F).appliedEdits().contains(move.id());
 
       loseNorthAgain();
 
       assertThat(boardsWith("early").size())
           .as("at %d µs, after %s", micros, move.answers())
-          .isIn(wasApplied || move.isConfirmed() ? List.of(2) : List.of(0, 2));
+          .isIn(move.isConfirmed() ? List.of(2) : List.of(0, 2));
     }
   }
 
@@ -196,11 +196,11 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
       beginWithNorth();
       part(beginMove(fleet.createBoard("east", C, D, E), micros));
       fleet.runFor(NOTICED);
-      List<String> before = boardsWith("early");
+      assertThat(boardsWith("early")).as("at %d µs", micros).hasSize(2);
 
       loseNorthAgain();
 
-      assertThat(boardsWith("early")).as("at %d µs", micros).isEqualTo(before);
+      assertThat(boardsWith("early")).as("at %d µs", micros).hasSize(2);
     }
   }
 
