@@ -190,6 +190,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     order(new Command.Remove(G), A);
     order(new Command.Remove(H), A);
     fleet.runFor(AGES);
+    await(() -> fleet.server(G).directory().roster().size() > 1);
     confirm("after", D);
 
     fleet.network().heal();
