@@ -229,3 +229,23 @@ Each was judged by someone who had not written the change, by reading unless the
 | `BalancingTest` (`bb5d03da`) and `ContestTest` (`0a6178dc`) | Both are as strict, and the second still fails without its fix. The reader did not see the old ones fail on seeds 0 to 9. They had failed on seeds 114 and 127, and on about 3% of seeds. |
 | `HttpApiTest.largeAnswersThatNobodyReadsCostBoundedMemory` | The old test was wrong: on a starved core the server rightly closed the first idlers before the last had asked, and refused none. A first replacement (`5c580fa2`) failed in the same way under more load. The test now has its old limits again, and answers all requests in one turn, as the reader proposed. It passes even if answers that wait in a socket are not charged. `GatewayMemoryTest.httpAnswersThatNobodyReadsStayChargedSoThatLaterOnesAreRefused` now fails then. |
 | `accessibility.spec.ts` and `axe.ts` (`b7eca1bb`) | Stricter. A placeholder that was held at 0.1, 0.299, 0.301 and 1 s of its animation had enough contrast each time. |
+
+## Tests that changed with disk format 11
+
+The reader was a model that had written none of these changes. It read the changes since `b7cd8d86` to existing tests, checkers and simulated operators, and ran the changed scenarios on seeds 11 to 14. No second reader has checked its own changes.
+
+| change | verdict |
+| --- | --- |
+| `RepeatedLossTest`, `TiedBoardsTest`, `UneditedSurvivorTest`, `RivalSidesTest`, and `FreezingTest` in place of `ContestTest` | The stories are kept. They now name exactly the edits that go on, and demand every other one in a kept copy. |
+| `SoleSurvivorTest` | **It was weaker,** since a shared base class had raised its waits from 20 to 30 s. They are 20 s again, and one story waits for the directory that it needs to work. A former survivor's return is checked as before through every other server, which must now confirm an edit too. Two removed survivors whose directory works now fence the fleet until `server adopt`, as the design has it. |
+| `OldMandateTest`, removed | Its story is in `RepeatedLossTest`, and its old format in `OldLossesTest`, on real folders. |
+| `UnderWayAtTheCutTest` | **One case was wrong,** and failed on seeds 12 and 14. It compared two runs, in one of which a restart could abort an unconfirmed resend. Two cases replace it. Another case passed whether or not its resend was confirmed, and now demands that. |
+| `WatchTest` | **It hid a bug.** An expected failure had become a test that stayed under the bound of 8 MiB, while a long catch-up skipped edits that the history had. [That is fixed](history.md). |
+| `HonestErrors` | **It was looser than it need be,** since even a refused `accept-loss` excused an error. Only an issued era does now. |
+| `RivalEdits`, and the removal of `IdleSurvivors` | **It looked at confirmed numbers only,** which a survivor's last edits seldom have. It now looks in the history too, and checks a former survivor's return before any command. [Planted bugs](planted-bugs.md#results-for-recovery) show that it can fail. |
+| `RecoveringOperator` and `MajorityLossFault` | They use only documented commands. The first ends any stall with `accept-loss`, so a needless stall would pass if it cost no demanded edit. |
+| `ExactlyOnce`, `ReferenceHistory`, `GaplessWatches` and the torture's `AppendHistory` | They allow a second number only for a renumbered or lost edit, and still compare each answer with the order. |
+| `ReplacedServerTest`, `DirectoryLossTest`, `WhichClusterTest`, `SurvivorsTailTest` and `RosterChangeTest` | As strict as the new rules allow. Two mistaken foundings are prevented only on pinned servers, and a board on servers that nobody named is still denied until they return. |
+| `FlippedBitTest` and `JsonAppTest` | Their expected failures pass only for an app that checks itself, and for a reader that asks for the SHA-256. |
+| `BoardMemoryTest`, `ReplacedFolderTest`, `DirectoryTest`, `GoldenBytesTest` and the web tests | As strict or stricter. `GoldenBytesTest` excuses one upgrade with a full stop. |
+| `ForgettingTest`, `GrownGroupTest`, `OldSoleSeedTest`, `StarvedGatewayTest` and `PipelinedTimeoutTest` | Each expected failure became a bound on the same harm, which remains. |

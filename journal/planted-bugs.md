@@ -186,3 +186,21 @@ Only every third seed changes a roster. These hunts ended at three failures. The
 
 Four are caught first by `InstalledRosters`, which judges the rule itself. We have not measured whether the
 seeds would also carry them as far as a lost edit.
+
+## Results for recovery
+
+A bug whose name begins with `rival-` is hunted among the seeds with rival sides, from 10000000000 on. The table counts from there.
+
+| Bug | First seed | Seeds failing | First caught by |
+| --- | ---: | ---: | --- |
+| `rival-ids-ignored` | 1 | 16 of 61 | the commands do not reunite the fleet; on 7 seeds, a former survivor rolls a board back |
+| `rival-no-fence` | 1 | 8 of 26 | a board is rolled back without a command |
+| `rival-copy-dropped` | 1 | 3 of 10 | a confirmed edit cannot be read |
+| `rival-no-offset` | 1 | 1 of 2 | a `seq` means two edits |
+| `rival-copy-always-redundant` | 7 | 3 of 15 | a confirmed edit cannot be read |
+| `rival-tail-keeps-numbers` | 53 | not counted | a `seq` means two edits |
+| `rival-halves-unlisted` | 62 | 3 of 168 | a half-applied move is not listed |
+
+**`rival-tail-keeps-numbers`** is caught by a check of the history that was added for it, after a first hunt had found nothing in two minutes.
+
+**`rival-ids-ignored` was caught at first only because the fleet did not reunite.** The check for a rollback came after that step, and now comes before it too. A first form of this bug gave a recovered directory its ancestor's id. Its runs did not end, so it was not kept.

@@ -189,7 +189,9 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
     }
   }
 
-  /** In the test above, the survivor's restart may abort the resend. Here that is answered first. */
+  /**
+   * In the test above, the survivor's restart may abort the resend. Here that is answered first.
+   */
   @Test
   void aMoveThatTheSurvivorsHaveFinishedOutlastsASecondLoss() {
     for (int micros = 0; micros <= 3_000; micros += 150) {
