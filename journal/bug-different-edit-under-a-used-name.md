@@ -53,6 +53,9 @@ A respelled resend used to be `held` by its own first attempt. It now shares tha
 A name is known only to its edit's decider, and to the boards that hold or have applied a part. An edit of other boards, or of a voter of a rejected edit, is judged as a new one, and its answer is true.
 Catching those would need one table of names for the whole cluster.
 
+Tombstones have no fingerprint. If clocks were set back, a new edit under a forgotten name can fall within its tombstone, and is then `expired` instead of `reused`. Either way it is `invalid` and has no effect.
+A random seed found this, and `HonestErrors` now dates an edit from the first use of its name.
+
 ## Tests
 
 `FingerprintTest`, `ExactlyOnceTest`, and `ReusedNameTest` in the simulator and on real servers. The random workload reuses one name in sixteen, and `OneEditPerName` checks the answers.
