@@ -74,3 +74,10 @@ Nothing that is listed is stored, so the list needs no repair after a restart, a
 - Moves that were decided before disk format 11 are in no tally, and a restore from a backup begins with empty tallies.
 - A board with more than about 16,000 partners stops counting, and says so.
 - A board that has had a loss is compared with every board, 32 at a time. We tested 300 partners, and did not measure a large fleet.
+
+## A half that an adoption made
+
+The list compares boards only if one of them may have had a loss, so that `board show` costs nothing in an ordinary cluster. A random run with rival directories showed a case that the test missed.
+A directory that had never been recovered adopted the servers of a descendant, and set aside their era of one board. A move between that era and a board in its first era was then half applied, although the directory listed no loss at all.
+
+Comparing every board with its partners would have listed it on one of its boards only, and made `board show` wait for silent partners in every cluster. So the directory now records an adoption before it orders one (`NoteAdoption`), and from then on is treated like a recovered one.

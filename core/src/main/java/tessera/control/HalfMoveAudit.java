@@ -190,13 +190,13 @@ public final class HalfMoveAudit {
     Directory directory = mirror.directory();
     return directory.retiredAfter("").findAny().isPresent()
         || directory.boards().stream().anyMatch(entry -> entry.roster().era() > 0)
-        || directory.eraNumber() > 0;
+        || directory.mayLackEras();
   }
 
-  /** A recovered directory may have set aside an era of a board that it lists in its first. */
+  /** An adoption may have set aside an era of a board that the directory lists in its first. */
   private boolean mayHaveHadLoss(String name) {
     BoardEntry entry = mirror.directory().board(name);
-    return entry == null || entry.roster().era() > 0 || mirror.directory().eraNumber() > 0;
+    return entry == null || entry.roster().era() > 0 || mirror.directory().mayLackEras();
   }
 
   private boolean isComparable(String name) {

@@ -22,6 +22,7 @@ import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.discovery.AddressDistributor;
@@ -231,10 +232,14 @@ public record ServerAdoption(
         return;
       }
       command.onTimeoutSay("not every server has answered: look at the status, and repeat this");
-      ServerAdoption.<AdoptionEffects, Answer>gather(
-          effects,
-          (each, then) -> call(each.server(), orderFor(each), then),
-          answers -> onTaken(new ArrayList<>(answers.values()), report));
+      // An era that is set aside may hold half of a move, which must be looked for from now on.
+      command.change(
+          new DirectoryChange.NoteAdoption(),
+          () ->
+              ServerAdoption.<AdoptionEffects, Answer>gather(
+                  effects,
+                  (each, then) -> call(each.server(), orderFor(each), then),
+                  answers -> onTaken(new ArrayList<>(answers.values()), report)));
     }
 
     private Command orderFor(AdoptionEffects effects) {

@@ -46,6 +46,7 @@ public final class Directory implements State, StreamedState, EraAware {
    * @param cluster the id at the founding
    * @param recovered the id that the cluster has taken since, left out until it has
    * @param fence left out until the directory has first been fenced
+   * @param hasAdopted left out until an operator has adopted servers of another directory
    */
   record Header(
       long cluster,
@@ -54,17 +55,22 @@ public final class Directory implements State, StreamedState, EraAware {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isRestoring,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long founded,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterId recovered,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FenceRecord fence) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FenceRecord fence,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasAdopted) {
     Header with(int group, @Nullable Era nextEra, @Nullable Boolean restoring) {
-      return new Header(cluster, group, nextEra, restoring, founded, recovered, fence);
+      return new Header(cluster, group, nextEra, restoring, founded, recovered, fence, hasAdopted);
     }
 
     Header named(ClusterId id) {
-      return new Header(cluster, nextGroup, era, isRestoring, founded, id, null);
+      return new Header(cluster, nextGroup, era, isRestoring, founded, id, null, hasAdopted);
     }
 
     Header with(FenceRecord next) {
-      return new Header(cluster, nextGroup, era, isRestoring, founded, recovered, next);
+      return new Header(cluster, nextGroup, era, isRestoring, founded, recovered, next, hasAdopted);
+    }
+
+    Header adopting() {
+      return new Header(cluster, nextGroup, era, isRestoring, founded, recovered, fence, true);
     }
   }
 
@@ -90,7 +96,8 @@ public final class Directory implements State, StreamedState, EraAware {
   /** With a later era, boards would reach {@code seq}s that JavaScript cannot represent. */
   public static final int LAST_ERA = 127;
 
-  private Header header = new Header(0, DirectoryApp.GROUP.number(), null, null, null, null, null);
+  private Header header =
+      new Header(0, DirectoryApp.GROUP.number(), null, null, null, null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
@@ -174,6 +181,11 @@ public final class Directory implements State, StreamedState, EraAware {
   /** Returns a number that lies below all eras that this directory gives to boards. */
   public int boardErasAbove() {
     return Era.BOARD_ERAS * eraNumber();
+  }
+
+  /** Whether a board may have had an era that this directory has never listed. */
+  public boolean mayLackEras() {
+    return eraNumber() > 0 || header.hasAdopted() != null;
   }
 
   /** Returns the servers of other directories that fence this one. */
@@ -424,6 +436,9 @@ public final class Directory implements State, StreamedState, EraAware {
       return new ServerRules(this, loads).reportRoom(report);
     } else if (change instanceof DirectoryChange.RecordId record) {
       return recoveryRules().recordId(record.cluster());
+    } else if (change instanceof DirectoryChange.NoteAdoption) {
+      header = header.adopting();
+      return Optional.empty();
     } else if (change instanceof DirectoryChange.RecordFence record) {
       return setFence(fence().after(record));
     } else if (change instanceof DirectoryChange.LiftFence lift) {
@@ -584,7 +599,14 @@ public final class Directory implements State, StreamedState, EraAware {
     }
     header =
         new Header(
-            found.cluster(), nextGroup(), null, found.isRestore(), found.seconds(), null, null);
+            found.cluster(),
+            nextGroup(),
+            null,
+            found.isRestore(),
+            found.seconds(),
+            null,
+            null,
+            null);
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(

@@ -59,7 +59,9 @@ final class FenceReport {
     String servers = TextTable.text(adoption.path("servers"));
     System.out.println(
         adoption.path("applied").asBoolean()
-            ? "Adopted " + servers + ". `tessera status` lists any kept copies."
+            ? "Adopted "
+                + servers
+                + ". `tessera status` lists any kept copies, and `tessera board show` any half-applied moves."
             : "Nothing was done; add --yes to adopt " + servers + ".");
   }
 

@@ -39,7 +39,8 @@ class OpenApiRoutesTest {
   /** A generated client would otherwise use 32 bits, which hold neither a time nor every seq. */
   @Test
   void everyIntegerHas64Bits() {
-    assertThat(OpenApi.TEXT).doesNotContainPattern("\"integer\"(?!,\\s+\"format\": \"int64\")");
+    assertThat(OpenApi.TEXT)
+        .doesNotContainPattern("\"integer\"(?!(, \"null\"])?,\\s+\"format\": \"int64\")");
   }
 
   @Test

@@ -53,7 +53,8 @@ public final class DirectoryTarget implements Target {
                     1,
                     List.of(
                         new Standing(
-                            new ServerId("s9"), new Address("h", 1), ClusterId.of(8), true)))),
+                            new ServerId("s9"), new Address("h", 1), ClusterId.of(8), true))),
+                null),
             List.of("json"),
             List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),

@@ -21,6 +21,7 @@ import tessera.api.Command;
 import tessera.api.HalfMove;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
@@ -153,6 +154,24 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
 
     assertThat(boardsWith("lost")).containsExactly("east");
     assertExactlyTheHalvesAreListed(C);
+  }
+
+  @Test
+  void aDirectoryThatHasHadNoLossListsAMoveWhoseShareAnAdoptionHasSetAside() {
+    beginWith(64);
+    leaveBehind(D, E, G);
+    List<ServerId> away = List.of(A, B, C, F, H, I);
+    order(new Command.AcceptLoss(away, DirectoryApp.NAME, true), D);
+    order(new Command.AcceptLoss(away, "west", true), D);
+    edit("astride", D, east, west);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    order(new Command.AdoptServers(List.of(D, E, G), false, true), A);
+    fleet.runFor(AGES);
+
+    assertThat(boardsWith("astride")).containsExactly("east");
+    assertExactlyTheHalvesAreListed(A);
   }
 
   @Test
