@@ -145,14 +145,14 @@ class ForgettingTest {
     long tally = replica.tally();
 
     int hours = 0;
-    Answer answer;
-    while ((answer = replica.ask(replica.edit("new", hours + 1, 0, "1")))
-        instanceof Answer.Refused refused) {
+    Answer answer = replica.ask(replica.edit("new", 1, 0, "1"));
+    while (answer instanceof Answer.Refused refused) {
       assertThat(refused.message()).contains("clock");
       assertThat(replica.tally()).isEqualTo(tally);
       replica.pass(ofHours(1));
       // The clocks were ahead for 14 days and 6 hours, and the last week's names are kept.
       assertThat(ofHours(++hours)).isLessThan(ofDays(7).plusHours(8));
+      answer = replica.ask(replica.edit("new", hours + 1, 0, "1"));
     }
 
     assertThat(hours).isPositive();

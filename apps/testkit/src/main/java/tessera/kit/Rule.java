@@ -7,7 +7,7 @@ public enum Rule {
   ATOMICITY("only an applied edit changes the state: no rejection, hold or release does"),
   SNAPSHOTS("a restored state grants its original's holds, and then behaves alike"),
   HASHES("equal states have equal hashes, and different ones differ"),
-  SELF_CHECK("matchesItsHash is true of a sound state, and false once a bit of it has flipped"),
+  SELF_CHECK("matchesItsHash is true of a sound state, and changes nothing"),
   SOUND_HOLDS("held parts apply as they would unheld, in any order and whatever comes between"),
   HELD("an edit is rejected as 'held' if it might fit once a hold ends, and never without a hold"),
   COVERAGE("the edits of a check are sometimes applied, sometimes held and sometimes rejected");

@@ -58,7 +58,6 @@ final class Trial {
       for (int i = 0; i < steps; i++) {
         step();
       }
-      requireFlipsToBeNoticed();
       return transcript;
     } catch (RuntimeException | StackOverflowError thrown) {
       Violation violation = violation(Rule.NO_THROW, thrown.toString());
@@ -84,14 +83,6 @@ final class Trial {
     if (twin.state instanceof SelfCheckingState own) {
       require(own.matchesItsHash(), Rule.SELF_CHECK, () -> "it is false of " + twin.json());
       requireAlike(twin, Rule.SELF_CHECK);
-    }
-  }
-
-  private void requireFlipsToBeNoticed() {
-    if (original.state instanceof SelfCheckingState) {
-      Optional<String> missed =
-          BitFlips.unnoticedIn(() -> (SelfCheckingState) unheld().state, random);
-      require(missed.isEmpty(), Rule.SELF_CHECK, missed::orElseThrow);
     }
   }
 

@@ -32,7 +32,6 @@ final class BalanceApp implements SelfCheckingState {
     RESTORES_TOO_LITTLE,
     HASHES_ITS_HISTORY,
     HASHES_TOO_LITTLE,
-    CHECKS_NOTHING,
     CHECKS_WHAT_IS_HELD,
     HOLDS_NOTHING,
     SPENDS_WHAT_IS_TO_COME,
@@ -127,8 +126,7 @@ final class BalanceApp implements SelfCheckingState {
 
   @Override
   public boolean matchesItsHash() {
-    return bug == Bug.CHECKS_NOTHING
-        || hashed == balance - (bug == Bug.CHECKS_WHAT_IS_HELD ? leaving : 0);
+    return hashed == balance - (bug == Bug.CHECKS_WHAT_IS_HELD ? leaving : 0);
   }
 
   @Override
