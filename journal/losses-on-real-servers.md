@@ -13,14 +13,14 @@ After each story a script followed `status` and the guide, and then checked the 
 
 | promise | result |
 | --- | --- |
-| A confirmed edit that is on some disk is on its board, or in a kept copy that `status` lists. | Held. About 4,900 were only in copies. |
+| A confirmed edit that is on some disk is on its board, or in a kept copy that `status` lists. | Held. About 5,100 were only in copies. |
 | No `seq` means two edits or two states, in answers, events, histories or copies. | Held. |
 | No edit is applied twice. Watchers see no gap, and end with the board's state. | Held. |
 | Once the fleet is whole, every confirmed edit is on the board, and default reads show it. | Held. |
-| A move is whole, absent or listed, and only halves are listed. | Held, for 133 halves. Of the 400 boards, twelve were asked. |
+| A move is whole, absent or listed, and only halves are listed. | Held, for 128 halves. Of the 400 boards, twelve were asked. |
 | No server crashes, and the guide brings every board back. | Held. It took `vouch` or a repeated command seven times. |
 | `verify` and `backup` succeed afterwards. A copy has its original's rights. | Held. |
-| A rejection is final. | Broken about twenty times, always by servers that had been declared lost and still ran. |
+| A rejection is final. | Broken 24 times, always by servers that had been declared lost and still ran. |
 
 The last row follows from the assumption that lost servers are off. Their side rejects a move as `aborted`, or an edit as `held`, and a resend to the new era is applied once. A true loss can take a rejection with it in the same way, which the guide now says.
 
