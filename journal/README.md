@@ -279,6 +279,7 @@ system as it is now, and explains its terms.
 - [A busy token that moved behind a slow link](distant-token-taker.md). Why the balancer skips a server with a long round trip.
 - [Waiting for a spare segment](waiting-for-a-spare.md). Why a burst that outruns the log is not reported as a full disk.
 - [Checkpoints of a large directory](large-checkpoints.md). Why views changed when the log first reached its budget, and why a mirror is written in pieces.
+- [Accepted losses on real servers](losses-on-real-servers.md). The promises of recovery, checked from what clients saw under load.
 - [Independent reviews of changed tests and protocols](independent-reviews.md). Their verdicts, and the six defects that they and two torture runs found.
 - [The checks of the promises up to `b7cd8d86`](earlier-checks.md). The runs, and what each found.
 
