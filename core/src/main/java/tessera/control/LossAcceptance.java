@@ -17,6 +17,7 @@ import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
 import tessera.discovery.DirectoryClient;
 import tessera.runtime.Clock;
 
@@ -113,6 +114,9 @@ final class LossAcceptance {
 
   private void onDirectoryRescue(
       Answer answer, SurveyAnalysis before, Predicate<BoardEntry> hasWorked) {
+    if (answer instanceof Report.Rescue && loss.isConfirmed()) {
+      reportDown(before);
+    }
     if (!(answer instanceof Report.Rescue rescue) || loss.board().equals(DirectoryApp.NAME)) {
       command.finish(answer);
       return;
@@ -124,6 +128,20 @@ final class LossAcceptance {
       awaitOffers(List.copyOf(before.answered()), untilNanos, () -> surveyAgain(before, hasWorked));
     } else {
       recoverBoards(before);
+    }
+  }
+
+  /**
+   * No report of the lost servers could reach the directory. It would try to grow onto them, and so
+   * keep one member, which they would outrank if they returned.
+   */
+  private void reportDown(SurveyAnalysis survey) {
+    for (ServerId server : loss.lost()) {
+      FleetPosition position = mirror.directory().position(server);
+      if (position != null && !position.isDown() && !survey.answered().contains(server)) {
+        directory.submit(
+            new DirectoryChange.Testify(position.server().member(), true), unused -> {});
+      }
     }
   }
 

@@ -117,8 +117,10 @@ class DirectoryLossTest extends FleetScenario {
     beginWithoutC(4, 6, keepers);
     var first = fleet.createBoard("first", D, E, F);
     confirm(first, D);
-    goOnFromC();
-    fleet.restart(A, B);
+    fleet.wipe(A, B);
+    fleet.restart(A, B, C);
+    fleet.runFor(Duration.ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
     await(() -> fleet.directory().roster().size() == 3 && fleet.directory().isCaughtUp());
     List<ServerId> lost = fleet.directory().roster().stream().filter(id -> !id.equals(C)).toList();
     assertThat(lost).containsExactlyInAnyOrder(A, B);
@@ -427,7 +429,8 @@ class DirectoryLossTest extends FleetScenario {
     long seq = seqOf("first", D);
 
     acceptLossVia(C);
-    order(new Command.AdoptServers(List.of(D, E, F), false, true), C);
+    order(new Command.AdoptServers(List.of(D, E, F, G), false, true), C);
+    removeVia(C, H, I);
     fleet.createBoard("second", D, E, F);
 
     assertThat(isUnedited("second", C)).isTrue();
@@ -442,9 +445,10 @@ class DirectoryLossTest extends FleetScenario {
 
   /** C is running again, and knows nothing of that. */
   private SimulatedBoard makeABoardUnderASoleSurvivorAndLoseThat() {
-    fleet = SimulatedFleet.unchecked(9, FleetLayout.of(6));
+    fleet = SimulatedFleet.unchecked(9, FleetLayout.of(9));
     fleet.expectRivalOrders();
     fleet.foundCluster();
+    fleet.createBoard("ballast", D, E, F); // So the directory grows onto H and I.
     fleet.runFor(MOMENT);
     fleet.crash(B, C);
     fleet.runFor(Duration.ofSeconds(3));
@@ -452,8 +456,8 @@ class DirectoryLossTest extends FleetScenario {
     var first = fleet.createBoard("first", D, E, F);
     confirm(first, D);
     fleet.runFor(MOMENT);
-    assertThat(fleet.directory().roster()).containsExactly(A);
-    fleet.wipe(A);
+    assertThat(fleet.directory().roster()).containsExactlyInAnyOrder(A, H, I);
+    fleet.wipe(A, H, I);
     fleet.restart(C);
     fleet.runFor(Duration.ofSeconds(3));
     return first;

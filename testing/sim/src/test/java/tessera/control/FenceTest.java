@@ -50,6 +50,28 @@ class FenceTest extends TwoDirectoriesScenario {
         .isEqualTo(allBut(C));
   }
 
+  /** The lost servers hold the fewest replicas, and no neighbour has reported them down yet. */
+  @Test
+  void aRecoveredDirectoryGrowsAtOnceSoThatItsFormerMajorityDoesNotOutrankIt() {
+    beginUnchecked(FleetLayout.of(5));
+    fleet.createBoard("north", A, B, C);
+    fleet.createBoard("south", C, D, E);
+    fleet.createBoard("east", C, D, E);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(A, B));
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    confirm("recovered", C);
+    assertThat(status(C).directory()).containsExactlyInAnyOrder(C, D, E);
+
+    fleet.network().heal();
+    fleet.runFor(NOTICED.multipliedBy(2));
+
+    assertThat(fleet.serverIds()).filteredOn(this::isFenced).containsExactly(A, B);
+    assertThat(stateVia(D)).contains("recovered");
+  }
+
   @Test
   void aFencedServerShowsWhatItHasAndChangesNoBoard() {
     strayC(4);
@@ -101,6 +123,22 @@ class FenceTest extends TwoDirectoriesScenario {
         .filteredOn(it -> it instanceof Event.Stalled || it instanceof Event.Live)
         .last()
         .isInstanceOf(Event.Live.class);
+  }
+
+  @Test
+  void anAdoptedServerGetsBackABoardThatOnlyItsOwnSideHadDeleted() {
+    strayC(4);
+    fleet.runFor(AGES);
+    order(new Command.Delete("north"), C);
+    fleet.runFor(NOTICED);
+    heal();
+
+    adopt(List.of(C), A);
+
+    assertThat(fleet.server(C).service().isReady()).isTrue();
+    fleet.crash(A);
+    fleet.runFor(NOTICED);
+    assertThat(stateVia(C)).contains("working");
   }
 
   /** The board goes on far below that {@code seq}, so no event can ever follow it. */

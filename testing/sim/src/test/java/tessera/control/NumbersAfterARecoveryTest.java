@@ -50,9 +50,9 @@ class NumbersAfterARecoveryTest extends FleetScenario {
 
   private void recoverTheDirectory() {
     fleet.wipe(B, C);
+    fleet.restart(B, C); // The directory grows onto them again, and so outlives E and F.
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(B, C), DirectoryApp.NAME, true), A);
-    fleet.restart(B, C);
     fleet.settle();
   }
 }
