@@ -118,6 +118,13 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
   }
 
   @Override
+  public void onBoardChanged(BoardEntry board) {
+    if (deleted.contains(board.group())) {
+      review(board.group());
+    }
+  }
+
+  @Override
   public void onBoardGone(BoardEntry board) {
     review(board.group());
   }
@@ -170,6 +177,8 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
         }
       } else if (replica != null) {
         reconciler.onReplicaChanged(replica);
+      } else if (deleted.contains(id) && board.founding() == null) {
+        groups.readmit(id, board.roster());
       }
       if (board == null || board.founding() == null) {
         unvetted.remove(number);

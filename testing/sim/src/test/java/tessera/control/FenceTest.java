@@ -125,13 +125,16 @@ class FenceTest extends TwoDirectoriesScenario {
         .isInstanceOf(Event.Live.class);
   }
 
-  @Test
-  void anAdoptedServerGetsBackABoardThatOnlyItsOwnSideHadDeleted() {
-    strayC(4);
-    fleet.runFor(AGES);
+  /** In some of these fleets the members ask for the replica before C has its new mirror. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 7, 8})
+  void anAdoptedServerGetsBackABoardThatOnlyItsOwnSideHadDeleted(int servers) {
+    strayC(servers);
     order(new Command.Delete("north"), C);
     fleet.runFor(NOTICED);
-    heal();
+    assertThat(fleet.server(C).directory().wasDeleted("north")).isTrue();
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
 
     adopt(List.of(C), A);
 
