@@ -12,6 +12,7 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,16 +195,19 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
    */
   @Test
   void aMoveThatTheSurvivorsHaveFinishedOutlastsASecondLoss() {
+    var outcomes = new HashSet<Integer>();
     for (int micros = 0; micros <= 3_000; micros += 150) {
       beginWithNorth();
       part(beginMove(fleet.createBoard("east", C, D, E), micros));
       fleet.runFor(NOTICED);
-      assertThat(boardsWith("early")).as("at %d µs", micros).hasSize(2);
+      List<String> before = boardsWith("early");
+      outcomes.add(before.size());
 
       loseNorthAgain();
 
-      assertThat(boardsWith("early")).as("at %d µs", micros).hasSize(2);
+      assertThat(boardsWith("early")).as("at %d µs", micros).isEqualTo(before);
     }
+    assertThat(outcomes).as("the first loss may abort the move").contains(2).isSubsetOf(0, 2);
   }
 
   private void loseNorthAgain() {
