@@ -40,6 +40,7 @@ final class FaultContext {
   long skippedMillis;
 
   boolean hasHadCatastrophe;
+  long firstOrdersDoneNanos;
 
   /** Images of the lost disks that held edits which the survivors lack. */
   final Map<ServerId, SimulatedDisk.Image> lostDisks = new HashMap<>();

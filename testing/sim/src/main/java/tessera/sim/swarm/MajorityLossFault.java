@@ -86,6 +86,14 @@ final class MajorityLossFault {
     }
   }
 
+  /** Lets the commands for a very recent loss take effect, so that the operator can follow up. */
+  static void awaitFirstOrders(FaultContext context) {
+    long leftNanos = context.firstOrdersDoneNanos - context.fleet.world().nanos();
+    if (leftNanos > 0) {
+      context.fleet.runFor(Duration.ofNanos(leftNanos));
+    }
+  }
+
   private void awaitMoment(Runnable then) {
     if (context.isFounding()
         || context.deletions.areUnderWay()
@@ -152,6 +160,7 @@ final class MajorityLossFault {
 
   private void loseDisks() {
     context.hasHadCatastrophe = true;
+    context.firstOrdersDoneNanos = context.fleet.world().nanos() + 1 * SECONDS + ORDER_GAP_NANOS;
     context.suspendFaults(50 * MILLIS); // Give the survivors time to sync what they have delivered.
     context.network().setConditions(context.swarm.conditions());
     for (ServerId server : lost) {

@@ -44,6 +44,7 @@ final class Nemesis {
    */
   void finishOrders() {
     var operator = new RecoveringOperator(fleet);
+    MajorityLossFault.awaitFirstOrders(context);
     operator.adoptLateServers();
     operator.finishEras();
     new SupplantedLogs(context).attend();
