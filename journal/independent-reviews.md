@@ -249,3 +249,8 @@ The reader was a model that had written none of these changes. It read the chang
 | `FlippedBitTest` and `JsonAppTest` | Their expected failures pass only for an app that checks itself, and for a reader that asks for the SHA-256. |
 | `BoardMemoryTest`, `ReplacedFolderTest`, `DirectoryTest`, `GoldenBytesTest` and the web tests | As strict or stricter. `GoldenBytesTest` excuses one upgrade with a full stop. |
 | `ForgettingTest`, `GrownGroupTest`, `OldSoleSeedTest`, `StarvedGatewayTest` and `PipelinedTimeoutTest` | Each expected failure became a bound on the same harm, which remains. |
+| `DirectoryLossTest` and `NumbersAfterARecoveryTest`, staged again once a recovered directory grew at once | The assertions are unchanged. In two stories the first recovered directory now has three members when it is lost, instead of one. |
+| `HonestErrors` (an edit is as old as its name), `OpenApiRoutesTest` and `AppCheckTest` | The first two were wrong, and are otherwise as strict. The test kit no longer finds a self-check that checks nothing. |
+
+The reader made two more changes after failures of random seeds. On seed 324 the operator looked for late servers before its last command had taken effect, and now waits for that.
+On seed 234 [a move under a used name was `expired`](bug-different-edit-under-a-used-name.md), without effect. The checkers allow that only if its decider has had a loss and the other edit involves one of its voters.
