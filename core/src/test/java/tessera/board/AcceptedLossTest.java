@@ -60,7 +60,8 @@ final class AcceptedLossTest {
     List<String> resumed = north.watch(OptionalLong.of(1));
     north.settle();
 
-    assertThat(sawLostEdits).containsExactly("snapshot " + ERA, "edit " + (ERA + 1));
+    assertThat(sawLostEdits)
+        .containsExactly("stalled", "snapshot " + ERA, "live", "edit " + (ERA + 1));
     assertThat(resumed).containsExactly("snapshot " + (ERA + 1));
   }
 
