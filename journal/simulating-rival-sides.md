@@ -29,3 +29,8 @@ Both faults needed about 250 seeds, and had passed the named scenarios and the s
 - An era that a rival directory had issued, but that never began, outlived its server's adoption and froze the rightful replicas (10000001735).
 
 The seeds are those of the time. Any change to the protocols gives them other stories.
+
+## A checker that was wrong
+
+In seed 50001513 a survivor went back to a disk from between two steps: it had entered the new era, but had not yet reported for its first view. It rightly set that log aside, as it does with any disk from before the era.
+`InstalledRosters` allowed that only for a replica that opens with an earlier roster, since the two steps used to be one. It now also allows the era's first roster, and still only if the disk was spoiled after the era was issued.

@@ -282,13 +282,13 @@ final class InstalledRosters implements Observer {
   /**
    * Returns whether a forced reconfiguration that is later than the replica's initial roster has
    * excluded it, or might have as far as it can tell, because a bad disk has rolled it back to
-   * before that reconfiguration.
+   * before it reported for that reconfiguration.
    */
   private boolean wasDeclaredLost(ReplicaId copy) {
     Set<Roster> forgettable =
         forcedBeforeSpoiling.getOrDefault(new Holder(copy.group(), copy.server()), Set.of());
     return forcedRostersOf(copy.group()).stream()
-        .filter(forced -> forced.epoch() > copy.roster().epoch())
+        .filter(forced -> forced.epoch() > copy.roster().epoch() || forced.equals(copy.roster()))
         .anyMatch(forced -> !forced.contains(copy.server()) || forgettable.contains(forced));
   }
 
