@@ -62,3 +62,13 @@ A decider that has had a loss asks its voters by name alone. A move under a name
 
 `FingerprintTest`, `ExactlyOnceTest`, and `ReusedNameTest` in the simulator and on real servers. The random workload reuses one name in sixteen, and `OneEditPerName` checks the answers.
 Both client libraries fix an edit's operations before they name it, and take a new `n` for each new try. The page edits only through the TypeScript library.
+
+## A used name after a loss
+
+Three fresh random seeds (50002308, 50002386 and 50002584) called a move partly lost that no loss had touched. A decider that has had a loss asks the voters whether the move is committed there, and `Inquire` gave only the name.
+A voter that had committed a different edit of that name said yes. We suspected the renumbering too, but it had no part in this.
+
+Reading the other steps showed the worse half of the fault. If a loss takes a voter's part, the voter no longer knows the name, and may apply another move under it. `Verify` and a late `Commit` were then answered with that move's `seq`, so the lost part was confirmed.
+All three steps now carry the fingerprint, which adds 8 bytes to each voter's commit. `PartlyLostMoveTest` has a scenario for each.
+
+One answer stays imprecise. If a decider loses its decision and then decides a different edit of that name, a resend of the first is `reused`, although a voter may have its part. The list of half moves names it.

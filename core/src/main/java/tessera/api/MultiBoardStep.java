@@ -14,6 +14,9 @@ import tessera.base.MalformedException;
  * board may issue the same one again, and two eras of a decider may end one edit differently. So a
  * hold is identified by its vote, its edit, and the {@link Eras} of its voter and its decider. Logs
  * of disk format 10 and earlier name no eras.
+ *
+ * <p>A board that does not know an edit may apply a different one of the same name. So a step whose
+ * answer says whether a part is applied carries the whole edit's {@link Fingerprint}.
  */
 public sealed interface MultiBoardStep extends Request {
   /**
@@ -61,7 +64,12 @@ public sealed interface MultiBoardStep extends Request {
               kind == 12 ? in.fixed64() : Fingerprint.NONE);
       case 5, 10 ->
           new Commit(
-              board, EditId.read(in), in.number(), in.number(), kind == 10 ? Eras.read(in) : null);
+              board,
+              EditId.read(in),
+              in.number(),
+              in.number(),
+              kind == 10 ? Eras.read(in) : null,
+              kind == 10 ? in.fixed64() : Fingerprint.NONE);
       case 6, 11 ->
           new Release(
               board,
@@ -70,8 +78,9 @@ public sealed interface MultiBoardStep extends Request {
               in.number(),
               kind == 11 ? Eras.read(in) : Eras.FIRST);
       case 13 -> new Tally(board, in.string());
-      case 7 -> new Inquire(board, EditId.read(in));
-      case 8 -> new Verify(board, EditId.read(in), in.number());
+      case 7, 14 ->
+          new Inquire(board, EditId.read(in), kind == 14 ? in.fixed64() : Fingerprint.NONE);
+      case 8 -> new Verify(board, EditId.read(in), in.fixed64(), in.number());
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -134,11 +143,18 @@ public sealed interface MultiBoardStep extends Request {
    * @param id null only in a log of disk format 7 or earlier
    * @param eras those of all the edit's boards. It is null for a fence, for a ratification, and for
    *     a decision of disk format 10 or earlier
+   * @param fingerprint {@link Fingerprint#NONE} if there are no eras
    */
-  record Commit(String board, @Nullable EditId id, long vote, long timestamp, @Nullable Eras eras)
+  record Commit(
+      String board,
+      @Nullable EditId id,
+      long vote,
+      long timestamp,
+      @Nullable Eras eras,
+      long fingerprint)
       implements MultiBoardStep {
     public Commit(String board, @Nullable EditId id, long vote, long timestamp) {
-      this(board, id, vote, timestamp, null);
+      this(board, id, vote, timestamp, null, Fingerprint.NONE);
     }
 
     public Commit(String board, long vote, long timestamp) {
@@ -154,6 +170,7 @@ public sealed interface MultiBoardStep extends Request {
       out.number(vote).number(timestamp);
       if (eras != null) {
         eras.write(out);
+        out.fixed64(fingerprint);
       }
     }
   }
@@ -193,10 +210,14 @@ public sealed interface MultiBoardStep extends Request {
    * {@link Answer.Verdict#WAIT} if it is held and undecided, and otherwise {@link
    * Answer.Verdict#RELEASE}. It changes nothing.
    */
-  record Inquire(String board, EditId id) implements MultiBoardStep {
+  record Inquire(String board, EditId id, long fingerprint) implements MultiBoardStep {
     @Override
     public void write(Encoder out) {
-      id.write(out.number(7).string(board));
+      boolean isOfFormat10 = fingerprint == Fingerprint.NONE;
+      id.write(out.number(isOfFormat10 ? 7 : 14).string(board));
+      if (!isOfFormat10) {
+        out.fixed64(fingerprint);
+      }
     }
   }
 
@@ -205,11 +226,11 @@ public sealed interface MultiBoardStep extends Request {
    * {@link Answer.Reached} if it does, and {@link Answer.Invalid} if an accepted loss may have
    * taken the part. It changes nothing, and is never logged.
    */
-  record Verify(String board, EditId id, long seq) implements MultiBoardStep {
+  record Verify(String board, EditId id, long fingerprint, long seq) implements MultiBoardStep {
     @Override
     public void write(Encoder out) {
       id.write(out.number(8).string(board));
-      out.number(seq);
+      out.fixed64(fingerprint).number(seq);
     }
   }
 

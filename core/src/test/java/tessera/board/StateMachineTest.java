@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.base.UnknownFormatException;
@@ -187,7 +188,7 @@ final class StateMachineTest {
   @Test
   void aVoterDoesNotSayThatAnEditIsNotCommittedWhileALateCommitCouldApplyIt() {
     long vote = ((Answer.Voted) deliver(ask(1, "1"))).timestamp();
-    var inquiry = new MultiBoardStep.Inquire("north", id(1));
+    var inquiry = new MultiBoardStep.Inquire("north", id(1), Fingerprint.NONE);
 
     assertThat(north.ask(inquiry)).isEqualTo(Answer.Verdict.WAIT);
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.api.Report;
 import tessera.board.machine.BoardMessage;
@@ -44,7 +45,9 @@ final class VoteErasTest {
     assertThat(voted).isEqualTo(new Answer.Voted(1, Eras.tagOf(65, 7)));
     // Another directory has issued an era of the same number.
     for (long other : List.of(0L, Eras.tagOf(65, 8))) {
-      restored.ask(new MultiBoardStep.Commit("north", MOVE, 1, 1, Eras.FIRST.with("north", other)));
+      restored.ask(
+          new MultiBoardStep.Commit(
+              "north", MOVE, 1, 1, Eras.FIRST.with("north", other), Fingerprint.NONE));
       restored.ask(
           new MultiBoardStep.Release("north", MOVE, 1, 0, Eras.FIRST.with("north", other)));
     }
@@ -143,7 +146,7 @@ final class VoteErasTest {
   private void move(long n, String decider) {
     var id = new EditId("planners", "omar", n);
     long vote = ((Answer.Voted) north.ask(ask(id, decider, Eras.FIRST))).timestamp();
-    north.ask(new MultiBoardStep.Commit("north", id, vote, vote, Eras.FIRST));
+    north.ask(new MultiBoardStep.Commit("north", id, vote, vote, Eras.FIRST, Fingerprint.NONE));
     north.ask(new MultiBoardStep.Release("north", id, vote, n - 1));
   }
 
@@ -167,7 +170,7 @@ final class VoteErasTest {
   }
 
   private Answer commit(long vote, Eras eras) {
-    return north.ask(new MultiBoardStep.Commit("north", MOVE, vote, vote, eras));
+    return north.ask(new MultiBoardStep.Commit("north", MOVE, vote, vote, eras, Fingerprint.NONE));
   }
 
   private MultiBoardStep.Remind remind(Eras eras) {

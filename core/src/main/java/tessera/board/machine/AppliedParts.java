@@ -14,7 +14,7 @@ import tessera.api.MultiBoardStep;
  * <p>The parts are kept in the board's {@link DedupTable}, which bounds, forgets and saves them as
  * it does outcomes. They have names of their own there, as they are no edit's final answer.
  */
-public final class AppliedParts {
+final class AppliedParts {
   /** The reason of a vote on a part that is applied already. No app may give an empty reason. */
   static final String APPLIED = "";
 
@@ -25,8 +25,8 @@ public final class AppliedParts {
   }
 
   /** Returns the part's {@code seq}, or {@link MultiBoardStep#NO_SEQ} if it is not remembered. */
-  public long seqOf(@Nullable EditId id) {
-    EditOutcome outcome = id == null ? null : dedupTable.find(nameOf(id));
+  long seqOf(EditId id) {
+    EditOutcome outcome = dedupTable.find(nameOf(id));
     return outcome == null ? MultiBoardStep.NO_SEQ : outcome.seq();
   }
 

@@ -63,7 +63,8 @@ public record CommitRecord(
   }
 
   public MultiBoardStep.Commit commitOf(Vote vote) {
-    return new MultiBoardStep.Commit(vote.board(), id, vote.timestamp(), timestamp(), eras);
+    return new MultiBoardStep.Commit(
+        vote.board(), id, vote.timestamp(), timestamp(), eras, fingerprint);
   }
 
   /** Returns the step by which the decider records a voter's {@code seq}. */

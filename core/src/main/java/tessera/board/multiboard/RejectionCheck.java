@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Answer;
-import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 
 /**
@@ -32,11 +32,11 @@ public final class RejectionCheck {
     this.done = done;
   }
 
-  public void begin(EditId id, List<Request.Part> others, StepSender stepSender) {
+  public void begin(BoardMessage.Edit edit, List<Request.Part> others, StepSender stepSender) {
     unanswered = others.size();
     for (Request.Part part : others) {
       stepSender.send(
-          new MultiBoardStep.Inquire(part.board(), id),
+          new MultiBoardStep.Inquire(part.board(), edit.id(), edit.fingerprint()),
           INQUIRY_NANOS,
           given -> onAnswer(part.board(), given));
     }
