@@ -182,6 +182,12 @@ final class DiskAssumption implements Observer {
     }
   }
 
+  /** The lost servers may hear of an era before its survivors do, whose disks it depends on. */
+  @Override
+  public void onEraIssued(GroupId group, Roster first) {
+    history(group).add(first);
+  }
+
   @Override
   public void onFlushed(ReplicaId copy) {
     DiskState disk = stakeOf(copy);
