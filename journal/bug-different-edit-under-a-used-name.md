@@ -65,10 +65,11 @@ Both client libraries fix an edit's operations before they name it, and take a n
 
 ## A used name after a loss
 
-Three fresh random seeds (50002308, 50002386 and 50002584) called a move partly lost that no loss had touched. A decider that has had a loss asks the voters whether the move is committed there, and `Inquire` gave only the name.
+Nine of 12,000 fresh random seeds, such as 50002308, called a move partly lost that no loss had touched. A decider that has had a loss asks the voters whether the move is committed there, and `Inquire` gave only the name.
 A voter that had committed a different edit of that name said yes. We suspected the renumbering too, but it had no part in this.
 
 Reading the other steps showed the worse half of the fault. If a loss takes a voter's part, the voter no longer knows the name, and may apply another move under it. `Verify` and a late `Commit` were then answered with that move's `seq`, so the lost part was confirmed.
 All three steps now carry the fingerprint, which adds 8 bytes to each voter's commit. `PartlyLostMoveTest` has a scenario for each.
+The first fix missed a voter that is itself the other edit's decider, whose own hold has no fingerprint (seed 50007462). Longer messages change a run, so a seed that passes proves little. We found the miss by replaying the old build with a patch that changed no bytes.
 
 One answer stays imprecise. If a decider loses its decision and then decides a different edit of that name, a resend of the first is `reused`, although a voter may have its part. The list of half moves names it.

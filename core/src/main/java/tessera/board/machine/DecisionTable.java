@@ -52,14 +52,19 @@ public final class DecisionTable {
         : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
   }
 
+  /** Returns whether the open record that has this name is a different edit's. */
+  boolean hasCommittedOtherEdit(EditId id, long fingerprint) {
+    CommitRecord commitRecord = find(id);
+    return commitRecord != null && commitRecord.isOfOtherEdit(fingerprint);
+  }
+
   /**
    * Returns whether this board has decided a different edit of that name. One that it has itself
    * refused for its name does not count, or it could end the edit that came first.
    */
   boolean hasDecidedOtherEdit(EditId id, long fingerprint) {
-    CommitRecord commitRecord = find(id);
-    if (commitRecord != null) {
-      return commitRecord.isOfOtherEdit(fingerprint);
+    if (find(id) != null) {
+      return hasCommittedOtherEdit(id, fingerprint);
     }
     EditOutcome outcome = dedupTable.find(id);
     return outcome != null
