@@ -123,8 +123,14 @@ final class RecoveringOperator {
         : List.of();
   }
 
+  /** A member on a disk from before the recovery is fenced, and speaks for the old directory. */
   private ServerId memberOfDirectory() {
-    return fleet.directory().sequencer().orElse(fleet.directory().roster().get(0));
+    List<ServerId> members = fleet.directory().roster();
+    return fleet
+        .directory()
+        .sequencer()
+        .or(() -> members.stream().filter(id -> !isFenced(id)).findFirst())
+        .orElse(members.get(0));
   }
 
   private void repeatUntilNo(Supplier<Optional<String>> complaint, Runnable treatment) {
