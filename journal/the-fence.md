@@ -55,6 +55,10 @@ The plan was that an empty server should prefer a descendant among its seeds. Bu
 - **A report of rivals could outlive an adoption.** A server that was adopted while it waited for its barrier then took its own new directory for a rival, and fenced the fleet. The random simulation found that.
 - **A change for the old directory reached the new one.** A restarted server had a report of its era waiting for a directory that was gone. It was adopted with `--set-aside`, the report went through, and the era that had just been set aside froze the working board.
   That showed on four of six seeds of a named scenario. Emptying the sender's queue would not do, since a parent or the router may hold the change too. Each change now names its cluster id, and a member of another directory refuses it.
+- **We counted an empty replica as one that would freeze.** A wiped server opened a replica of a stalled board, got none of its log, and then missed the directory's recovery. It stayed fenced, and its log asked for `server adopt` because of a board with no name.
+  An empty replica enters a later era at once, so it now has no effect, and the server joins by itself. Two of 12,000 random seeds showed it, and `ReturningServerTest` has the story.
+- **The simulated operator asked the directory's first member, even if that was fenced.** In one seed that member had a disk from before the recovery. The operator took the other six servers for the late ones, and vouched for the old disk for two minutes.
+  The guide says to ask the side that is to go on, so it now asks a member that is not fenced.
 
 ## What it costs
 

@@ -62,6 +62,7 @@ public final class Adoption {
    * @param board empty if the server does not know the name
    * @param era that of its replica or its tombstone, or 0
    * @param heardEra the highest that it knows of, from a peer or from its mirror
+   * @param hasReplica false also for an empty replica, which has nothing to freeze or set aside
    */
   public record Holding(GroupId group, String board, int era, int heardEra, boolean hasReplica) {
     /**
@@ -258,7 +259,8 @@ public final class Adoption {
       GroupId group = replica.group().id();
       Roster roster = replica.group().roster();
       int heardEra = requireNonNullElse(replica.group().successor(), roster).era();
-      held.put(group.number(), holding(group, replica.name(), roster.era(), heardEra, true));
+      boolean hasLog = !replica.group().hasEmptyLog();
+      held.put(group.number(), holding(group, replica.name(), roster.era(), heardEra, hasLog));
     }
     return List.copyOf(held.values());
   }

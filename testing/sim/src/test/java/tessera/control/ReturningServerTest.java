@@ -43,6 +43,29 @@ class ReturningServerTest extends TwoDirectoriesScenario {
   }
 
   @Test
+  void itJoinsByItselfIfItsReplicaOfARecoveredBoardIsEmpty() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(E, F);
+    fleet.wipe(F);
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.boards().get(0).isOn(F));
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    assertThat(fleet.boards().get(0).on(F).replica().group().hasEmptyLog()).isTrue();
+    recoverDirectoryWithout(A, B, E, F);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), C);
+    confirm("after", D);
+
+    fleet.network().heal();
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    assertThat(isFenced(F)).isFalse();
+    assertThat(stateVia(F)).contains("before", "after");
+    assertThat(status(F).keptCopies()).isEmpty();
+  }
+
+  @Test
   void itDoesNotJoinADirectoryOfOneMember() {
     beginUnchecked(FleetLayout.of(3));
     recoverDirectoryWithout(A, B);
