@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,9 +105,6 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
    */
   private final Set<String> due = new LinkedHashSet<>();
 
-  /** The groups that an old disk of the directory's sole member gave out. */
-  private final Set<GroupId> strayGroups = new HashSet<>();
-
   public BoardBootstrap(
       Member self,
       DirectoryMirror mirror,
@@ -135,11 +131,6 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     this.stepper = clock.timer(this::stepDue);
     mirror.addListener(this);
     boards.addListener(this::onReplicaChanged);
-  }
-
-  @Override
-  public void onStrayBoard(BoardEntry board) {
-    strayGroups.add(board.group());
   }
 
   @Override
@@ -201,8 +192,8 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   }
 
   private void step(BoardEntry board, Founding founding) {
-    if (board.isDisplaced() || isAnothersGroup(board)) {
-      // It needs another group, since this one is in use or is marked as displaced by that name.
+    if (board.isDisplaced()) {
+      // It needs another group, since this one is marked as displaced by that name.
       change(
           founding,
           new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
@@ -259,13 +250,6 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
         directory.submit(redirect, unused -> {});
       }
     }
-  }
-
-  /** An old disk of the directory's sole member may have given the number to another board. */
-  private boolean isAnothersGroup(BoardEntry board) {
-    Board replica = boards.get(board.group());
-    return strayGroups.contains(board.group())
-        || (replica != null && replica.isCreated() && !replica.name().equals(board.name()));
   }
 
   private void monitorUntilOneIsUp(List<ServerId> roster) {

@@ -18,6 +18,7 @@ import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
+import tessera.directory.SeedNumbers;
 import tessera.discovery.DeletedGroups;
 import tessera.discovery.DirectoryClient;
 import tessera.discovery.DirectoryForwarder;
@@ -166,6 +167,8 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
           reinstate(replica);
           continue;
         }
+      } else if (new SeedNumbers(directory).isStray(id)) {
+        groups.disown(id); // Its log may have confirmed edits, even if none has been applied.
       } else if (board == null) {
         if (directory.wasDeleted(id)
             && (replica != null || groups.rosterInTombstone(id).isPresent())) {

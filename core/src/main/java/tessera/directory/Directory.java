@@ -539,8 +539,12 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   GroupId takeGroup() {
-    header = header.with(nextGroup() + 1, header.era(), header.isRestoring());
+    skipGroups(1);
     return new GroupId(nextGroup() - 1);
+  }
+
+  void skipGroups(int count) {
+    header = header.with(nextGroup() + count, header.era(), header.isRestoring());
   }
 
   int freeNumber() {

@@ -35,12 +35,6 @@ public final class DirectoryMirror {
     default void onBoardGone(BoardEntry board) {}
 
     /**
-     * Called, before {@link #onBoardGone}, for a board that the directory never made. The former
-     * copy had it from an old disk of the directory's sole member.
-     */
-    default void onStrayBoard(BoardEntry board) {}
-
-    /**
      * Called after the other callbacks, once the mirror has applied an incremental {@link #isStep
      * step} or replaced its copy.
      */
@@ -255,7 +249,7 @@ public final class DirectoryMirror {
   }
 
   private void replaceDisowned(Event.Snapshot snapshot) {
-    Directory next = wholeCopyIn(snapshot);
+    Directory next = copyIn(snapshot);
     if (next == null || next.roster().epoch() <= directory.roster().epoch()) {
       disagree();
       return;
@@ -266,31 +260,21 @@ public final class DirectoryMirror {
 
   /** Whether the directory has grown, with no loss, from the one member that this copy lists. */
   private boolean isOutgrownBy(Event.Snapshot snapshot) {
-    Directory next = listsSoleMember() ? wholeCopyIn(snapshot) : null;
-    return next != null && isOutgrownBy(next);
-  }
-
-  private boolean isOutgrownBy(Directory next) {
-    return listsSoleMember()
-        && next.isWhole()
+    Directory next = listsSoleMember() ? copyIn(snapshot) : null;
+    return next != null
         && next.roster().era() == 0
         && next.roster().epoch() > directory.roster().epoch();
   }
 
-  /** Whether a directory that has lost no edit can never have had that entry. */
-  private static boolean isStray(BoardEntry board, Directory whole) {
-    BoardEntry listed = whole.boardOf(board.group());
-    if (listed == null) {
-      return !whole.isWrittenOff(board.group())
-          && !(whole.wasDeleted(board.group()) && whole.wasDeleted(board.name()));
-    }
-    return !listed.name().equals(board.name())
-        || (listed.roster().epoch() == board.roster().epoch()
-            && !listed.roster().servers().equals(board.roster().servers()));
+  /** Whether the copy is from before the directory grew from the one seed that founded it. */
+  public boolean listsSoleMember() {
+    return directory.roster().size() == 1 && directory.roster().era() == 0;
   }
 
-  private boolean listsSoleMember() {
-    return isWhole() && directory.roster().size() == 1 && directory.roster().era() == 0;
+  private static @Nullable Directory copyIn(Event.Snapshot snapshot) {
+    return DirectoryExcerpt.isFirst(snapshot)
+        ? new Directory(DirectoryExcerpt.of(snapshot))
+        : wholeCopyIn(snapshot);
   }
 
   public static @Nullable Directory wholeCopyIn(Event.Snapshot snapshot) {
@@ -301,7 +285,6 @@ public final class DirectoryMirror {
   private void adopt(Directory next) {
     // The failed edit may have changed an entry without notifying the listeners.
     boolean notifiesAll = needsSnapshot;
-    boolean isOutgrown = !isOfAnotherDirectory && isOutgrownBy(next);
     Directory old = directory;
     needsSnapshot = false;
     directory = next;
@@ -319,9 +302,6 @@ public final class DirectoryMirror {
     }
     for (BoardEntry board : old.boards()) {
       BoardEntry now = directory.boardOf(board.group());
-      if (isOutgrown && isStray(board, next)) {
-        notifications.add(listener -> listener.onStrayBoard(board));
-      }
       if (now == null || (isDisowned && !now.name().equals(board.name()))) {
         collector.onBoard(board, null);
       }

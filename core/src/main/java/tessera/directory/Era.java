@@ -37,7 +37,7 @@ record Era(
    * An era has four group numbers for each board that a cluster may create, to allow for failed
    * foundings.
    */
-  private static final int GROUP_BITS = 22;
+  static final int GROUP_BITS = 22;
 
   /** Each era of the directory has this many for each board, above those of the era before. */
   static final int BOARD_ERAS = 64;

@@ -488,8 +488,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     watched = source;
     isStalled = false;
     boolean mayResume =
-        source.group().equals(ServerRequestHandler.EXCERPT)
-            || (mirror.seq() > 0 && mirror.isWhole() && !mirror.needsSnapshot());
+        !mirror.needsSnapshot()
+            && (source.group().equals(ServerRequestHandler.EXCERPT)
+                || (mirror.seq() > 0 && mirror.isWhole()));
     OptionalLong after = mayResume ? OptionalLong.of(mirror.seq()) : OptionalLong.empty();
     watch =
         router.watch(

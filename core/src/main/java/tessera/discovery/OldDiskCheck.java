@@ -1,10 +1,11 @@
 package tessera.discovery;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.List;
+import tessera.runtime.Clock;
 import tessera.base.ServerId;
-import tessera.board.Board;
 import tessera.board.BoardTable;
-import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.group.api.GroupId;
@@ -13,43 +14,63 @@ import tessera.group.replica.ReplicaManager;
 
 /**
  * Stops a sole seed from going on alone on a disk from before the directory grew. Such a replica is
- * a quorum by itself, and would give out group numbers a second time.
+ * a quorum by itself, and makes boards that the real directory never lists.
  *
  * <p>The evidence is a roster, and not a {@code seq}. A sound replica may be behind a mirror while
  * it replays its log, and an old one may overtake the directory with edits of its own. But no
  * roster can follow a roster of one unless its member has logged it.
  */
-public final class OldDiskCheck implements DirectoryMirror.Listener {
+public final class OldDiskCheck {
+  /** A mirror that merely lags has caught up by then. */
+  private static final long ASKING_NANOS = SECONDS.toNanos(1);
+
   private final ServerId self;
   private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
   private final ReplicaManager groups;
-  private final BoardTable boards;
+  private final Clock clock;
+  private final Clock.Timer asker;
 
   public OldDiskCheck(
-      ServerId self, DirectoryMirror mirror, ReplicaManager groups, BoardTable boards) {
+      ServerId self,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      ReplicaManager groups,
+      BoardTable boards,
+      Clock clock) {
     this.self = self;
     this.mirror = mirror;
+    this.directory = directory;
     this.groups = groups;
-    this.boards = boards;
+    this.clock = clock;
+    this.asker = clock.timer(this::askWhileOutgrown);
     boards.addCloseListener(this::onClosed);
-    mirror.addListener(this);
   }
 
-  /** Keeps the edits of a board that the old replica made. Its number may be another board's. */
-  @Override
-  public void onStrayBoard(BoardEntry board) {
-    Board replica = boards.get(board.group());
-    if (replica != null && replica.name().equals(board.name()) && replica.hasAppliedEdits()) {
-      groups.disown(board.group());
+  /**
+   * Takes the epoch of the directory's roster from a peer's mirror that knows of no loss.
+   *
+   * @return whether this server's mirror may have followed an old replica, so that its {@code seq}
+   *     cannot be compared with the peer's
+   */
+  boolean onEpochInstalled(long epoch) {
+    groups.onEpochInstalled(DirectoryApp.GROUP, epoch);
+    boolean isOutgrown = mirror.listsSoleMember() && epoch > mirror.directory().roster().epoch();
+    if (isOutgrown) {
+      asker.setWithin(ASKING_NANOS);
+    }
+    return isOutgrown;
+  }
+
+  /** A mirror that has followed the old replica beyond the directory learns so from a barrier. */
+  private void askWhileOutgrown() {
+    if (mirror.listsSoleMember()) {
+      directory.catchUp(clock.nanos() + ASKING_NANOS, () -> {}, unused -> {});
+      asker.setAfter(ASKING_NANOS);
     }
   }
 
-  /** Takes the epoch of the directory's roster from a peer's mirror that knows of no loss. */
-  void onEpochInstalled(long epoch) {
-    groups.onEpochInstalled(DirectoryApp.GROUP, epoch);
-  }
-
-  /** Drops what came of the old replica, whether a mirror or a member has exposed it. */
+  /** Gives up the mirror of the old replica, whether a mirror or a member has exposed it. */
   private void onClosed(GroupId group) {
     if (!group.equals(DirectoryApp.GROUP) || mirror.isDisowned()) {
       return;
@@ -60,12 +81,6 @@ public final class OldDiskCheck implements DirectoryMirror.Listener {
         && groups.lostCopies() > 0
         && groups.rosterInTombstone(group).filter(last -> last.era() == 0).isPresent()) {
       mirror.disown();
-      for (BoardEntry board : mirror.directory().boards()) {
-        Board replica = boards.get(board.group());
-        if (board.founding() != null && replica != null && !replica.hasAppliedEdits()) {
-          groups.dissolve(board.group()); // The number may be another board's.
-        }
-      }
     }
   }
 }

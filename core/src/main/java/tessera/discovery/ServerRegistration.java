@@ -43,6 +43,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private boolean registering;
   private boolean joined;
   private long knownHistory;
+  private boolean hadSoleMember;
 
   public ServerRegistration(
       ServerEntry self,
@@ -99,12 +100,16 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     }
   }
 
-  /** After a loss, this registration may be missing, and an earlier incarnation on record again. */
+  /**
+   * After a loss, this registration may be missing, and an earlier incarnation on record again. So
+   * it may when the mirror no longer lists a sole member, who may have run on an old disk.
+   */
   private void followHistory() {
-    if (history() != knownHistory) {
+    if (history() != knownHistory || (hadSoleMember && !mirror.listsSoleMember() && !hasJoined())) {
       knownHistory = history();
       forgetRegistration();
     }
+    hadSoleMember = mirror.listsSoleMember();
   }
 
   @Override
@@ -143,10 +148,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    */
   @Override
   public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {
-    if (holder.history() == 0) {
-      oldDiskCheck.onEpochInstalled(holder.epoch());
-    }
+    boolean isOutgrown = holder.history() == 0 && oldDiskCheck.onEpochInstalled(holder.epoch());
     if (hasJoined()
+        && !isOutgrown
         && holder.incarnation() != self.member().incarnation()
         && holder.seq() > mirror.seq()
         && (isShutOut || holder.history() == history())) {

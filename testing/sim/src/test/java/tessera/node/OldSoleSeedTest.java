@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -78,6 +77,7 @@ final class OldSoleSeedTest {
 
     assertRejoined();
     assertThat(machines.get(1).node.directory().board("stray0")).isNull();
+    assertThat(keptCopiesSeenBy(2)).isEmpty();
     assertThat(machines.get(1).create("east", isDrained ? 6 : 1, 4, 5)).isEqualTo(CREATED);
     assertReadEverywhere("east");
   }
@@ -151,9 +151,6 @@ final class OldSoleSeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its replicas pass for those of the real board's former members",
-      withExceptions = AssertionError.class)
   void soDoesItIfTheRealBoardHasChangedItsRoster() {
     SimulatedDisk.Image alone = growWithoutTwoServers();
     assertThat(machines.get(2).create("south", 2, 3, 6)).isEqualTo(CREATED);
@@ -166,6 +163,75 @@ final class OldSoleSeedTest {
     makeSouthOnAndMeet(alone);
 
     assertThatTheRealSouthGoesOn();
+  }
+
+  /** The real board is older than the growth, and shares two servers with the other. */
+  @ParameterizedTest
+  @CsvSource({"2, 3, 4, false", "1, 2, 3, false", "2, 3, 4, true", "1, 2, 3, true"})
+  void theTwoBoardsNeverMixOnServersThatHoldBoth(
+      int first, int second, int third, boolean hasSeedRestarted) {
+    SimulatedDisk.Image alone = found();
+    if (hasSeedRestarted) {
+      machines.restart(1);
+      machines.awaitReady(ALL);
+    }
+    machines.cutOff(4, 5);
+    assertThat(machines.get(2).create("south", first, second, third)).isEqualTo(CREATED);
+    assertThat(machines.get(2).book("south", "real")).isInstanceOf(Answer.Confirmed.class);
+    resizeDirectory();
+    machines.await("it has grown", () -> machines.get(6).node.directory().roster().size() == 3);
+    machines.cutOff(1, 4, 5);
+    machines.restartOn(alone, 1);
+    machines.awaitReady(1, 4, 5);
+    assertThat(machines.get(4).create("south", 1, 2, 4)).isEqualTo(CREATED);
+    assertThat(machines.get(4).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
+
+    machines.heal();
+    machines.runSeconds(20);
+
+    assertThatTheStrayEditIsKept();
+    assertThatTheRealSouthGoesOn();
+  }
+
+  /** With twenty boards more, the excerpts are ahead of the real directory. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "20, false", "0, true", "20, true"})
+  void serversWithExcerptsKeepTheirCopiesUnasked(int moreBoards, boolean restarts) {
+    machines = new Machines(2);
+    SimulatedDisk.Image alone = found();
+    machines.cutOff(4, 5);
+    resizeDirectory();
+    machines.await("it has grown", () -> machines.get(6).node.directory().roster().size() == 3);
+    assertThat(machines.get(2).create("south", 2, 3, 6)).isEqualTo(CREATED);
+    assertThat(machines.get(2).book("south", "real")).isInstanceOf(Answer.Confirmed.class);
+    machines.cutOff(1, 4, 5);
+    machines.restartOn(alone, 1);
+    machines.runSeconds(30);
+    assertThat(machines.get(1).create("south", 4, 5, 6)).isEqualTo(CREATED);
+    assertThat(machines.get(4).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
+    for (int board = 0; board < moreBoards; board++) {
+      assertThat(machines.get(1).create("stray" + board, 1, 4, 5)).isEqualTo(CREATED);
+    }
+    assertThat(machines.get(4).node.directory().isWhole()).isFalse();
+    assertThat(machines.get(5).node.directory().isWhole()).isFalse();
+
+    machines.heal();
+    if (restarts) {
+      machines.restart(4);
+      machines.restart(5);
+    }
+    machines.runSeconds(40);
+
+    for (int number : ALL) {
+      assertThat(machines.get(number).lastWords).isEmpty();
+    }
+    assertThat(keptCopiesSeenBy(2))
+        .filteredOn(copy -> copy.original().equals("south"))
+        .filteredOn(copy -> stateOf(copy.board(), 2).contains("stray"))
+        .hasSizeGreaterThanOrEqualTo(2);
+    for (int number : ALL) {
+      assertThat(stateOf("south", number)).contains("real").doesNotContain("stray");
+    }
   }
 
   @Test
