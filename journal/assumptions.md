@@ -46,6 +46,8 @@ Once the real board has changed its roster, nothing in the entry does, and that 
 
 The first fix also delayed the next board that got such a number by 15 s, on three seeds of five. Its founders had just set that group aside, and formed no view. They now ask for another number at once.
 
+That comparison has since been [replaced by numbers that do not collide](sole-seed-skips-group-numbers.md).
+
 ## Promises that were reworded
 
 Eight of [the promises](../docs/promises.md) now say less than they did. Their former words were these.

@@ -1,5 +1,7 @@
 # A sole seed's old disk gave out group numbers again
 
+The handling of numbers that were given out twice has been [replaced](sole-seed-skips-group-numbers.md).
+
 ## How it showed
 
 Six servers were founded on one seed, and the directory grew to three. The seed came back on a disk from before that, while the directory's other members were cut off. It reached the remaining three servers, whose mirrors were ahead.

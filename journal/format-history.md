@@ -93,5 +93,6 @@ Disk format 11 and wire 8 came with [the eras that the directory issues](issued-
 - A server's identity has the ancestors of its cluster's id, and an id that it has promised to take. Its ledger 4 has the servers that fence it.
 - The directory has the changes `IssueEras` and `RecordId`, and its header may record ancestors and a fence.
 - A hold, a commit and a decision name their eras. A board's snapshot has its era, its last certain `seq` and a tally of its moves, and no longer lists shared edits or the views of its jumps.
+- The directory has the change `SkipGroups`, which only a directory that was founded on one seed takes.
 - `Create` may end with the board's first `seq`, and a copy may be set aside as `REDUNDANT`.
 - A backup's header names the oldest format that can read its records.
