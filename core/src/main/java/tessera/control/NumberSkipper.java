@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
-import tessera.runtime.Clock;
 import tessera.base.Member;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -17,6 +16,7 @@ import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.SeedNumbers;
 import tessera.discovery.DirectoryClient;
+import tessera.runtime.Clock;
 
 /** Runs on the directory's members, and makes it skip group numbers as {@link SeedNumbers} asks. */
 public final class NumberSkipper implements DirectoryMirror.Listener {

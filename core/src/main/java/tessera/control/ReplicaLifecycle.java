@@ -174,8 +174,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
             && (replica != null || groups.rosterInTombstone(id).isPresent())) {
           deleted.add(id, mirror.seq());
         }
-        // An abandoned group never accepted an edit, so if this one has, the mirror is wrong.
-        if (replica == null || !replica.hasAppliedEdits() || directory.wasDeleted(id)) {
+        if (replica == null || mayBeAbandoned(replica) || directory.wasDeleted(id)) {
           groups.dissolve(id);
         }
       } else if (replica != null) {
@@ -191,6 +190,14 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
     if (!unlisted.isEmpty()) {
       askAbout(unlisted);
     }
+  }
+
+  /**
+   * An abandoned group never accepted an edit, so if this one has, the mirror is wrong. A sole seed
+   * may be on an old disk that lacks any board, so its word ends only a group that holds none.
+   */
+  private boolean mayBeAbandoned(Board replica) {
+    return mirror.listsSoleMember() ? !replica.isCreated() : !replica.hasAppliedEdits();
   }
 
   /** Brings back a board that was written off, as soon as the replica shows that it has a copy. */

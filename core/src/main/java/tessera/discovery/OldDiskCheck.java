@@ -3,7 +3,6 @@ package tessera.discovery;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
-import tessera.runtime.Clock;
 import tessera.base.ServerId;
 import tessera.board.BoardTable;
 import tessera.directory.DirectoryApp;
@@ -11,6 +10,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
+import tessera.runtime.Clock;
 
 /**
  * Stops a sole seed from going on alone on a disk from before the directory grew. Such a replica is

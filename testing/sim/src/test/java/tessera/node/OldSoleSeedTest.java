@@ -193,6 +193,38 @@ final class OldSoleSeedTest {
     assertThatTheRealSouthGoesOn();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRealBoardThatTheOldDiskLacksSurvivesOnServersThatFollowIt(boolean isEdited) {
+    SimulatedDisk.Image alone = found();
+    assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(CREATED);
+    if (isEdited) {
+      assertThat(machines.get(4).book("north", "real")).isInstanceOf(Answer.Confirmed.class);
+    }
+    machines.cutOff(4, 5);
+    resizeDirectory();
+    machines.await("it has grown", () -> machines.get(6).node.directory().roster().size() == 3);
+    machines.cutOff(1, 4, 5);
+    machines.restartOn(alone, 1);
+    machines.runSeconds(10);
+    if (!machines.get(1).lastWords.isEmpty()) {
+      machines.restart(1); // A mirror that is ahead of it has listed its former process.
+    }
+    machines.awaitReady(1);
+    for (int board = 0; board < 5; board++) {
+      machines.get(1).create("stray" + board, 1, 4, 5);
+    }
+    machines.await("s4 follows it", () -> machines.get(4).node.directory().board("north") == null);
+    machines.runSeconds(5);
+
+    machines.heal();
+    machines.runSeconds(20);
+
+    assertRejoined();
+    assertThat(stateOf("north", 2).contains("real")).isEqualTo(isEdited);
+    assertThat(keptCopiesSeenBy(2)).noneMatch(copy -> copy.original().equals("north"));
+  }
+
   /** With twenty boards more, the excerpts are ahead of the real directory. */
   @ParameterizedTest
   @CsvSource({"0, false", "20, false", "0, true", "20, true"})
