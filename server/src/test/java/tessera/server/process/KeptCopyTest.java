@@ -31,10 +31,12 @@ class KeptCopyTest {
       openApi = new OpenApiValidator(admin.get("/v1/openapi.json").json());
       String copy = loseAnEdit();
 
-      assertThat(run("status")).containsPattern(copy + " +north +s5 +2 +0");
+      // History begins at the last checkpoint, and an edit that was slow to apply causes one.
+      long after = call("GET", "/v1/status", "").json().at("/keptCopies/0/historyAfter").asLong();
+      assertThat(run("status")).containsPattern(copy + " +north +s5 +2 +" + after + "\n");
       assertThat(run("board list")).containsPattern(copy + " +berth-plan +kept +1 +s5");
-      read(copy);
-      checkRights(copy);
+      read(copy, after);
+      checkRights(copy, after);
       tryToChange(copy);
       assertThat(run("verify")).contains("All replicas of all");
       run("backup " + dir.resolve("all.backup"));
@@ -71,20 +73,20 @@ class KeptCopyTest {
     return call("GET", "/v1/boards", "").json().at("/boards/1/kept/board").asString();
   }
 
-  private void read(String copy) throws Exception {
+  private void read(String copy, long after) throws Exception {
     for (String query : List.of("", "?atLeast=2")) {
       assertThat(call("GET", "/v1/boards/" + copy + query, "").text()).contains("B1", "B2");
     }
     assertThat(call("GET", "/v1/boards/" + copy + "?atLeast=3", "").code()).isEqualTo(409);
-    assertThat(call("GET", "/v1/boards/" + copy + "/history?after=1", "").text())
-        .contains("B2")
-        .doesNotContain("B1");
+    var history = call("GET", "/v1/boards/" + copy + "/history?after=" + after, "").json();
+    assertThat(history.path("events").valueStream().map(it -> it.at("/ops/0/addBerths/0").asString()))
+        .containsExactlyElementsOf(List.of("B1", "B2").subList((int) after, 2));
   }
 
-  private void checkRights(String copy) throws Exception {
+  private void checkRights(String copy, long after) throws Exception {
     var owner = new Http(admin.port(), cluster.token("--subject=ines", "--write=north"));
     var stranger = new Http(admin.port(), cluster.token("--subject=eve", "--write=rec*"));
-    for (String path : List.of("/v1/boards/" + copy, "/v1/boards/" + copy + "/history")) {
+    for (String path : List.of("/v1/boards/" + copy, "/v1/boards/" + copy + "/history?after=" + after)) {
       assertThat(owner.get(path).code()).isEqualTo(200);
       assertThat(stranger.get(path).code()).isEqualTo(403);
     }
