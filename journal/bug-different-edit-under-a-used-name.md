@@ -56,8 +56,6 @@ Catching those would need one table of names for the whole cluster.
 Tombstones have no fingerprint. If clocks were set back, a new edit under a forgotten name can fall within its tombstone, and is then `expired` instead of `reused`. Either way it is `invalid` and has no effect.
 A random seed found this, and `HonestErrors` now dates an edit from the first use of its name.
 
-A decider that has had a loss asks its voters by name alone. A move under a name that another edit has used on one of them can then be `expired` instead of `reused`. It has no effect either way. Telling them apart would need a fingerprint in one more logged message.
-
 ## Tests
 
 `FingerprintTest`, `ExactlyOnceTest`, and `ReusedNameTest` in the simulator and on real servers. The random workload reuses one name in sixteen, and `OneEditPerName` checks the answers.

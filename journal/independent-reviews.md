@@ -256,3 +256,4 @@ The reader made two more changes after failures of random seeds. On seed 324 the
 On seed 234 [a move under a used name was `expired`](bug-different-edit-under-a-used-name.md), without effect. The checkers allow that only if its decider has had a loss and the other edit involves one of its voters.
 
 Three last changes are as strict as before. `InstalledRosters` excuses one more roster only on a disk that was spoiled after that era was issued. `AcceptedLossTest` expects the new stall of a watcher, and `colleagues-fields.spec.ts` still gets its rejection, now by delaying the edit.
+That allowance was removed again once the product was fixed: the decider now asks by fingerprint.

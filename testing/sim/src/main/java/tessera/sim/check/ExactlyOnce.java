@@ -158,9 +158,7 @@ final class ExactlyOnce implements Observer {
     if (answer instanceof Answer.Refused || answer instanceof Answer.Invalid) {
       fate.attempts.remove(call.id());
       fate.possibleCauses.remove(call.id());
-      fate.wasReused |=
-          OneEditPerName.isReused(answer)
-              || (answer instanceof Answer.Invalid && reference.mayPassForLostNamesake(edit));
+      fate.wasReused |= OneEditPerName.isReused(answer);
       require(
           (fate.appliedAt.isEmpty() && (!fate.wasHeld || fate.wasReused))
               || !fate.possibleCauses.isEmpty(),

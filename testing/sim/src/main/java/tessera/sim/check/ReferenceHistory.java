@@ -357,23 +357,6 @@ public final class ReferenceHistory implements Observer {
     return caughtByLoss.contains(edit);
   }
 
-  /**
-   * Whether the edit's decider has had a loss, and another edit of its name involves one of its
-   * voters. The decider asks them by name, and may take that edit for a commit that it has lost.
-   */
-  boolean mayPassForLostNamesake(Request.Edit edit) {
-    List<String> boards = edit.parts().stream().map(Request.Part::board).sorted().toList();
-    List<String> voters = boards.subList(1, boards.size());
-    return roster(boards.get(0)).filter(roster -> roster.era() > 0).isPresent()
-        && sent.values().stream()
-            .anyMatch(
-                other ->
-                    other.n() == edit.n()
-                        && other.client().equals(edit.client())
-                        && !Tag.of(other).equals(Tag.of(edit))
-                        && other.parts().stream().anyMatch(part -> voters.contains(part.board())));
-  }
-
   /** Whether the replica is of the board, and not of a founding that was given up. */
   boolean isCurrent(ReplicaId copy, String board) {
     return isBoard(board) && group(board).equals(Optional.of(copy.group()));
