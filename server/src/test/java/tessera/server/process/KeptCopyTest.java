@@ -79,14 +79,16 @@ class KeptCopyTest {
     }
     assertThat(call("GET", "/v1/boards/" + copy + "?atLeast=3", "").code()).isEqualTo(409);
     var history = call("GET", "/v1/boards/" + copy + "/history?after=" + after, "").json();
-    assertThat(history.path("events").valueStream().map(it -> it.at("/ops/0/addBerths/0").asString()))
+    assertThat(
+            history.path("events").valueStream().map(it -> it.at("/ops/0/addBerths/0").asString()))
         .containsExactlyElementsOf(List.of("B1", "B2").subList((int) after, 2));
   }
 
   private void checkRights(String copy, long after) throws Exception {
     var owner = new Http(admin.port(), cluster.token("--subject=ines", "--write=north"));
     var stranger = new Http(admin.port(), cluster.token("--subject=eve", "--write=rec*"));
-    for (String path : List.of("/v1/boards/" + copy, "/v1/boards/" + copy + "/history?after=" + after)) {
+    for (String path :
+        List.of("/v1/boards/" + copy, "/v1/boards/" + copy + "/history?after=" + after)) {
       assertThat(owner.get(path).code()).isEqualTo(200);
       assertThat(stranger.get(path).code()).isEqualTo(403);
     }

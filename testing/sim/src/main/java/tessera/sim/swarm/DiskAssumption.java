@@ -280,6 +280,14 @@ final class DiskAssumption implements Observer {
     return !isOld(server);
   }
 
+  /** The same for one group, in which a disk may be good although it is still old in another. */
+  boolean allowsVouching(GroupId group, ServerId server) {
+    if (!history(group).disk(server).isOld) {
+      neverOld.add(server);
+    }
+    return !history(group).disk(server).isOld;
+  }
+
   /** Whether every server of the group's installed roster has a good disk, and has taken part. */
   boolean isSound(GroupId group) {
     RosterHistory history = history(group);

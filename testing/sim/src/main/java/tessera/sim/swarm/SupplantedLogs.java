@@ -69,7 +69,7 @@ final class SupplantedLogs {
       fleet.restart(supplanted);
     } else {
       for (ServerId other : others) {
-        if (context.disks.allowsVouching(other)) {
+        if (context.disks.allowsVouching(board.group().orElseThrow(), other)) {
           fleet.ask(new Command.Vouch(other, name, true), other);
         }
       }
