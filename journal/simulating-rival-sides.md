@@ -36,3 +36,8 @@ In seed 50001513 a survivor went back to a disk from between two steps: it had e
 `InstalledRosters` allowed that only for a replica that opens with an earlier roster, since the two steps used to be one. It now also allows the era's first roster, and still only if the disk was spoiled after the era was issued.
 
 In seeds 50006580 and 50010324 the simulator wiped a board's only copy, which the assumption about disks forbids. The lost servers had heard of the new era, and so no longer counted against the old roster, but the survivor had not, so no roster of one protected its disk. `DiskAssumption` now counts an era's roster from the moment at which it is issued.
+
+## An operator who stopped too soon
+
+Once faults had ended, the operator of the ordinary runs adopted late servers, repeated `accept-loss` and attended to supplanted logs, each once and in that order. Four seeds in 100,000 then stalled although the status named the remedy.
+In two, a command that had timed out issued a further era after the operator had looked. In two, the repeat needed the directory, which waited for a supplanted log. The operator now tries every remedy in each round, for as long as any loss is still being accepted.

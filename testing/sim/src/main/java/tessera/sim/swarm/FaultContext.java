@@ -40,7 +40,9 @@ final class FaultContext {
   long skippedMillis;
 
   boolean hasHadCatastrophe;
-  long firstOrdersDoneNanos;
+
+  /** How many groups the operator is still repeating {@code accept-loss} for. */
+  int lossesUnderWay;
 
   /** Images of the lost disks that held edits which the survivors lack. */
   final Map<ServerId, SimulatedDisk.Image> lostDisks = new HashMap<>();

@@ -86,14 +86,6 @@ final class MajorityLossFault {
     }
   }
 
-  /** Lets the commands for a very recent loss take effect, so that the operator can follow up. */
-  static void awaitFirstOrders(FaultContext context) {
-    long leftNanos = context.firstOrdersDoneNanos - context.fleet.world().nanos();
-    if (leftNanos > 0) {
-      context.fleet.runFor(Duration.ofNanos(leftNanos));
-    }
-  }
-
   private void awaitMoment(Runnable then) {
     if (context.isFounding()
         || context.deletions.areUnderWay()
@@ -160,7 +152,6 @@ final class MajorityLossFault {
 
   private void loseDisks() {
     context.hasHadCatastrophe = true;
-    context.firstOrdersDoneNanos = context.fleet.world().nanos() + 1 * SECONDS + ORDER_GAP_NANOS;
     context.suspendFaults(50 * MILLIS); // Give the survivors time to sync what they have delivered.
     context.network().setConditions(context.swarm.conditions());
     for (ServerId server : lost) {
@@ -172,11 +163,13 @@ final class MajorityLossFault {
     for (SimulatedBoard board : context.groups()) {
       if (2 * board.roster().stream().filter(lost::contains).count() >= board.roster().size()) {
         long epoch = board.epoch();
+        context.lossesUnderWay++;
         context
             .fleet
             .world()
             .after(
-                context.random.scaled(300 * MILLIS, 1 * SECONDS), () -> acceptLoss(board, epoch));
+                context.random.scaled(300 * MILLIS, 1 * SECONDS),
+                () -> acceptLoss(board, epoch, lost));
       }
     }
   }
@@ -201,6 +194,7 @@ final class MajorityLossFault {
    * been cancelled.
    */
   private void acceptLoss(SimulatedBoard board, long epoch) {
+    context.lossesUnderWay++;
     acceptLoss(board, epoch, lost);
   }
 
@@ -217,6 +211,7 @@ final class MajorityLossFault {
           .world()
           .after(ORDER_GAP_NANOS, () -> acceptLoss(board, epoch, stillLost(named, order)));
     } else {
+      context.lossesUnderWay--;
       attendSoleSurvivor(board);
     }
   }

@@ -43,16 +43,20 @@ final class Nemesis {
    * known.
    */
   void finishOrders() {
-    var operator = new RecoveringOperator(fleet);
-    MajorityLossFault.awaitFirstOrders(context);
-    operator.adoptLateServers();
-    operator.finishEras();
-    new SupplantedLogs(context).attend();
+    var supplanted = new SupplantedLogs(context);
+    supplanted.attend();
     MajorityLossFault.rescueTheHalfEmpty(context);
+    finishRecoveries(supplanted);
     fleet.runUntil(() -> !context.deletions.areUnderWay());
-    operator.adoptLateServers();
     MajorityLossFault.putBackAfterRecovery(context);
-    operator.adoptLateServers();
+    finishRecoveries(supplanted);
+  }
+
+  private void finishRecoveries(SupplantedLogs supplanted) {
+    if (context.hasHadCatastrophe || context.lossesUnderWay > 0) {
+      new RecoveringOperator(fleet)
+          .finishRecoveries(() -> context.lossesUnderWay > 0, supplanted::attend);
+    }
   }
 
   private void onTurn() {

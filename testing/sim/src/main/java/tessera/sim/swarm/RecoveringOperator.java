@@ -5,6 +5,7 @@ import static tessera.sim.check.Violation.require;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.Answer;
@@ -12,7 +13,6 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
-import tessera.group.api.Roster;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
@@ -70,14 +70,31 @@ final class RecoveringOperator {
         && status.fenced().contains(server);
   }
 
-  /** Adopts the servers that have missed a recovery of the directory, and cannot join alone. */
-  void adoptLateServers() {
-    if (Roster.eraOf(fleet.directory().epoch()) > 0) {
-      fleet.runFor(BETWEEN_COMMANDS);
-      repeatUntilNo(
-          () -> Optional.of(lateServers()).filter(late -> !late.isEmpty()).map(Object::toString),
-          () -> adoptOrVouch(lateServers(), memberOfDirectory()));
-    }
+  /**
+   * Adopts late servers and repeats {@code accept-loss} for eras that cannot begin, until no loss
+   * is being accepted any more. Each step may wait for another, so all are tried in every round.
+   */
+  void finishRecoveries(BooleanSupplier isAcceptingLoss, Runnable otherRemedies) {
+    repeatUntilNo(
+        () -> {
+          boolean wasAccepting = isAcceptingLoss.getAsBoolean();
+          fleet.runFor(BETWEEN_COMMANDS);
+          return Optional.of(lateServers())
+              .filter(late -> !late.isEmpty())
+              .map(late -> late + " are not adopted")
+              .or(this::pendingEra)
+              .or(() -> Optional.of("accept-loss has no effect").filter(unused -> wasAccepting));
+        },
+        () -> {
+          List<ServerId> late = lateServers();
+          if (!late.isEmpty()) {
+            adoptOrVouch(late, memberOfDirectory());
+          }
+          otherRemedies.run();
+          if (pendingEra().isPresent()) {
+            order(new Command.AcceptLoss(List.of(), Command.ALL_BOARDS, true), memberOfDirectory());
+          }
+        });
   }
 
   /**
@@ -92,19 +109,6 @@ final class RecoveringOperator {
           .forEach(id -> order(new Command.Vouch(id, DirectoryApp.NAME, true), via));
     } else {
       adopt(late, via);
-    }
-  }
-
-  /** Repeats {@code accept-loss} for the boards whose issued era can no longer begin. */
-  void finishEras() {
-    if (fleet.boards().stream().anyMatch(board -> Roster.eraOf(board.epoch()) > 0)) {
-      fleet.runFor(BETWEEN_COMMANDS);
-      repeatUntilNo(
-          this::pendingEra,
-          () ->
-              order(
-                  new Command.AcceptLoss(List.of(), Command.ALL_BOARDS, true),
-                  memberOfDirectory()));
     }
   }
 
