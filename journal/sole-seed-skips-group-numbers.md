@@ -31,6 +31,7 @@ This removed the comparison in `DirectoryMirror`, both checks for a number in us
 
 - An excerpt that had followed the old disk beyond the real directory's `seq` waited to be overtaken. It is now given up like a whole mirror, and a greeting with a later roster starts the barrier that shows this.
 - A new scenario restarted two such servers at the heal, and found no kept copy. We suspected the vetting of orphans, but the servers had stopped. They had registered with the old disk, and took their own former incarnation in the real directory for a rival. They now register again.
+- At first no greeting from a grown directory stopped a server whose mirror listed a sole member. A review showed that this spared a process that had really been replaced, and had slept through the growth. Its peers shut it out, so its mirror never changed, and on real servers it ran on and said that it was ready. It confirmed nothing in that run, but two such processes could be a board's majority. A peer that shuts a process out now stops it again.
 - The skip also makes the real directory's later boards orphans to the old disk. Servers that followed it erased such a board if it had no edit yet, and it stalled after the heal. A sole seed's word now ends only a group that holds no board.
 
 ## What is left

@@ -144,16 +144,17 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   /**
    * A replaced process may have no session left through which its own mirror could tell it. A
    * peer's mirror proves the replacement if it is ahead of ours, which lists this process. A later
-   * era proves nothing by itself, since it may merely have lost this process's registration.
+   * era proves nothing by itself, since it may merely have lost this process's registration. Nor
+   * does a directory that has outgrown a sole member, whose old disk may have taken that
+   * registration. But a peer that shuts this process out will never correct its mirror.
    */
   @Override
   public void onOwnNameListed(ServerId peer, Holder holder, boolean isShutOut) {
     boolean isOutgrown = holder.history() == 0 && oldDiskCheck.onEpochInstalled(holder.epoch());
     if (hasJoined()
-        && !isOutgrown
         && holder.incarnation() != self.member().incarnation()
         && holder.seq() > mirror.seq()
-        && (isShutOut || holder.history() == history())) {
+        && (isShutOut || (holder.history() == history() && !isOutgrown))) {
       fatal.accept("another server has taken the name " + self.id() + ", says " + peer);
     }
   }

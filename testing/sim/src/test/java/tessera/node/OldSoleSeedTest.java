@@ -335,6 +335,28 @@ final class OldSoleSeedTest {
     assertThat(machines.get(4).node.directory().isWhole()).isFalse();
   }
 
+  /** No old disk is involved. The process has merely slept through the growth. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplacedProcessThatMissedTheGrowthStops(boolean holdsABoard) {
+    found();
+    assertThat(machines.get(1).create("north", holdsABoard ? 4 : 2, 5, 6)).isEqualTo(CREATED);
+    machines.runSeconds(2);
+    machines.get(4).setFrozen(true);
+    machines.startNamesake(List.of(1), 7, 4);
+    machines.awaitReady(7);
+    resizeDirectory();
+    machines.await("it has grown", () -> machines.get(7).node.directory().roster().size() == 3);
+    machines.runSeconds(2);
+
+    machines.get(4).setFrozen(false);
+    machines.runSeconds(5);
+
+    assertThat(machines.get(4).lastWords).singleElement().asString().contains("name");
+    assertThat(machines.get(7).isReady()).isTrue();
+    assertThat(machines.get(7).book("north", "later")).isInstanceOf(Answer.Confirmed.class);
+  }
+
   private void makeSouthOnAndMeet(SimulatedDisk.Image alone) {
     makeSouthOn(alone);
     assertThat(machines.get(4).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
