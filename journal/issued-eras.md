@@ -55,6 +55,14 @@ Both took groups to be perfect. A trial on the real code is the commit "recovery
 We also guessed that a later era would cure two sides that a program had given the same era. It does, unless it names survivors of both: their logs then count as one era's, and diverged in a scenario.
 The decree names its source by number, because that is all that a survey reports. One directory never repeats a number, so this remains a rule for programs.
 
+## An era that began behind the survey's back
+
+We had let a survivor set aside a log of *any* other era than the source. Seed 52066992 refuted that. A repeated command surveyed a board whose era had not begun. The era then began on three of its five survivors, before the directory heard of it.
+The command issued the next era from the old logs, and its starter, which had missed the first view, released the three. Any edit that they had confirmed meanwhile would have left the board, although no server was lost.
+
+A survivor whose log is of a *later* issued era than the source now stays frozen. The first view needs its report, so that era never begins, and the command, when repeated, goes on from the later log.
+A second survey before the directory's change would only narrow the gap, since the pending era can begin at any moment. The price is that the board waits for the repeated command.
+
 ## Folders of disk format 10
 
 Old rosters carry a `Mandate`, which the directory's hash covers, so it is still read and written. Its era proves nothing: a forced side may have lost its contest, or never have met the other. We considered three rules.

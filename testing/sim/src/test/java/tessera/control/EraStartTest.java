@@ -193,6 +193,57 @@ class EraStartTest extends NorthScenario {
     assertNorthGoesOnWith("before", "chosen");
   }
 
+  /** F has reported for the first era but missed its view, and is chosen by an outdated survey. */
+  @Test
+  void anEraThatOverlooksItsSurvivorsConfirmedEditsDoesNotBegin() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.server(D).inNextTurn(() -> groupOn(D).acceptLoss(List.of(D, E, F), 0));
+    fleet.runUntil(() -> groupOn(D).logEra() == 1);
+    fleet.crash(F);
+    fleet.runFor(NOTICED);
+    confirmAddition("meanwhile", D);
+    fleet.network().partition(List.of(F));
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    assertThat(groupOn(F).logEra()).isZero();
+    long known = groupOn(D).roster().epoch();
+    fleet.server(F).inNextTurn(() -> groupOn(F).acceptLoss(List.of(D, E, F), known));
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(add("overlooking", F)).isNotInstanceOf(Answer.Confirmed.class);
+    assertThat(List.of(D, E)).allMatch(id -> groupOn(id).isFrozen() && groupOn(id).logEra() == 1);
+
+    acceptLossOf();
+    confirmAddition("after", F);
+    assertThat(stateVia(F)).contains("before", "meanwhile", "after");
+  }
+
+  /** Only the starter has logged the first view, which follows all that either survivor held. */
+  @Test
+  void anEraThatIsIssuedAgainGoesOnFromAFirstViewThatWasNeverDelivered() {
+    beginWithNorthOn(8, D, E, F, G, H);
+    fleet.wipe(F, G, H);
+    issueWithoutWaiting(F, G, H);
+    fleet.runUntil(() -> groupOn(D).logEra() + groupOn(E).logEra() > 0);
+    ServerId behind = groupOn(D).logEra() == 0 ? D : E;
+    fleet.crash(behind);
+    fleet.network().cut(D, E);
+    fleet.restart(behind);
+    fleet.runFor(NOTICED);
+    assertThat(groupOn(behind).logEra()).isZero();
+
+    fleet.order(new Command.AcceptLoss(List.of(F, G, H), "north", true), A, 1);
+    fleet.runUntil(() -> groupOn(behind).isFrozen());
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    confirmAddition("after", behind);
+    assertThat(groupOn(behind).logEra()).isEqualTo(2);
+    assertThat(stateVia(behind)).contains("before", "after");
+  }
+
   @Test
   void aSurvivorThatIsOrderedAfterItHasHeardOfTheEraBeginsTheSameOne() {
     beginWithNorthOn(8, D, E, F, G, H);
