@@ -35,6 +35,9 @@ The seeds are those of the time. Any change to the protocols gives them other st
 In seed 50001513 a survivor went back to a disk from between two steps: it had entered the new era, but had not yet reported for its first view. It rightly set that log aside, as it does with any disk from before the era.
 `InstalledRosters` allowed that only for a replica that opens with an earlier roster, since the two steps used to be one. It now also allows the era's first roster, and still only if the disk was spoiled after the era was issued.
 
+In seed 52046790 only the starter had logged an era's first view when the command was repeated. The next era went on from that log, and the other survivor rightly set its own aside: the view follows the best of all the survivors' logs.
+`InstalledRosters` now allows that for a log of an *earlier* era than the source. Seed 52066992 failed with the same message for a log of a later era, and [that was a real fault](issued-eras.md#an-era-that-began-behind-the-surveys-back).
+
 In seeds 50006580 and 50010324 the simulator wiped a board's only copy, which the assumption about disks forbids. The lost servers had heard of the new era, and so no longer counted against the old roster, but the survivor had not, so no roster of one protected its disk. `DiskAssumption` now counts an era's roster from the moment at which it is issued.
 
 ## An operator who stopped too soon

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.group.api.Decree;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
@@ -88,6 +89,9 @@ final class InstalledRosters implements Observer {
    * That knowledge is durable, so after a crash a later incarnation must finish the erasure.
    */
   private final Map<Holder, Integer> declaredLostIn = new HashMap<>();
+
+  /** The replicas whose log is older than the one that their era goes on from. */
+  private final Set<ReplicaId> olderThanSource = new HashSet<>();
 
   /** What replaced machines have synced. It is lost with them, and no successor can erase it. */
   private final Map<ServerId, List<byte[]>> replacedWrites = new HashMap<>();
@@ -198,6 +202,19 @@ final class InstalledRosters implements Observer {
         .anyMatch(survivor -> hasKeptItsWord(new Holder(copy.group(), survivor), view));
   }
 
+  /**
+   * A survivor sets such a log aside and joins empty. That excuses neither a log of a later era
+   * than the source, which may hold confirmed edits, nor the replica that then opens in the new
+   * era.
+   */
+  @Override
+  public void onAwaitsEra(ReplicaId copy, Roster first, int logEra) {
+    Decree decree = first.decree();
+    if (decree != null && logEra < decree.sourceEra() && copy.roster().era() < first.era()) {
+      olderThanSource.add(copy);
+    }
+  }
+
   @Override
   public void onBelieves(ReplicaId copy, Roster installed) {
     if (installed.isDecreed()
@@ -220,6 +237,7 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onFlushed(ReplicaId copy) {
+    olderThanSource.remove(copy);
     declaredLostIn.remove(new Holder(copy.group(), copy.server()));
   }
 
@@ -282,14 +300,16 @@ final class InstalledRosters implements Observer {
   /**
    * Returns whether a forced reconfiguration that is later than the replica's initial roster has
    * excluded it, or might have as far as it can tell, because a bad disk has rolled it back to
-   * before it reported for that reconfiguration.
+   * before it reported for that reconfiguration, or has gone on from a later era than its log's.
    */
   private boolean wasDeclaredLost(ReplicaId copy) {
     Set<Roster> forgettable =
         forcedBeforeSpoiling.getOrDefault(new Holder(copy.group(), copy.server()), Set.of());
-    return forcedRostersOf(copy.group()).stream()
-        .filter(forced -> forced.epoch() > copy.roster().epoch() || forced.equals(copy.roster()))
-        .anyMatch(forced -> !forced.contains(copy.server()) || forgettable.contains(forced));
+    return olderThanSource.contains(copy)
+        || forcedRostersOf(copy.group()).stream()
+            .filter(
+                forced -> forced.epoch() > copy.roster().epoch() || forced.equals(copy.roster()))
+            .anyMatch(forced -> !forced.contains(copy.server()) || forgettable.contains(forced));
   }
 
   private boolean resumesErasure(ReplicaId copy) {

@@ -101,6 +101,9 @@ public interface Observer {
   /** Every copy of the group's order beyond this position and {@code seq} has been destroyed. */
   default void onOrderDestroyed(GroupId group, long position, long seq) {}
 
+  /** The replica goes by the first roster of an era. Its log ends in a view of {@code logEra}. */
+  default void onAwaitsEra(ReplicaId copy, Roster first, int logEra) {}
+
   /** The replica has ended a turn in the belief that this roster is installed. */
   default void onBelieves(ReplicaId copy, Roster installed) {}
 

@@ -344,6 +344,7 @@ final class SimulatedProcess {
   private void onErased(ObservedReplica replica, boolean isDissolved) {
     Roster roster = replica.group().roster();
     if (!isDissolved) {
+      replica.tellAwaitedEra();
       world.tell(observer -> observer.onRetired(replica.copy(), roster));
     }
     long epoch = isDissolved ? Long.MAX_VALUE : roster.epoch();

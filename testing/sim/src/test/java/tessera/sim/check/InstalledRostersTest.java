@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.group.api.Configuration;
+import tessera.group.api.Decree;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.log.Log;
@@ -31,6 +32,9 @@ final class InstalledRostersTest {
           new Configuration(BEFORE, BEFORE.with(C)));
 
   private static final Roster DECREE = new Roster(1 << 20, List.of(A), true);
+
+  private static final Roster THIRD_ERA =
+      Roster.issued(3, List.of(A, C), new Decree(1, 0, 1, 1, List.of(B)));
 
   private static final Roster READMITTED = new Roster(DECREE.epoch() + 1, List.of(A, C), false);
   private static final View READMISSION =
@@ -345,6 +349,31 @@ final class InstalledRostersTest {
     checker.onView(RESTARTED, 4, READMISSION);
 
     caughtBy(InstalledRosters.class, () -> checker.onRetired(RESTARTED, READMITTED));
+  }
+
+  /** Seed 52046790 was blamed for this. */
+  @Test
+  void aSurvivorMayEraseALogThatIsOlderThanTheSourceOfItsEra() {
+    eraseLogOfEra(0, copy(C));
+  }
+
+  @Test
+  void aSurvivorMayNotEraseALogOfTheSourceOrOfALaterEra() {
+    caughtBy(InstalledRosters.class, () -> eraseLogOfEra(1, copy(C)));
+    caughtBy(InstalledRosters.class, () -> eraseLogOfEra(2, copy(C)));
+  }
+
+  @Test
+  void theSurvivorThatHasJoinedEmptyMayNotEraseItself() {
+    var empty = new ReplicaId(C, 1, copy(C).group(), THIRD_ERA);
+
+    caughtBy(InstalledRosters.class, () -> eraseLogOfEra(0, empty));
+  }
+
+  private void eraseLogOfEra(int logEra, ReplicaId survivor) {
+    checker.onEraIssued(survivor.group(), THIRD_ERA);
+    checker.onAwaitsEra(survivor, THIRD_ERA, logEra);
+    checker.onRetired(survivor, THIRD_ERA);
   }
 
   private void forced() {
