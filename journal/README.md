@@ -212,7 +212,7 @@ system as it is now, and explains its terms.
 - [The launcher: builds named by a hash of their sources](launcher.md). Why a rebuild cannot harm a running server.
 - [Pinning a server to its cluster](pinning-the-cluster.md). What an empty disk cannot know.
 - [What changed in each format](format-history.md). Disk formats 6 to 11.
-- [Disk formats 8 and 9 are no longer read](unreleased-formats.md). Only releases keep their replay rules.
+- [Disk format 8 is no longer read](unreleased-formats.md). Only releases keep their replay rules.
 
 ### Server performance
 

@@ -1,6 +1,6 @@
 # What changed in each format
 
-This entry lists the changes from disk format 6 to 11. Formats 8 and 9 were never released, and are no longer read, although the paragraphs below, which date from their time, say so.
+This entry lists the changes from disk format 6 to 11. Formats 8 and 9 were never released. Format 8 is no longer read, although the paragraphs below, which date from its time, say that it is.
 [docs/formats.md](../docs/formats.md) has the present rules.
 
 Disk format 7 replaced a board's floor on `at` by tombstones ([why](wrong-clocks.md)). Format 6 is still read, and its log is

@@ -1,4 +1,7 @@
-# Disk formats 8 and 9 are no longer read
+# Disk format 8 is no longer read
+
+At first format 9 was refused too, as the rest of this entry describes. That deleted no rule, since each of its rules also serves format 7 or 10, and it added a special case for backups.
+It also broke the case that takes a backup of a format 9 cluster, upgrades it and rolls it back. So format 9 opens again, at the price of one comparison.
 
 ## The problem
 

@@ -1,7 +1,6 @@
 package tessera.backup;
 
 import java.util.function.IntFunction;
-import tessera.base.Formats;
 import tessera.guard.GuardedApp;
 
 /**
@@ -17,11 +16,6 @@ public final class ArchiveFormat {
   private static final int WITH_REPLAY_LOGS = 10;
 
   private ArchiveFormat() {}
-
-  /** No release wrote data folders of format {@link #PLAIN}, but releases write such backups. */
-  public static boolean isReadable(int version) {
-    return version == PLAIN || Formats.isReadable(version);
-  }
 
   public static int of(BackupManifest manifest, IntFunction<byte[]> records) {
     boolean hasReplayLog =

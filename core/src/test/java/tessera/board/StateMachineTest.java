@@ -247,13 +247,11 @@ final class StateMachineTest {
   @Test
   void aCheckpointOfAnUnreleasedFormatIsRefusedAndNotTakenForDamage() {
     byte[] checkpoint = north.board.snapshot();
-    for (byte format : new byte[] {8, 9}) {
-      checkpoint[0] = format;
+    checkpoint[0] = 8;
 
-      assertThatThrownBy(() -> new ScriptedReplica().board.restore(checkpoint))
-          .isInstanceOf(UnknownFormatException.class)
-          .hasMessageContaining("format version " + format);
-    }
+    assertThatThrownBy(() -> new ScriptedReplica().board.restore(checkpoint))
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("format version 8");
   }
 
   @Test

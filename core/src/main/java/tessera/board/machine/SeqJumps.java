@@ -92,7 +92,7 @@ public final class SeqJumps {
 
   public void restore(Decoder in, long format) {
     jumps.clear();
-    if (format >= 10) {
+    if (format > 7) {
       jumps.addAll(in.list(from -> readJump(from, format)));
     }
   }

@@ -257,10 +257,10 @@ public final class TimestampQueue {
     clock = in.number();
     isSealed = in.flag();
     in.list(from -> PreparedEdit.read(from, format, content)).forEach(this::add);
-    if (format >= 10) {
+    if (format > 7) {
       clockAtJump = in.number();
     }
-    if (format == 10) {
+    if (format == 9 || format == 10) {
       skipSharedEdits(in);
     }
   }

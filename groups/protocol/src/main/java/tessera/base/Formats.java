@@ -15,8 +15,8 @@ public final class Formats {
   /** The oldest and the newest disk version that this build can read. */
   public static final Range DISK = new Range(6, 11);
 
-  /** The disk versions in that range that no release wrote, and that this build does not read. */
-  private static final Range UNRELEASED = new Range(8, 9);
+  /** No release wrote this version, and it had replay rules of its own, so it is not read. */
+  private static final int UNRELEASED = 8;
 
   /**
    * The disk version that this build writes. It lags one release behind what the build can read, so
@@ -60,7 +60,7 @@ public final class Formats {
   private Formats() {}
 
   public static boolean isReadable(long diskVersion) {
-    return DISK.contains(diskVersion) && !UNRELEASED.contains(diskVersion);
+    return DISK.contains(diskVersion) && diskVersion != UNRELEASED;
   }
 
   /** Lists the disk versions that this build can read, for a message. */
@@ -88,7 +88,7 @@ public final class Formats {
   }
 
   private static String remedyFor(long version) {
-    if (UNRELEASED.contains(version)) {
+    if (version == UNRELEASED) {
       return "run the release that writes format 10, make a backup, and restore it with this one";
     }
     return version > DISK.newest()

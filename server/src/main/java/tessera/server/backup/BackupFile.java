@@ -62,7 +62,7 @@ public final class BackupFile implements Closeable {
       throw new BackupException(path + " is damaged or cut short: it fails its checksum");
     }
     int format = intAt(MAGIC.length);
-    if (!ArchiveFormat.isReadable(format)) {
+    if (!Formats.isReadable(format)) {
       throw new BackupException(
           path
               + " has format "

@@ -62,7 +62,7 @@ final class OldDiskFormatTest {
    * servers of {@code south}.
    */
   @ParameterizedTest
-  @ValueSource(ints = {7, 10})
+  @ValueSource(ints = {7, 9, 10})
   void aLogWithRejectionsAndAnAcceptedLossReplaysToTheSameBoards(
       int format, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
     var folders = new OldFolders("disk-" + format);

@@ -34,7 +34,7 @@ record OldFolders(String archive) {
     }
   }
 
-  /** Format 7 has no record of histories, and its hash of {@code json} arrays was another. */
+  /** Only the archives of format 10 record hashes and histories. */
   void assertThatBoardsAreAsTheyWere(ProcessCluster.Server server) throws Exception {
     for (Map.Entry<String, JsonNode> board : boards().properties()) {
       String route = "/v1/boards/" + board.getKey();

@@ -587,7 +587,7 @@ final class LogRecoveryTest {
   }
 
   static IntStream unreadableFormats() {
-    return IntStream.of(8, 9, Formats.DISK.newest() + 1);
+    return IntStream.of(8, Formats.DISK.newest() + 1);
   }
 
   @ParameterizedTest
