@@ -257,3 +257,18 @@ On seed 234 [a move under a used name was `expired`](bug-different-edit-under-a-
 
 Three last changes are as strict as before. `InstalledRosters` excuses one more roster only on a disk that was spoiled after that era was issued. `AcceptedLossTest` expects the new stall of a watcher, and `colleagues-fields.spec.ts` still gets its rejection, now by delaying the edit.
 That allowance was removed again once the product was fixed: the decider now asks by fingerprint.
+
+### The last changes
+
+A further model, which had written none of them, read these. No second reader has checked its two additions, which only add assertions.
+
+| change | verdict |
+| --- | --- |
+| `KeptCopyTest` on real servers (`c04f6f6f`) | The old test was wrong, since a slow edit can cause a checkpoint. **The new one is weaker on such a run,** where it may compare an empty history. It now also demands 410 for what the copy says that it lacks. The simulator's test of the same name still demands whole histories from 0. |
+| `DiskAssumption` (`29e9ef4b`) | No check has changed. The simulator no longer spoils a disk that an issued era depends on, which the assumption about disks never allowed. |
+| `SupplantedLogs` (`bef353f8`) | As strict. The command names one board, so the `vouch` is true, and the wait must still end in the same time. |
+| `RecoveringOperator` (`5e2ed085`) | As strict. It chooses its server by what `status` says, and must still bring about one working fleet. |
+| The backlog cases of `WatchTest` (`e8eef723`) | Stricter, except that **no case checked an edit after the snapshot any more.** One does again. |
+
+It also read the changes for [a sole seed's old disk](sole-seed-skips-group-numbers.md), and found that a replaced process could run on, which is fixed.
+Four real servers were founded on one seed by `b7cd8d86`, upgraded, restarted and wiped under load, with the directory grown once before the upgrade and once after it. Each run kept all of its 6,100 or so confirmed edits.

@@ -134,8 +134,10 @@ class WatchTest {
 
     replica.applyEdits(33, "1" + " ".repeat(BoardWatcher.MAX_BACKLOG_BYTES / 32));
     replica.settle();
+    replica.applyEdits(1, "1");
+    replica.settle();
 
-    assertThat(seen).containsExactly("edit 1", "snapshot 34");
+    assertThat(seen).containsExactly("edit 1", "snapshot 34", "edit 35");
   }
 
   @Test

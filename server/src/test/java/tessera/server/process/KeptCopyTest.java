@@ -82,6 +82,8 @@ class KeptCopyTest {
     assertThat(
             history.path("events").valueStream().map(it -> it.at("/ops/0/addBerths/0").asString()))
         .containsExactlyElementsOf(List.of("B1", "B2").subList((int) after, 2));
+    assertThat(call("GET", "/v1/boards/" + copy + "/history?after=0", "").code())
+        .isEqualTo(after == 0 ? 200 : 410);
   }
 
   private void checkRights(String copy, long after) throws Exception {
