@@ -160,11 +160,24 @@ final class DirectoryLoss {
     String name = "late-" + fleet.boardsRequested();
     SimulatedBoard board =
         fleet.requestBoard(name, BOARD_SERVERS, random.some(BOARD_SERVERS, candidates));
+    adoptIfTheSurvivorStaysAlone(board);
     fleet.runUntil(board::isCreated);
     if (!random.oneIn(3)) {
       fleet.runUntil(fleet.planner("inspector").submit(board)::isConfirmed);
     }
     fleet.runUntil(board::isCaughtUp);
+  }
+
+  /**
+   * Servers join by themselves only a directory of two or more. If every other server has missed
+   * the recovery, the survivor has nobody to grow onto, and they need {@code server adopt}.
+   */
+  private void adoptIfTheSurvivorStaysAlone(SimulatedBoard board) {
+    long limitNanos = fleet.world().nanos() + 2 * LONGEST_ABSENCE_NANOS;
+    fleet.runUntil(() -> board.isCreated() || fleet.world().nanos() > limitNanos);
+    if (!board.isCreated() && fleet.directory().roster().size() == 1) {
+      new RecoveringOperator(fleet).finishRecoveries(() -> false, () -> {});
+    }
   }
 
   private List<ServerId> outsiders() {
