@@ -44,6 +44,8 @@ The directory records the id by an ordinary change just after its first view, an
 - Seed 1737 repeated the command with the same two survivors. The group took that for a repeat and kept its era, while the id moved on a generation, so the directory never recorded its id.
 - In seed 2403 a server with the former id ran beside a directory whose era had not begun. It could not be adopted, and the repeated command asked for it to be started. Such a server now need not be named.
 - In seed 1617 an empty seed learned the new id without its ancestors. A server of the ancestor took it for a stranger, and stopped. Hellos now carry the ancestors, and have grown from 448 to 512 bytes.
+- Seed 52041399 showed that this was half a fix. An empty server that had met its seeds before the recovery heard the new id within a session, which carries no ancestors. It recorded the bare id when it opened a replica, meaning to add them later, took the seeds' earlier hellos for another cluster's, and stopped.
+  More patience in `ClusterCheck` would not do, since a bare id also misleads every server that hears it. So a server now takes an id only together with its ancestors, from a hello or from the directory, and greets a seed again when its session names a new id. The later repair is gone.
 - Reading the code after the case of the session showed two more ways for a rival's era to outlast an adoption: a report of rosters that is being retried, and entries that wait to be offered. Both changes now name the directory that they are meant for.
 - Seed 780 puts a member of the directory on a disk from before the recovery, and restarts all the others. The directory waits for that member, which waits for a working directory to adopt it. `vouch` ends that. Letting listed members join without a barrier would end it too, but a server that was declared lost and has a successor of the same name would then join a directory that nobody has seen working. We kept the wait.
 

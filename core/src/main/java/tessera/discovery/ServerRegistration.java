@@ -42,6 +42,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private @Nullable NameClaim claim;
   private boolean registering;
   private boolean joined;
+  private boolean hasHeldReplica;
   private long knownHistory;
   private boolean hadSoleMember;
 
@@ -169,6 +170,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   @Override
   public void onAdvanced(Event event) {
     followHistory();
+    joinClusterOfSeeds();
     ClusterId listed = mirror.directory().clusterId();
     if (identity.cluster() == 0 || identity.cluster() == listed.id()) {
       join(mirror.directory().awaitsId() ? identity.clusterId() : listed);
@@ -187,7 +189,13 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
    * group until a seed names the cluster again.
    */
   public void onReplicaChanged() {
-    if (identity.cluster() == 0) {
+    hasHeldReplica = true;
+    joinClusterOfSeeds();
+  }
+
+  /** Waits for the ancestors, since an id without them passes for that of a restored cluster. */
+  private void joinClusterOfSeeds() {
+    if (hasHeldReplica && identity.cluster() == 0) {
       join(links.withAncestors(links.clusterOfSeeds()));
     }
   }
@@ -214,10 +222,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     if (mirror.isDisowned()) {
       return; // The next snapshot sets the timer again.
     }
-    if (!joined && identity.clusterId().generation() == 0) {
-      // A seed that was empty when it was met has since named only the id.
-      join(links.withAncestors(identity.cluster()));
-    }
+    joinClusterOfSeeds();
     if (hasJoined()) {
       if (!joined) {
         joined = true;

@@ -267,10 +267,14 @@ final class SeedProber {
 
   /**
    * Records the cluster that a server reports within its session. A seed that was met before the
-   * founding sends no further hello, and its vote is needed to meet any other server.
+   * founding sends no further hello, and its vote is needed to meet any other server. A session
+   * names only the id, so the seed is greeted again for its ancestors.
    */
   void onCluster(ServerId server, long cluster) {
-    clusters.replace(server, cluster);
+    Long former = clusters.replace(server, cluster);
+    if (former != null && former != cluster) {
+      review();
+    }
   }
 
   /**
@@ -326,12 +330,13 @@ final class SeedProber {
         .orElse(0L);
   }
 
+  /** Returns the id as a hello has named it, or none if no hello has. */
   ClusterId withAncestors(long cluster) {
     return occupants.values().stream()
         .map(occupant -> occupant.facts().ancestry())
-        .filter(known -> known.id() == cluster && known.generation() > 0)
+        .filter(known -> known.id() == cluster)
         .findAny()
-        .orElse(ClusterId.of(cluster));
+        .orElse(ClusterId.NONE);
   }
 
   long clusterOf(ServerId server) {
@@ -387,7 +392,11 @@ final class SeedProber {
   private boolean isMet(Seed seed) {
     Occupant occupant = occupants.get(seed.address());
     return seed.address().equals(advertised)
-        || (occupant != null && !isSelf(seed) && isMet.test(occupant) && !isShared(seed, occupant));
+        || (occupant != null
+            && occupant.cluster() == clusterOf(occupant.server())
+            && !isSelf(seed)
+            && isMet.test(occupant)
+            && !isShared(seed, occupant));
   }
 
   private boolean isShared(Seed seed, Occupant occupant) {

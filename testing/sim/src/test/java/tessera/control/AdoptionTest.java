@@ -293,6 +293,34 @@ final class AdoptionTest extends TwoSidesScenario {
     assertThat(idOf(D)).isEqualTo(idOf(C));
   }
 
+  /**
+   * Seed 52041399. D has met A and B while they were empty, and hears the new id within those
+   * sessions. Its own messages are held up, so it opens a replica before it has a mirror.
+   */
+  @Test
+  void aServerThatHearsTheNewIdInASessionDoesNotTakeItWithoutItsAncestors() {
+    beginUnchecked(FleetLayout.of(7));
+    fleet.createBoard("north", E, F, G, A, D);
+    fleet.createBoard("west", E, F, G, B, D);
+    assertThat(add("before", E)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(NOTICED);
+    fleet.wipe(A, B, D);
+    fleet.network().partition(List.of(A, B, D));
+    fleet.restart(A, B, D);
+    fleet.runFor(NOTICED);
+    order(lossOf(A, B, D), G);
+
+    fleet.network().heal();
+    Stream.of(A, B).forEach(seed -> fleet.network().hold(D, seed));
+    Stream.of(C, E, F, G).forEach(other -> fleet.network().cut(D, other));
+    fleet.runUntil(() -> idOf(A).equals(idOf(C)) && idOf(B).equals(idOf(C)));
+    fleet.runFor(NOTICED);
+
+    assertThat(idOf(D)).isIn(ClusterId.NONE, idOf(C));
+    fleet.network().heal();
+    assertOneClusterWith("before");
+  }
+
   /** Seed 780. */
   @Test
   void vouchEndsTheWaitForAMemberWhoseDiskIsFromBeforeTheRecovery() {
