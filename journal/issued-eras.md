@@ -80,3 +80,8 @@ Releasing it earlier would let a stale mirror set the rightful log aside. A prog
 ## Tests
 
 `FreezingTest`, `EraStartTest`, `UneditedSurvivorTest` and the library's `AcceptLossTest`. No quorum rule changed, and the Spin models have no forced rosters, so they are as they were.
+
+## A starter that waited for better candidates
+
+In seed 53003916 the best copy was on a wiped server that had caught up. As an era's starter it alone could propose, but it first gave its two intact peers their turns, as in any election.
+That took longer than the operator waited before repeating the command, and each repeat issued a new era and began the wait again. A starter now waits for nobody.

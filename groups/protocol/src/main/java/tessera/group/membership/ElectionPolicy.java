@@ -118,8 +118,9 @@ final class ElectionPolicy {
     return peer.isOnRoster() && !peers.isBarred(peer);
   }
 
+  /** Only an era's starter proposes its first view, so it has nobody to wait for. */
   private boolean isBetterCandidate(GroupPeer peer) {
-    return BEST_FIRST.compare(peer, peers.self()) < 0;
+    return !peers.roster().isDecreed() && BEST_FIRST.compare(peer, peers.self()) < 0;
   }
 
   /**
