@@ -44,3 +44,6 @@ In seeds 50006580 and 50010324 the simulator wiped a board's only copy, which th
 
 Once faults had ended, the operator of the ordinary runs adopted late servers, repeated `accept-loss` and attended to supplanted logs, each once and in that order. Four seeds in 100,000 then stalled although the status named the remedy.
 In two, a command that had timed out issued a further era after the operator had looked. In two, the repeat needed the directory, which waited for a supplanted log. The operator now tries every remedy in each round, for as long as any loss is still being accepted.
+
+In seed 53122026 a board applied its part of a move although a call's version had changed. The loss itself had renewed that version while the part held the call, and the other board had applied its share. That is the documented rule, since a hold guarantees that its part applies.
+The reference now tests such a part's versions against the plan from before the renewal, and only if the part was held at that moment.

@@ -37,10 +37,15 @@ record NaivePlan(List<Object> berths, List<Object> cranes, Map<String, Map<Strin
   }
 
   Outcome apply(byte[] opsJson, long seq) {
+    return apply(opsJson, seq, this);
+  }
+
+  /** Tests the edit's versions against those of another plan. */
+  Outcome apply(byte[] opsJson, long seq, NaivePlan versions) {
     var next =
         new NaivePlan(new ArrayList<>(berths), new ArrayList<>(cranes), new HashMap<>(calls));
     for (Map<String, Object> op : JSON.readValue(opsJson, OBJECTS)) {
-      String objection = next.perform(op, seq, this);
+      String objection = next.perform(op, seq, versions);
       if (objection != null) {
         return new Outcome(this, Set.of(objection));
       }

@@ -61,6 +61,9 @@ public final class ReferenceHistory implements Observer {
     /** The highest {@code seq} that it has had, even if that was lost. */
     long highestEver;
 
+    /** For each part that was held when a loss renewed versions, the plan that it had tested. */
+    final Map<Tag, NaivePlan> planBeforeRenewal = new HashMap<>();
+
     /** The plan after each of those jumps. */
     final Map<Long, NaivePlan> planAfterJump = new HashMap<>();
 
@@ -94,6 +97,7 @@ public final class ReferenceHistory implements Observer {
   private static final String FRESH = "no seq is given twice";
 
   private final Map<Tag, Request.Edit> sent = new HashMap<>();
+  private final Map<ReplicaId, List<Tag>> holds = new HashMap<>();
   private final Map<String, NaivePlan> initialPlans = new HashMap<>();
   private final Map<String, ReplicaId> founders = new HashMap<>();
   private final Map<GroupId, Past> pasts = new HashMap<>();
@@ -175,8 +179,17 @@ public final class ReferenceHistory implements Observer {
     if (renumbered > 0) {
       past.gaps.put(seq - 1, seq);
     }
-    past.jumpTo(seq, plan(boardOf(copy.group()).orElseThrow(), lastSeq).renewed(keptSeq, seq));
+    NaivePlan plan = plan(boardOf(copy.group()).orElseThrow(), lastSeq);
+    holds
+        .getOrDefault(copy, List.of())
+        .forEach(tag -> past.planBeforeRenewal.putIfAbsent(tag, plan));
+    past.jumpTo(seq, plan.renewed(keptSeq, seq));
     past.views.computeIfPresent(view.number(), (unused, was) -> new Installed(was.members(), seq));
+  }
+
+  @Override
+  public void onHolding(ReplicaId copy, long seq, List<Tag> held) {
+    holds.put(copy, held);
   }
 
   /** Only a board that is beyond its era's range already may go on from another number. */
@@ -242,6 +255,10 @@ public final class ReferenceHistory implements Observer {
     }
     require(seq == past.seq() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
     NaivePlan.Outcome outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq);
+    NaivePlan whenHeld = past.planBeforeRenewal.get(tag);
+    if (whenHeld != null && outcome.objections().contains("changed")) {
+      outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq, whenHeld);
+    }
     past.steps.put(seq, new Step(tag, edit, past.views.lastKey(), outcome));
     past.highestEver = Math.max(past.highestEver, seq);
     past.seqByTag.put(tag, seq);
