@@ -71,3 +71,6 @@ All three steps now carry the fingerprint, which adds 8 bytes to each voter's co
 The first fix missed a voter that is itself the other edit's decider, whose own hold has no fingerprint (seed 50007462). Longer messages change a run, so a seed that passes proves little. We found the miss by replaying the old build with a patch that changed no bytes.
 
 One answer stays imprecise. If a decider loses its decision and then decides a different edit of that name, a resend of the first is `reused`, although a voter may have its part. The list of half moves names it.
+
+In seed 60007818 a move reused a name that its client had settled. Its decider had never seen that client, but a voter had, and so the move was `aborted` without any fault. That is final, true and without effect, and a client that follows the API cannot meet it.
+The check that only a fault aborts an edit now excuses this case alone.
