@@ -228,6 +228,8 @@ system as it is now, and explains its terms.
   checkpoints, and the cost of a restart.
 - [Choosing the garbage collector, the heap size and the JIT options](collector.md). From G1 to Shenandoah and back, and
   how the compiler slows a failover.
+- [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md). No clear change up to 50,000 edits a second, and probably
+  a tenth less at saturation.
 
 ### Clients and the web page
 
