@@ -47,11 +47,15 @@ final class SupplantedLogs {
     }
   }
 
+  /** A group that lacks half of its disks needs {@code accept-loss}, whether or not one is old. */
   private static Optional<ServerId> awaitedBy(SimulatedBoard board) {
     List<Group> replicas = board.replicas().stream().map(ObservedReplica::group).toList();
     return replicas.stream().anyMatch(replica -> replica.status() == Group.Status.MEMBER)
         ? Optional.empty()
-        : replicas.stream().flatMap(replica -> replica.supplanted().stream()).findFirst();
+        : replicas.stream()
+            .filter(replica -> 2 * replica.waitingFor().size() < replica.roster().size())
+            .flatMap(replica -> replica.supplanted().stream())
+            .findFirst();
   }
 
   private void remedy(SimulatedBoard board, ServerId supplanted) {
