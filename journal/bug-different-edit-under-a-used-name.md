@@ -55,6 +55,8 @@ Catching those would need one table of names for the whole cluster.
 
 Tombstones have no fingerprint. If clocks were set back, a new edit under a forgotten name can fall within its tombstone, and is then `expired` instead of `reused`. Either way it is `invalid` and has no effect.
 A random seed found this, and `HonestErrors` now dates an edit from the first use of its name.
+That use counts even if it reached no server. In seed 60026300 it went to a crashed one, and the tombstone of the client's next `n` later covered the name.
+A resend of the first edit would rightly have been `expired` too, and a board cannot tell the two apart.
 
 ## Tests
 

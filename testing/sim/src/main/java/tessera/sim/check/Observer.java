@@ -3,6 +3,7 @@ package tessera.sim.check;
 import java.util.List;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
@@ -150,7 +151,7 @@ public interface Observer {
   }
 
   /** A client has named and stamped an edit, though its first attempt may reach no server. */
-  default void onEditMade(Tag edit) {}
+  default void onEditMade(Request.Edit edit) {}
 
   /** The server has read an edit that was sent without {@code at}, and given it this one. */
   default void onStamped(Call call, long atMillis) {}

@@ -116,7 +116,7 @@ public final class SimulatedClient {
             .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
     var edit = new Request.Edit("planner", name, n, atMillis, settled, tagged);
-    fleet.world().tell(observer -> observer.onEditMade(tag));
+    fleet.world().tell(observer -> observer.onEditMade(edit));
     return send(edit, server);
   }
 
