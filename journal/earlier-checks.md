@@ -25,3 +25,56 @@ The servers' code has changed since each of these runs but U. B, E and V were no
 
 On starved cores, servers refused a working board's edits for spells of up to 17 s, beyond the 8 s that the check allows after a restart. In O, three edits of a drain ended `unknown`, and one move was `aborted` during a stop by SIGTERM.
 [A cause of the last](bug-sigterm-aborts-a-move.md) has since been fixed. One board took 22,000 edits a second there.
+
+## The long runs up to `b7cd8d86`
+
+| run | result |
+| --- | --- |
+| `./tessera simulate --seeds 1..100000`, at `6e051e1` | None failed; 9 days simulated. Half of the seeds have multi-board edits. |
+| The same at `eaa78bb`, with changes of roster and rescues | None failed; 13 days simulated. The two runs before it [failed eight seeds](simulator.md). |
+| The same at `70a71b2`, with a second thread and excerpts of the directory | Three failed; 14 days simulated. One was [the checker's fault](former-rosters-in-a-minority.md), and [79075](long-pauses.md) and [80823](surveying-before-a-loss.md) are fixed. |
+| Seeds 7000001 to 7100000, at `2a5a43b0` | One failed, by [a fault of the checker](simulator.md#a-read-that-was-rightly-refused); 17 days simulated. |
+| Seeds 7100001 to 7160000, at `fea79fdd` | One found [a permanent stall](wrong-name-wrong-folder.md), which `42dd8c47` fixes. |
+| Seeds 7200001 to 7300000, on the sources of `42dd8c47` | None failed; 17 days simulated. |
+| Seeds 8000001 to 8100500, at `3995af89` | None failed; 16 days simulated. |
+| `testing/sim/scenarios --seeds 1..200`, at `3995af89` | Every scenario passed on every seed. |
+| Seeds 9900001 to 9950000, at `8a9eecc2`, after the work on the data path | None failed; 10 days simulated. |
+| Seeds 9950001 to 9980000, at `cc0d66a2` | Seed 9961905 failed, by [a fault of its check](bug-two-checks-at-fault.md). The others passed. |
+| `testing/sim/scenarios --seeds 1..40`, at `8a9eecc2` | One scenario failed on seed 25, which `52391872` fixes. Two failed on seed 35, by [a fault of their check](bug-two-checks-at-fault.md). |
+| Seeds 20000001 to 20010000, at `c04ea8f6` | None failed. |
+| Seeds 20010001 to 20030000, with replaced servers, at `0ae1ea0f` | In one, a board [waited for the operator](bug-replaced-server-forks-the-board.md#what-is-left). |
+| Seeds 20030001 to 20110000, at `a175ffd3` | Nine failed, none by a lost edit. Six lacked [a `vouch` from the simulated operator](bug-old-disk-of-a-sole-survivor.md#cost), and now pass. Two [stalled with a full disk](bug-full-disk-and-a-second-fault.md), and one got [`unknown` for a refusal](bug-lost-decision-answered-rejected.md#cost). |
+| Seeds 25000001 to 25028000, with replaced servers and rival sides, at `4a7b7488` | One [stalled after a pass of the token](bug-token-passed-in-an-unheard-view.md), and passes with that fix. |
+| Seeds 25100001 to 25107000, at `0793f117` | One failed by a fault of its check: it expected a server to ask others of which it had never heard. |
+| `testing/sim/scenarios --seeds 9..32`, at `4a7b7488` | Two scenarios failed on many seeds: one by its setup, and one by [a bug](bug-renamed-seed-founds-a-cluster.md). Both are fixed. |
+| Seeds 41000001 to 41040000, at `e5696fd0` | Eight failed by a fault of their check, which is corrected. In one, [the wrong side went on](bug-wrong-side-after-a-heal.md). |
+| Seeds 42000001 to 42100000, at `b7d3b086` | Two failed, neither by a lost edit. In both (42015213 and 42063755), a board [waited for a discounted successor](bug-dead-predecessor-is-taken-back.md). Both pass since that was fixed. |
+| Seeds 43000001 to 43040000, at `77439475` | None failed. |
+| `testing/sim/scenarios --seeds 101..200`, at `77439475` | Four scenarios failed on some seeds: three by their setups, and one by [a bug](bug-move-under-way-at-a-mistaken-loss.md). All are fixed. |
+| Seeds 44000001 to 44030000, at `d2481b5c` | In one (44007385), the directory waited for a replaced server, which `b7342f80` fixes. |
+| Seeds 45000001 to 45045000, at `e43c1ddf` | Two failed, neither by a lost edit: [45007020](bug-replaced-seeds-wait-for-each-other.md) and [45023530](bug-late-refusal-after-a-cut.md). Both are fixed. Five more had stalled with [a fix that was undone](bug-namesake-joins-through-its-groups.md). |
+| 1,000 seeds from each of 10000100001, 20000100001 and 30000100001, all with mistaken losses, at `e43c1ddf` | In 10000100730 [a move was half applied](bug-hold-passes-for-a-share.md), and in 30000100332 [a confirmed edit was set aside](bug-survivor-without-a-board-insists.md). Both are fixed. |
+| 1,000 seeds from each of 10000200000, 20000200000 and 30000200000, at `e0bd66c9` | In 30000200026 [a working side gave way](bug-member-yields-before-it-hears-its-peers.md). None fails since that was fixed. |
+| `HistoryCopyTest` on 208 seeds, at `0a6178dc` | On seeds 176 and 201, a request for history was refused after 1 s on a link of 20 kB/s, as on about one seed in a hundred. The peer answers at once, but the copy of the history fills that link, which has no queue. On seed 176 it dropped the answer and each of its 14 retransmissions. The refusal is true and on time, and the scenario allows no second attempt. |
+| `LogModelTest` on 25,000 seeds, at `1c459e4c` | Three failed, because the simulator flipped one bit back between two recoveries. Nothing was lost. |
+| `testing/sim/bugs/run skip-recheck`, at `77439475` and `51284f1d` | 10,000 seeds no longer catch that planted bug. The scenario `ViewChangeTest.aLateReportBeginsTheRecheckAgain` still does. |
+| `./tessera torture --seconds 1800 --rate 2000`, at `f101b61` | 613 faults; all 28 checks passed. |
+| `./tessera torture load` on five separate machines at 1,500 edits/s, at `d26457c` | All five lost power at once five times, once during a partition, and one more alone. Every check that was exercised passed. |
+| The same with `fsync` made to do nothing, and one power loss | 14 checks failed, including those for lost edits. This shows that the test can fail. |
+| [An hour at 40,000 edits/s](../docs/soak.md) on nine separate machines, at `d81ff28` | 51 faults, then all lost power. No answer was wrong and no edit was lost. Restarts were too slow, so the check `REFUSALS_END` failed. |
+
+How often the 100,000 seeds reached the rare paths, at `6e051e1`:
+
+| path | times | seeds |
+| --- | ---: | ---: |
+| a half-installed view adopted | 10,706 | 7.5% |
+| a suffix dropped | 27,062 | 18% |
+| a snapshot transferred | 155,316 | 42% |
+| quorum: a majority of proven members | 608,154 | 84% |
+| quorum: a majority plus one of intact members | 402,831 | 61% |
+| quorum: the whole roster | 116,392 | 30% |
+| a recheck restarted | 1,595 | 1.3% |
+| the token passed | 116,973 | 50% |
+| a diverged replica found and rebuilt | 6,780 | 3.2% |
+| a commit finished by a resend | 355,563 | 37% |
+| a replica in doubt | 12,610 | 3.6% |
