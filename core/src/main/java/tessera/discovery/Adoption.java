@@ -95,6 +95,7 @@ public final class Adoption {
   private final Log log;
   private final Clock clock;
   private final Clock.Timer reviewer;
+  private long adoptedNanos;
 
   public Adoption(
       ServerIdentity identity,
@@ -116,6 +117,7 @@ public final class Adoption {
     this.log = log;
     this.clock = clock;
     this.reviewer = clock.timer(this::reviewPromise);
+    this.adoptedNanos = clock.nanos();
     if (identity.promised().id() != 0) {
       reviewer.setAfter(0);
     }
@@ -128,7 +130,7 @@ public final class Adoption {
 
   /** Whether that server has answered a greeting from a recovery that this one had no part in. */
   public boolean hasGoneOnWithout(ServerId other) {
-    ClusterId theirs = lastHeardOf(other);
+    ClusterId theirs = lastHeardOf(other, HEARD_NANOS);
     ClusterId own = cluster();
     return theirs.generation() > 0
         && theirs.generationsSharedWith(own) > 0
@@ -137,18 +139,20 @@ public final class Adoption {
   }
 
   /**
-   * Whether that server has just answered a greeting with the id of one of this one's ancestors.
+   * Whether that server has just answered a greeting with the id of one of this one's ancestors. An
+   * answer from before this server's adoption does not count, as the other may have led it.
    */
   public boolean hasStayedBehind(ServerId other) {
-    return cluster().descendsFrom(lastHeardOf(other));
+    long withinNanos = Math.min(HEARD_NANOS, clock.nanos() - adoptedNanos);
+    return cluster().descendsFrom(lastHeardOf(other, withinNanos));
   }
 
-  private ClusterId lastHeardOf(ServerId other) {
+  private ClusterId lastHeardOf(ServerId other, long withinNanos) {
     Address address = links.addressOf(other);
     Occupant occupant = address == null ? null : links.occupantOf(address);
     return occupant != null
             && occupant.server().equals(other)
-            && clock.nanos() - occupant.heardNanos() < HEARD_NANOS
+            && clock.nanos() - occupant.heardNanos() < withinNanos
         ? occupant.facts().ancestry()
         : ClusterId.NONE;
   }
@@ -196,6 +200,7 @@ public final class Adoption {
         links.setCluster(target.id());
       }
       identity.join(target);
+      adoptedNanos = clock.nanos();
       LOG.info("This server leaves cluster {}, and is adopted by {}", own, target);
     }
     if (!members.isEmpty()) {
