@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import tessera.base.Address;
 import tessera.discovery.SeedAddresses;
 import tessera.node.Node;
@@ -29,8 +30,14 @@ final class SeedResolver {
 
   private final InetSocketAddress socket;
   private final Address advertised;
+  private final Predicate<InetAddress> isLocal;
 
   SeedResolver(InetSocketAddress socket, Address advertised) {
+    this(socket, advertised, SeedResolver::isOnThisMachine);
+  }
+
+  SeedResolver(InetSocketAddress socket, Address advertised, Predicate<InetAddress> isLocal) {
+    this.isLocal = isLocal;
     this.socket = socket;
     this.advertised = advertised;
   }
@@ -104,10 +111,10 @@ final class SeedResolver {
   private boolean isServedHere(InetAddress host, int port) {
     InetAddress own = socket.getAddress();
     return port == socket.getPort()
-        && (host.equals(own) || (own.isAnyLocalAddress() && isLocal(host)));
+        && (host.equals(own) || (own.isAnyLocalAddress() && isLocal.test(host)));
   }
 
-  private static boolean isLocal(InetAddress host) {
+  private static boolean isOnThisMachine(InetAddress host) {
     try {
       return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
     } catch (SocketException e) {
