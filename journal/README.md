@@ -548,6 +548,7 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A subject's stalled boards delayed its healthy ones](bug-stalled-boards-delay-their-subject.md)
 - [A newcomer's stalled disk stopped a board that had one member down](bug-stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
+- [A repeated `accept-loss` gave up a keeper that nobody had named](bug-starter-taken-for-left-behind.md)
 - [`status` did not report the lost copies of a removed server](bug-status-omits-removed-servers.md)
 - [The systemd unit restarted survivors that had stopped for a restore](bug-stopped-survivors-are-restarted.md)
 - [A client behind a load balancer stayed with a server that was cut off](bug-stuck-behind-a-load-balancer.md)

@@ -33,4 +33,5 @@ Three stories of `ReplacedServerTest` took a first process back. They now assert
 
 Seeds 60018775 and 60053693 fail at `b83dda93`, by a wait. In each, a server is wiped and rejoins a board while another member is paused. That member wakes, and proposes a view from an old status of the wiped server.
 The rightful process then counts as supplanted. It calls itself proven, so `GroupPeers.isBarred` keeps it out, and only a restart should let it in again. The former code would have taken it back, because the directory lists it.
-The board goes on without it, and nothing is lost. The step at which its log comes to count as supplanted has not been traced, and the restart has not been tried on these seeds.
+In seed 60095639 a replaced process that had an empty disk runs again for 0.15 s, a view names it, and its successor then stays out of the directory.
+The group goes on without that server, and nothing is lost. The step at which its log comes to count as supplanted has not been traced, and the restart has not been tried on these seeds.

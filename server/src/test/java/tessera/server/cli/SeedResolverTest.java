@@ -54,7 +54,8 @@ final class SeedResolverTest {
   }
 
   private static SeedAddresses interpret(Address seed, String listen, String... found) {
-    return new SeedResolver(new InetSocketAddress(listen, 7400), ADVERTISED, InetAddress::isLoopbackAddress)
+    return new SeedResolver(
+            new InetSocketAddress(listen, 7400), ADVERTISED, InetAddress::isLoopbackAddress)
         .interpret(seed, hosts(found), hosts(ADVERTISED.host()));
   }
 
