@@ -103,6 +103,7 @@ public final class AdmissionQueue {
     metrics.gauge(
         "overloaded",
         "1 while the excess of edits is refused.",
+        Metrics.Merge.MAX,
         () -> overloaded.isEmpty() ? 0 : 1);
   }
 

@@ -8,11 +8,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.Address;
+import tessera.base.MetricValues;
 import tessera.base.ServerId;
 
 /**
- * The interface that one server offers to its clients. Every call and callback runs on the server's
- * protocol thread, and a callback may run before its call returns.
+ * The interface that one server offers to its clients. Each of the server's lanes has one, which
+ * answers for the whole server. Every call and callback runs on that lane's protocol thread, and a
+ * callback may run before its call returns.
  */
 public interface Service {
   /** A stream of events. */
@@ -63,8 +65,11 @@ public interface Service {
   /** Returns the id of the cluster that this server has joined, or 0 if it has joined none. */
   long cluster();
 
-  /** Whether this server has joined the cluster and its replicas have caught up. */
-  boolean isReady();
+  /** Finds whether this server has joined the cluster and its replicas have caught up. */
+  void readiness(Consumer<Boolean> found);
+
+  /** Reads this server's metrics. */
+  void metrics(Consumer<MetricValues> found);
 
   /**
    * Lists the servers. One of the two callbacks runs within a few seconds; in a large fleet another
@@ -79,8 +84,8 @@ public interface Service {
    */
   void placement(Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed);
 
-  /** Lists this server's replicas, in slices as {@link #placement} does. */
-  Iterator<List<ReplicaInfo>> replicas();
+  /** Lists this server's replicas. */
+  void replicas(Consumer<List<ReplicaInfo>> found);
 
   /**
    * Serializes this server's own replica of a board anew, and gives an {@link Answer.Found}. It

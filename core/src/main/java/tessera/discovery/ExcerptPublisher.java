@@ -62,7 +62,11 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
     this.mirror = mirror;
     this.news = clock.timer(() -> feed(follower -> follower.filter.hasNews()));
     this.progress = clock.timer(() -> feed(follower -> follower.seq < mirror.seq()));
-    metrics.gauge("excerpts_fed", "Servers whose excerpt is fed by this one.", followers::size);
+    metrics.serverCount(
+        "excerpts_fed",
+        "Servers whose excerpt is fed by this one.",
+        self,
+        followers.keySet()::stream);
     mirror.addListener(this);
   }
 

@@ -2,6 +2,8 @@ package tessera.fence;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.KeptCopyName;
 import tessera.api.Request;
+import tessera.api.Siblings;
 import tessera.api.Standing;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -28,6 +31,9 @@ import tessera.log.Log;
  *
  * <p>A server that has been adopted stays fenced until its mirror is of the new directory, because
  * only that tells its replicas which of their eras are over.
+ *
+ * <p>Each lane has its own cluster id, and meets its own rivals. A server is fenced on all lanes
+ * while any of them has a rival, so after a start none serves until it has heard from the others.
  */
 public final class Fence implements DirectoryMirror.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -38,31 +44,54 @@ public final class Fence implements DirectoryMirror.Listener {
       "%s is fenced, because %s follow another directory of this cluster. Look at `tessera status`,"
           + " and run `tessera server adopt` through a server of the side that is to go on";
 
+  private static final Answer.Refused STARTING =
+      new Answer.Refused(
+          Answer.Refused.Reason.CATCHING_UP, "this server is still reading its log", 100);
+
   private final ServerId self;
+  private final Siblings<Fence> lanes;
   private final ServerIdentity identity;
   private final DirectoryMirror mirror;
   private final LocalRivals local;
   private final List<Runnable> listeners = new ArrayList<>();
   private List<Standing> rivals = List.of();
+  private final Map<Integer, List<Standing>> rivalsByLane = new TreeMap<>();
   private Answer.@Nullable Refused refusal;
+  private boolean isUp;
 
   public Fence(
-      ServerId self, ServerIdentity identity, DirectoryMirror mirror, Log log, Metrics metrics) {
+      ServerId self,
+      Siblings<Fence> lanes,
+      ServerIdentity identity,
+      DirectoryMirror mirror,
+      Log log,
+      Metrics metrics) {
     this.self = self;
+    this.lanes = lanes;
     this.identity = identity;
     this.mirror = mirror;
     this.local = new LocalRivals(log);
     mirror.addListener(this);
     metrics.gauge(
-        "fenced", "1 while it refuses clients because of another directory.", () -> isUp() ? 1 : 0);
+        "fenced",
+        "1 while it refuses clients because of another directory.",
+        Metrics.Merge.MAX,
+        () -> isUp() ? 1 : 0);
     review();
   }
 
-  public boolean isUp() {
-    return refusal != null;
+  /** Tells every lane of this one's rivals. It must be called once the lanes are connected. */
+  public void tellLanes() {
+    int own = lanes.own();
+    List<Standing> told = rivals;
+    lanes.tellAll(lane -> lane.onRivalsOf(own, told));
   }
 
-  /** Returns what a fenced server answers, or null if this one is not fenced. */
+  public boolean isUp() {
+    return isUp;
+  }
+
+  /** Returns what a fenced server answers, or null if this one may serve. */
   public Answer.@Nullable Refused refusal() {
     return refusal;
   }
@@ -72,12 +101,12 @@ public final class Fence implements DirectoryMirror.Listener {
     return refusal != null && needsTheServingSide(request) ? refusal : null;
   }
 
-  /** Returns the servers that fence this one. */
+  /** Returns the servers that fence this lane. */
   public List<Standing> rivals() {
     return rivals;
   }
 
-  /** Adds an action that runs whenever the {@link #rivals} have changed. */
+  /** Adds an action that runs whenever the {@link #rivals} of any lane have changed. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -143,21 +172,39 @@ public final class Fence implements DirectoryMirror.Listener {
             .distinct()
             .toList();
     if (!now.equals(rivals)) {
-      boolean wasUp = isUp();
       rivals = now;
-      refusal = now.isEmpty() ? null : refusalFor(now);
-      if (refusal == null) {
-        LOG.info("{} is no longer fenced", self);
-      } else if (!wasUp) {
-        LOG.error("{}", refusal.message());
-      }
+      tellLanes();
+    }
+  }
+
+  private void onRivalsOf(int lane, List<Standing> theirs) {
+    rivalsByLane.put(lane, theirs);
+    List<Standing> all = rivalsByLane.values().stream().flatMap(List::stream).toList();
+    boolean wasUp = isUp;
+    isUp = !all.isEmpty();
+    if (isUp) {
+      refusal = refusalFor(all);
+    } else {
+      refusal = rivalsByLane.size() < lanes.count() ? STARTING : null;
+    }
+    if (lanes.own() == 0 && isUp && !wasUp) {
+      LOG.error("{}", refusalFor(all).message());
+    } else if (lanes.own() == 0 && wasUp && !isUp) {
+      LOG.info("{} is no longer fenced", self);
+    }
+    if (isUp || wasUp) {
       listeners.forEach(Runnable::run);
     }
   }
 
   private Answer.Refused refusalFor(List<Standing> others) {
     List<ServerId> names =
-        others.stream().map(Standing::server).distinct().sorted().limit(MAX_NAMED).toList();
+        others.stream()
+            .map(rival -> rival.server().host())
+            .distinct()
+            .sorted()
+            .limit(MAX_NAMED)
+            .toList();
     return new Answer.Refused(
         Answer.Refused.Reason.NO_MAJORITY, MESSAGE.formatted(self, names), RETRY_MILLIS);
   }

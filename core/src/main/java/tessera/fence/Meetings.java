@@ -104,7 +104,10 @@ public final class Meetings implements ClusterCheck.Fencing {
       timer.setWithin(0);
     }
     metrics.gauge(
-        "unadopted_servers", "Running servers of other directories that it has met.", met::size);
+        "unadopted_servers",
+        "Running servers of other directories that it has met.",
+        Metrics.Merge.MAX,
+        met::size);
   }
 
   /** Returns the running servers of other directories that concern this one. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.Siblings;
 import tessera.group.api.ShutdownImpact;
 import tessera.group.replica.ReplicaManager;
 import tessera.liveness.FailureDetector;
@@ -26,6 +27,19 @@ public final class GracefulShutdown {
   /** The default timeout of an edit. Waiting for longer would help no client that uses it. */
   private static final long EDIT_PATIENCE_NANOS = SECONDS.toNanos(5);
 
+  /** What a stop of one lane, or of all, would interrupt at this moment. */
+  private record Impact(long passing, long lasting, long spared, boolean rewrite, boolean edits) {
+    Impact plus(Impact other) {
+      return new Impact(
+          passing + other.passing,
+          lasting + other.lasting,
+          spared + other.spared,
+          rewrite || other.rewrite,
+          edits || other.edits);
+    }
+  }
+
+  private final Siblings<GracefulShutdown> lanes;
   private final FailureDetector liveness;
   private final ReplicaManager groups;
   private final BooleanSupplier hasMultiBoardEdits;
@@ -33,11 +47,13 @@ public final class GracefulShutdown {
   private final Clock clock;
 
   GracefulShutdown(
+      Siblings<GracefulShutdown> lanes,
       FailureDetector liveness,
       ReplicaManager groups,
       BooleanSupplier hasMultiBoardEdits,
       BooleanSupplier isRewritingLog,
       Clock clock) {
+    this.lanes = lanes;
     this.liveness = liveness;
     this.groups = groups;
     this.hasMultiBoardEdits = hasMultiBoardEdits;
@@ -47,7 +63,7 @@ public final class GracefulShutdown {
 
   /** Starts the handover. The server continues to vote and to answer requests. */
   public void begin() {
-    liveness.leave();
+    lanes.tellAll(lane -> lane.liveness.leave());
   }
 
   /**
@@ -59,16 +75,30 @@ public final class GracefulShutdown {
   }
 
   private void poll(long beganNanos, Runnable stop) {
-    long passing = groups.count(ShutdownImpact.PASSING);
+    lanes.readAll(
+        GracefulShutdown::impact,
+        all -> decide(all.stream().reduce(Impact::plus).orElseThrow(), beganNanos, stop));
+  }
+
+  private Impact impact() {
+    return new Impact(
+        groups.count(ShutdownImpact.PASSING),
+        groups.count(ShutdownImpact.LASTING),
+        groups.count(ShutdownImpact.NONE),
+        isRewritingLog.getAsBoolean(),
+        hasMultiBoardEdits.getAsBoolean());
+  }
+
+  private void decide(Impact impact, long beganNanos, Runnable stop) {
     long waitedNanos = clock.nanos() - beganNanos;
-    if (((passing > 0 || isRewritingLog.getAsBoolean()) && waitedNanos < PATIENCE_NANOS)
-        || (hasMultiBoardEdits.getAsBoolean() && waitedNanos < EDIT_PATIENCE_NANOS)) {
+    if (((impact.passing() > 0 || impact.rewrite()) && waitedNanos < PATIENCE_NANOS)
+        || (impact.edits() && waitedNanos < EDIT_PATIENCE_NANOS)) {
       clock.timer(() -> poll(beganNanos, stop)).setAfter(POLL_NANOS);
       return;
     }
-    long dependent = passing + groups.count(ShutdownImpact.LASTING);
+    long dependent = impact.passing() + impact.lasting();
     if (dependent == 0) {
-      LOG.info("Stopping: all {} boards carry on elsewhere", groups.count(ShutdownImpact.NONE));
+      LOG.info("Stopping: all {} boards carry on elsewhere", impact.spared());
     } else {
       LOG.warn("Stopping, though {} boards lack a majority or a sequencer elsewhere", dependent);
     }

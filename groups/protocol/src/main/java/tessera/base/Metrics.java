@@ -1,22 +1,36 @@
 package tessera.base;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * The registry of one server's metrics. Names follow the Prometheus conventions, without the {@code
+ * The registry of one node's metrics. Names follow the Prometheus conventions, without the {@code
  * tessera_} prefix. A metric whose name ends in {@code _total} only increases. All values are read
  * in one turn of the event loop, so reading one must not take longer as the number of groups grows.
  */
 public final class Metrics {
+  /** How the values of a server's lanes make that of the server. */
+  public enum Merge {
+    SUM,
+    MAX,
+    MIN,
+    /** A server counts once, however many lanes count it. */
+    SERVERS
+  }
+
   /** A metric and the function that reads its value. */
-  public record Metric(String name, String help, LongSupplier value) {}
+  public record Metric(String name, String help, Merge merge, LongSupplier value) {}
 
   /** A histogram and its description. */
   public record Distribution(String name, String help, DurationHistogram histogram) {}
@@ -24,6 +38,7 @@ public final class Metrics {
   private final Map<String, Distribution> distributions = new TreeMap<>();
   private final Map<String, Metric> byName = new TreeMap<>();
   private final Map<String, Counter> counters = new HashMap<>();
+  private final Map<String, Supplier<Set<ServerId>>> countedServers = new HashMap<>();
 
   /** Returns the counter with this name, creating it on first use. */
   public Counter counter(String name, String help) {
@@ -36,8 +51,22 @@ public final class Metrics {
         });
   }
 
+  /** Adds a gauge whose values add up over a server's lanes. */
   public void gauge(String name, String help, LongSupplier value) {
-    byName.put(name, new Metric(name, help, value));
+    gauge(name, help, Merge.SUM, value);
+  }
+
+  public void gauge(String name, String help, Merge merge, LongSupplier value) {
+    byName.put(name, new Metric(name, help, merge, value));
+  }
+
+  /** Adds a gauge that counts the servers, other than this one, to which some lanes belong. */
+  public void serverCount(
+      String name, String help, ServerId self, Supplier<Stream<ServerId>> lanes) {
+    Supplier<Set<ServerId>> servers =
+        () -> lanes.get().map(ServerId::host).filter(not(self.host()::equals)).collect(toSet());
+    countedServers.put(name, servers);
+    gauge(name, help, Merge.SERVERS, () -> servers.get().size());
   }
 
   /** Returns the histogram with this name, creating it on first use. */
@@ -53,6 +82,24 @@ public final class Metrics {
 
   public long value(String name) {
     return requireNonNull(byName.get(name), name).value().getAsLong();
+  }
+
+  /** Reads every metric. */
+  public MetricValues read() {
+    return new MetricValues(
+        byName.values().stream().map(this::read).toList(),
+        distributions.values().stream()
+            .map(
+                it ->
+                    new MetricValues.Buckets(
+                        it.name(), it.help(), it.histogram().counts(), it.histogram().sumSeconds()))
+            .toList());
+  }
+
+  private MetricValues.Value read(Metric metric) {
+    Set<ServerId> servers = countedServers.getOrDefault(metric.name(), Set::of).get();
+    return new MetricValues.Value(
+        metric.name(), metric.help(), metric.value().getAsLong(), metric.merge(), servers);
   }
 
   public Collection<Metric> all() {

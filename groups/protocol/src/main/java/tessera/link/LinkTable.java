@@ -59,7 +59,6 @@ final class LinkTable {
   private final Clock clock;
   private final BiConsumer<Link, Address> sayHello;
   private Function<ServerId, @Nullable Address> addressBook = unused -> null;
-  private int sessions;
 
   LinkTable(
       long firstChallenge,
@@ -154,15 +153,17 @@ final class LinkTable {
   }
 
   boolean isFull() {
-    return byName.size() + dormant() >= MAX_PEERS;
+    return byName.size() + dormantByName.size() >= MAX_PEERS;
   }
 
-  int sessions() {
-    return sessions;
+  Stream<ServerId> peersInSession() {
+    return byName.entrySet().stream()
+        .filter(it -> it.getValue().session() != null)
+        .map(Map.Entry::getKey);
   }
 
-  int dormant() {
-    return dormantByName.size();
+  Stream<ServerId> dormantPeers() {
+    return dormantByName.keySet().stream();
   }
 
   void begin(Link link, LinkSession session, Renewals renewals, long nextChallenge) {
@@ -176,7 +177,6 @@ final class LinkTable {
 
   private void index(Link link, LinkSession session) {
     session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
-    sessions++;
     sweeper.setWithin(SWEEP_NANOS);
   }
 
@@ -200,7 +200,6 @@ final class LinkTable {
     LinkSession session = link.session();
     if (session != null) {
       session.ciphers().forEach(cipher -> bySession.remove(cipher.id()));
-      sessions--;
       link.end(session);
     }
   }
@@ -231,7 +230,6 @@ final class LinkTable {
         ServerId peer = dormant.peer().server();
         link.scheduler().retire(() -> linkTo(peer).scheduler());
         byName.remove(peer);
-        sessions--;
         dormantByName.put(peer, dormant);
         for (long id : dormant.sessionIds()) {
           bySession.remove(id);

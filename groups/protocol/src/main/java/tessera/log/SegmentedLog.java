@@ -59,7 +59,11 @@ public final class SegmentedLog implements Log {
     disk.onLoss(rewriter::onLost);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
-    metrics.gauge("log_disk_full", "1 while the disk is full.", () -> isDiskFull() ? 1 : 0);
+    metrics.gauge(
+        "log_disk_full",
+        "1 while the disk is full.",
+        Metrics.Merge.MAX,
+        () -> isDiskFull() ? 1 : 0);
   }
 
   /**

@@ -12,8 +12,10 @@ import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.base.Metrics;
+import tessera.base.MetricValues;
+import tessera.node.Node;
 
 /**
  * Periodically logs one line that counts the changes to a server's boards, and logs nothing if
@@ -39,30 +41,26 @@ final class StatusChangeLogger {
           new Item("replicas_stalled", "without a majority"),
           new Item("replicas_in_doubt", "in doubt"));
 
-  private final Metrics metrics;
   private final Map<String, Long> told = new HashMap<>();
   private String toldStates = "";
-
-  StatusChangeLogger(Metrics metrics) {
-    this.metrics = metrics;
-  }
 
   static Stream<String> metricsRead() {
     return Stream.concat(EVENTS.stream(), STATES.stream()).map(Item::metric);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It runs until the process ends.
-  void publishOn(Executor protocol) {
+  void publishOn(Node node, Executor protocol) {
     // Reading them now makes a renamed metric fail the first test rather than a running server.
-    metricsRead().forEach(metrics::value);
-    Runnable publish = () -> next().ifPresent(LoggerFactory.getLogger("Boards")::info);
+    metricsRead().forEach(node.metrics()::value);
+    Logger log = LoggerFactory.getLogger("Boards");
+    Runnable publish = () -> node.service().metrics(now -> next(now).ifPresent(log::info));
     Executors.newSingleThreadScheduledExecutor()
         .scheduleWithFixedDelay(
             () -> protocol.execute(publish), PERIOD_SECONDS, PERIOD_SECONDS, SECONDS);
   }
 
-  Optional<String> next() {
-    String events = list(EVENTS, this::growthOf);
+  Optional<String> next(MetricValues metrics) {
+    String events = list(EVENTS, counter -> growthOf(counter, metrics));
     String states = list(STATES, metrics::value);
     if (events.isEmpty() && states.equals(toldStates)) {
       return Optional.empty();
@@ -77,7 +75,7 @@ final class StatusChangeLogger {
             states.isEmpty() ? "all at work" : states));
   }
 
-  private long growthOf(String counter) {
+  private long growthOf(String counter, MetricValues metrics) {
     long before = told.getOrDefault(counter, 0L);
     told.put(counter, metrics.value(counter));
     return metrics.value(counter) - before;

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import tessera.base.MetricValues;
 
 /**
  * Writes metrics in Prometheus's text format. It has a thread of its own, because loading the
@@ -24,6 +25,7 @@ import java.util.regex.Pattern;
 public final class PrometheusExporter {
   public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
+  private static final String PREFIX = "tessera_";
   private static final Pattern SAMPLE = Pattern.compile("(?m)^([^#\\s]+ )(-?[0-9][0-9.E-]*)$");
 
   /** The gateway bounds its queue, by limiting the requests for metrics that are open. */
@@ -33,12 +35,19 @@ public final class PrometheusExporter {
   private PrometheusExporter() {}
 
   /** Adds the JVM's metrics to a sample, and calls {@code done} on the exporter's thread. */
-  public static void export(MetricsSample sample, Consumer<String> done) {
+  public static void export(MetricValues sample, Consumer<String> done) {
     THREAD.execute(() -> done.accept(textOf(sample)));
   }
 
-  private static String textOf(MetricsSample sample) {
-    List<MetricSnapshot> all = new ArrayList<>(sample.toSnapshots());
+  private static String textOf(MetricValues sample) {
+    List<MetricSnapshot> all = new ArrayList<>();
+    for (MetricValues.Value each : sample.values()) {
+      all.add(Snapshots.of(PREFIX + each.name(), each.help(), (double) each.value()));
+    }
+    for (MetricValues.Buckets each : sample.histograms()) {
+      all.add(
+          Snapshots.histogram(PREFIX + each.name(), each.help(), each.counts(), each.sumSeconds()));
+    }
     all.addAll(ProcessMetrics.read());
     var text = new ByteArrayOutputStream();
     try {

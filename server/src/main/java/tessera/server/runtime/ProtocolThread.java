@@ -81,7 +81,10 @@ public final class ProtocolThread implements ServiceThread {
     this.auditLog = auditLog;
     node.metrics()
         .gauge(
-            "turn_interval_nanos", "The interval between paced turns, or 0.", this::intervalNanos);
+            "turn_interval_nanos",
+            "The interval between paced turns, or 0.",
+            Metrics.Merge.MAX,
+            this::intervalNanos);
     metrics = node.metrics();
     server.run(new ClientWork(node));
   }

@@ -12,18 +12,19 @@ final class StatusChangeLoggerTest {
   @Test
   void aMassEventTakesOneLineAndCalmNone() {
     StatusChangeLogger.metricsRead().forEach(this::counter);
-    var statusLogger = new StatusChangeLogger(metrics);
+    var statusLogger = new StatusChangeLogger();
     counter("replicas").add(10_000);
-    assertThat(statusLogger.next()).isEmpty();
+    assertThat(statusLogger.next(metrics.read())).isEmpty();
 
     counter("views_installed_total").add(1_200);
     counter("replicas_stalled").add(3);
-    assertThat(statusLogger.next())
+    assertThat(statusLogger.next(metrics.read()))
         .contains("Of 10,000 boards here, 1,200 changed view; now 3 without a majority");
-    assertThat(statusLogger.next()).isEmpty();
+    assertThat(statusLogger.next(metrics.read())).isEmpty();
 
     counter("replicas_stalled").add(-3);
-    assertThat(statusLogger.next()).contains("Of 10,000 boards here, now all at work");
+    assertThat(statusLogger.next(metrics.read()))
+        .contains("Of 10,000 boards here, now all at work");
   }
 
   private Counter counter(String name) {

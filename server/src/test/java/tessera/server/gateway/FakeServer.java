@@ -25,6 +25,7 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.app.StateHash;
 import tessera.base.Address;
+import tessera.base.MetricValues;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.server.audit.AdminAction;
@@ -176,8 +177,13 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   }
 
   @Override
-  public boolean isReady() {
-    return ready;
+  public void readiness(Consumer<Boolean> found) {
+    found.accept(ready);
+  }
+
+  @Override
+  public void metrics(Consumer<MetricValues> found) {
+    found.accept(metrics.read());
   }
 
   @Override
@@ -194,10 +200,10 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   }
 
   @Override
-  public Iterator<List<ReplicaInfo>> replicas() {
+  public void replicas(Consumer<List<ReplicaInfo>> found) {
     List<ReplicaInfo> all =
         List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, 0, "member", 0));
-    return List.of(all).iterator();
+    found.accept(all);
   }
 
   @Override

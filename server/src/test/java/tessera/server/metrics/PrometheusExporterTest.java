@@ -19,7 +19,7 @@ final class PrometheusExporterTest {
     for (long millis : new long[] {1, 2, 10_497}) {
       waits.record(MILLISECONDS.toNanos(millis));
     }
-    var sample = new MetricsSample(metrics);
+    var sample = metrics.read();
     waits.record(1); // The sample is a copy, so it does not include this.
 
     var text = new CompletableFuture<String>();

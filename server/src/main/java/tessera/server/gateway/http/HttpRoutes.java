@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.StallDetector;
+import tessera.base.MetricValues;
 import tessera.base.ServerId;
 import tessera.server.audit.AdminAction;
 import tessera.server.audit.AuditLog;
@@ -44,7 +46,6 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.ResponseJson;
-import tessera.server.metrics.MetricsSample;
 import tessera.server.metrics.PrometheusExporter;
 
 /** Routes each request of the HTTP API to its handler. */
@@ -427,7 +428,8 @@ public final class HttpRoutes {
     private void listReplicas() {
       var replicas = new ArrayList<Service.ReplicaInfo>();
       this.<List<Service.ReplicaInfo>>gather(
-          (service, found, unused) -> found.accept(service.replicas()),
+          (service, found, unused) ->
+              service.replicas(all -> found.accept(List.of(all).iterator())),
           replicas::addAll,
           () -> HttpResponses.ok(json -> ResponseJson.replicas(json, replicas)));
     }
@@ -482,8 +484,9 @@ public final class HttpRoutes {
       charged(
           charge -> {
             openScrapes++;
-            bridge.ask(
-                service -> new MetricsSample(bridge.thread().metrics()),
+            bridge.<MetricValues>inquire(
+                (service, found, unused) -> service.metrics(found),
+                unused -> 0,
                 charge,
                 sample -> PrometheusExporter.export(sample, bridge.onLoop(show)),
                 refusal -> {
@@ -503,8 +506,8 @@ public final class HttpRoutes {
 
     void readiness() {
       isProbe = true;
-      inspect(
-          Service::isReady,
+      this.<Boolean>inspect(
+          Service::readiness,
           ready ->
               ready
                   ? HttpResponses.ok(json -> json.field("status", "ok"))
@@ -623,10 +626,16 @@ public final class HttpRoutes {
       charged(charge -> listings.gather(slices, timeoutMillis, charge, recipient));
     }
 
-    private <T> void inspect(Function<Service, T> question, Function<T, FullHttpResponse> show) {
+    private <T> void inspect(
+        BiConsumer<Service, Consumer<T>> question, Function<T, FullHttpResponse> show) {
       charged(
           charge ->
-              bridge.ask(question, charge, value -> respond(show.apply(value)), this::refuse));
+              bridge.<T>inquire(
+                  (service, found, unused) -> question.accept(service, found),
+                  unused -> 0,
+                  charge,
+                  value -> respond(show.apply(value)),
+                  this::refuse));
     }
 
     private void charged(Consumer<RequestCharge> work) {

@@ -25,6 +25,7 @@ import tessera.group.replica.ReplicaManager;
 import tessera.link.NameRegistry;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
+import tessera.node.NodeService;
 import tessera.runtime.Clock;
 import tessera.sim.check.HonestErrors;
 import tessera.sim.check.Observer;
@@ -357,7 +358,7 @@ public final class SimulatedServer {
   }
 
   /** For looking inside a server that is up. Requests go through {@link #connect}. */
-  public Service service() {
+  public NodeService service() {
     return node().service();
   }
 

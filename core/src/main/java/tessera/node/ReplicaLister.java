@@ -1,0 +1,47 @@
+package tessera.node;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import tessera.api.Service.ReplicaInfo;
+import tessera.api.Siblings;
+import tessera.runtime.Clock;
+
+/** Lists the replicas on all of a server's lanes. Each lane describes one slice in a turn. */
+record ReplicaLister(Siblings<ReplicaLister> lanes, ClusterInspector inspector, Clock clock) {
+  void list(Consumer<List<ReplicaInfo>> found) {
+    lanes.askAll(
+        ReplicaLister::listOwn, (List<List<ReplicaInfo>> all) -> found.accept(merged(all)));
+  }
+
+  private void listOwn(Consumer<List<ReplicaInfo>> found) {
+    collect(inspector.replicas(), new ArrayList<>(), found);
+  }
+
+  private void collect(
+      Iterator<List<ReplicaInfo>> slices,
+      List<ReplicaInfo> all,
+      Consumer<List<ReplicaInfo>> found) {
+    all.addAll(slices.next());
+    if (slices.hasNext()) {
+      clock.timer(() -> collect(slices, all, found)).setAfter(1);
+    } else {
+      found.accept(all);
+    }
+  }
+
+  /** A lane may have yet to erase its replica of a board that has since come to another lane. */
+  private static List<ReplicaInfo> merged(List<List<ReplicaInfo>> byLane) {
+    if (byLane.size() == 1) {
+      return byLane.get(0);
+    }
+    var later = BinaryOperator.maxBy(Comparator.comparingLong(ReplicaInfo::view));
+    var byBoard = new LinkedHashMap<String, ReplicaInfo>();
+    byLane.forEach(lane -> lane.forEach(replica -> byBoard.merge(replica.board(), replica, later)));
+    return List.copyOf(byBoard.values());
+  }
+}

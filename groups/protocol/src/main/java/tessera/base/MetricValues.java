@@ -1,0 +1,74 @@
+package tessera.base;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What {@link Metrics} showed at one moment. It does not change, so any thread may read it. */
+public final class MetricValues {
+  /**
+   * A counter or a gauge.
+   *
+   * @param servers those that it counts, if it counts servers
+   */
+  public record Value(
+      String name, String help, long value, Metrics.Merge merge, Set<ServerId> servers) {
+    private Value with(Value other) {
+      var both = new HashSet<>(servers);
+      both.addAll(other.servers);
+      long merged =
+          switch (merge) {
+            case SUM -> value + other.value;
+            case MAX -> Math.max(value, other.value);
+            case MIN -> Math.min(value, other.value);
+            case SERVERS -> both.size();
+          };
+      return new Value(name, help, merged, merge, both);
+    }
+  }
+
+  /** A {@link DurationHistogram}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Buckets(String name, String help, long[] counts, double sumSeconds) {
+    private Buckets with(Buckets other) {
+      long[] both = new long[counts.length];
+      Arrays.setAll(both, bucket -> counts[bucket] + other.counts[bucket]);
+      return new Buckets(name, help, both, sumSeconds + other.sumSeconds);
+    }
+  }
+
+  private final Map<String, Value> values = new TreeMap<>();
+  private final Map<String, Buckets> histograms = new TreeMap<>();
+
+  /** Merges the entries that have the same name. */
+  MetricValues(List<Value> values, List<Buckets> histograms) {
+    values.forEach(each -> this.values.merge(each.name(), each, Value::with));
+    histograms.forEach(each -> this.histograms.merge(each.name(), each, Buckets::with));
+  }
+
+  /** Returns the metrics of a whole server, given those of its lanes. */
+  public static MetricValues merged(List<MetricValues> lanes) {
+    return new MetricValues(
+        lanes.stream().flatMap(lane -> lane.values().stream()).toList(),
+        lanes.stream().flatMap(lane -> lane.histograms().stream()).toList());
+  }
+
+  public long value(String name) {
+    return requireNonNull(values.get(name), name).value();
+  }
+
+  public Collection<Value> values() {
+    return Collections.unmodifiableCollection(values.values());
+  }
+
+  public Collection<Buckets> histograms() {
+    return Collections.unmodifiableCollection(histograms.values());
+  }
+}
