@@ -20,8 +20,8 @@ import tessera.client.Outcome;
 import tessera.client.Session;
 
 /**
- * Generates one share of the load on one event loop. It is open-loop: it never waits for an answer
- * before sending more.
+ * Generates one share of the load on one event loop. It is open-loop, and never waits for an answer
+ * before sending more, unless the workload limits the edits {@code inFlight}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes come by callback, and timers always fire.
 final class Driver {
@@ -64,6 +64,10 @@ final class Driver {
   private final RandomGenerator random = new SplittableRandom();
   private final RateSchedule pace;
   private final boolean pipelined;
+
+  /** This driver's share of a closed loop's edits in flight. An open loop has no such limit. */
+  private final int window;
+
   private long startNanos;
   private long joinedNanos;
   private long endNanos;
@@ -77,9 +81,11 @@ final class Driver {
       Layout share,
       RateSchedule pace,
       Workload workload,
+      int window,
       LatencyRecorder recorder) {
     var operations = new Operations(workload.count("noteBytes"), random);
     this.pace = pace;
+    this.window = window;
     this.pipelined = workload.count("pipelined") > 0;
     this.loop = loop;
     this.recorder = recorder;
@@ -128,6 +134,10 @@ final class Driver {
     for (int i = 0; i < MAX_EDITS_PER_TURN && offering; i++) {
       if (dueNanos - endNanos >= 0) {
         offering = false;
+      } else if (underWay >= window) {
+        dueNanos = nowNanos;
+        drawNextDue();
+        break;
       } else if (dueNanos - nowNanos <= 0) {
         offer(dueNanos, nowNanos);
         drawNextDue();

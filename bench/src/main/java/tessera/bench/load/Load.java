@@ -170,6 +170,8 @@ public final class Load implements AutoCloseable {
 
   private void add(
       List<Layout> shares, RateSchedule pace, List<TesseraClient> whose, Workload workload) {
+    double inFlightPerRate =
+        workload.number("inFlight") / shares.stream().mapToDouble(Layout::rate).sum();
     for (Layout share : shares) {
       var driver =
           new Driver(
@@ -177,6 +179,9 @@ public final class Load implements AutoCloseable {
               share,
               pace,
               workload,
+              inFlightPerRate > 0
+                  ? (int) Math.ceil(inFlightPerRate * share.rate())
+                  : Integer.MAX_VALUE,
               new LatencyRecorder(workload, progress.newSource(), log));
       Session adminSession = client.openSession(driver.loop, ADMIN_CONNECTIONS);
       drivers.put(driver, share);

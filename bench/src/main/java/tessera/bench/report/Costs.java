@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 /** Describes the resources that the servers and the generator used during the measured period. */
 final class Costs {
   private static final int MAX_THREAD_KINDS = 6;
+  private static final int MAX_PROTOCOL_THREADS = 24;
 
   private Costs() {}
 
@@ -33,6 +34,13 @@ final class Costs {
               rate.applyAsDouble("datagrams_sent") / applied,
               rate.applyAsDouble("sent_bytes") / applied,
               rate.applyAsDouble("log_syncs") / applied));
+      costs.put(
+          "protocol",
+          format(
+              "%,.0f us busy and %,.0f B allocated per edit; busy %% %s",
+              rate.applyAsDouble("protocol_busy_nanos") / 1e3 / applied,
+              rate.applyAsDouble("protocol_allocated_bytes") / applied,
+              busyPercents(report.observed().series())));
       if (processes != null) {
         costs.put("us user+sys", threads(processes, applied));
       }
@@ -67,6 +75,17 @@ final class Costs {
                 / threads,
             processes == null ? "" : format("; machine %.1f busy", processes.busyCores())));
     return costs;
+  }
+
+  /** Lists how busy the busiest protocol threads were. */
+  private static String busyPercents(Series series) {
+    return series
+        .means("protocol_busy_nanos_total")
+        .boxed()
+        .sorted(Comparator.reverseOrder())
+        .limit(MAX_PROTOCOL_THREADS)
+        .map(nanos -> format("%.0f", nanos / 1e7))
+        .collect(Collectors.joining(" "));
   }
 
   private static String threads(Processes processes, double applied) {

@@ -34,6 +34,19 @@ public final class Series {
     return between(of(metric).getOrDefault(server, new double[0]), 0, Integer.MAX_VALUE).average();
   }
 
+  /** Returns the mean of a metric for each server, and for each of its labels if it has any. */
+  synchronized DoubleStream means(String metric) {
+    return metrics.entrySet().stream()
+        .filter(labelled -> withoutLabels(labelled.getKey()).equals(metric))
+        .flatMap(labelled -> labelled.getValue().values().stream())
+        .flatMapToDouble(values -> between(values, 0, values.length).average().stream());
+  }
+
+  public static String withoutLabels(String metric) {
+    int brace = metric.indexOf('{');
+    return brace < 0 ? metric : metric.substring(0, brace);
+  }
+
   synchronized Map<String, double[]> of(String metric) {
     return new TreeMap<>(metrics.getOrDefault(metric, Map.of()));
   }

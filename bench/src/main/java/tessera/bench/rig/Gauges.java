@@ -98,9 +98,10 @@ public final class Gauges {
           Objects.equals(source.values.get(STARTED), now.get(STARTED)) ? source.values : Map.of();
       now.forEach(
           (name, value) -> {
-            if (name.endsWith("_total")) {
+            String metric = Series.withoutLabels(name);
+            if (metric.endsWith("_total")) {
               double increase = value - base.getOrDefault(name, 0.0);
-              increases.merge(name, increase, Double::sum);
+              increases.merge(metric, increase, Double::sum);
               for (int second = from; second < to; second++) {
                 double rate = increase / (nowSeconds - source.atSeconds);
                 series.put(shortName(name), source.name, second, rate);

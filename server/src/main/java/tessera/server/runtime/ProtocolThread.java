@@ -2,6 +2,8 @@ package tessera.server.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -13,6 +15,7 @@ import tessera.admission.BatchingPolicy;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.io.EventLoopHooks;
 import tessera.io.GroupServer;
@@ -43,6 +46,9 @@ public final class ProtocolThread implements ServiceThread {
 
   /** The log's usual rest would be a third of an edit's latency on a thread that is not paced. */
   private static final long UNPACED_BATCH_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** A shorter turn has only polled, and does not count as busy time. */
+  private static final long EMPTY_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(5);
 
   private final OverloadGate gate = new OverloadGate();
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
@@ -85,18 +91,31 @@ public final class ProtocolThread implements ServiceThread {
             "The interval between paced turns, or 0.",
             Metrics.Merge.MAX,
             this::intervalNanos);
+    node.metrics()
+        .gauge(
+            "protocol_allocated_bytes_total",
+            "Heap that the protocol thread has allocated.",
+            ManagementFactory.getPlatformMXBean(ThreadMXBean.class)
+                ::getCurrentThreadAllocatedBytes);
+    var work = new ClientWork(node);
     metrics = node.metrics();
-    server.run(new ClientWork(node));
+    server.run(work);
   }
 
   /** Adds the requests of clients to each turn. */
   private final class ClientWork implements EventLoopHooks {
     private final Node node;
+    private final Counter busyNanos;
     private int datagrams;
     private int requests;
 
     ClientWork(Node node) {
       this.node = node;
+      this.busyNanos =
+          node.metrics()
+              .counter(
+                  "protocol_busy_nanos_total",
+                  "Time that the protocol thread has worked, without its idle polling.");
     }
 
     @Override
@@ -116,7 +135,9 @@ public final class ProtocolThread implements ServiceThread {
       afterTurn.forEach(Runnable::run);
       afterTurn.clear();
       long endNanos = turnEndNanos + System.nanoTime() - beganNanos;
-      batching.onTurn(datagrams + requests, clientWakeUps, endNanos - turnStartNanos, endNanos);
+      long turnNanos = endNanos - turnStartNanos;
+      busyNanos.add(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
+      batching.onTurn(datagrams + requests, clientWakeUps, turnNanos, endNanos);
       node.stack().links().setGap(batching.linkGapNanos());
       if (gatewayIntervalNanos != batching.gatewayIntervalNanos()) {
         gatewayIntervalNanos = batching.gatewayIntervalNanos();
