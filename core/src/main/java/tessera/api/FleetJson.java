@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
 import tools.jackson.core.JacksonException;
@@ -27,6 +28,7 @@ public final class FleetJson {
       JsonMapper.builder()
           .addModule(NonNullJsonModule.module())
           .addMixIn(ServerId.class, AsName.class)
+          .addMixIn(Address.class, AddressJson.class)
           .changeDefaultVisibility(
               checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
           .build();

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
+import tessera.api.AddressJson;
 import tessera.api.NonNullJsonModule;
 import tessera.app.BadInputException;
 import tessera.app.StateHash;
+import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Mandate;
@@ -35,6 +37,7 @@ final class DirectoryJson {
       JsonMapper.builder()
           .addModule(NonNullJsonModule.module())
           .addMixIn(ServerId.class, AsName.class)
+          .addMixIn(Address.class, AddressJson.class)
           .addMixIn(GroupId.class, AsNumber.class)
           .addMixIn(Roster.class, WithoutNulls.class)
           .addMixIn(Mandate.class, WithoutNulls.class)

@@ -107,7 +107,7 @@ final class UdpSocket implements Network, Closeable {
   @Override
   public Address resolved(Address address) {
     InetSocketAddress socket = addresses.socketOf(address);
-    return socket == null ? address : AddressResolver.addressOf(socket);
+    return socket == null ? address : AddressResolver.addressOf(socket).withLane(address.lane());
   }
 
   void flush(boolean mayHandOff) {

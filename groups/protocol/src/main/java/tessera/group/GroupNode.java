@@ -78,7 +78,7 @@ public final class GroupNode {
   }
 
   public void onDatagram(Address from, byte[] datagram) {
-    onDatagram(() -> from, datagram, datagram.length);
+    onDatagram(() -> from, datagram.clone(), datagram.length);
   }
 
   /** See {@link DatagramLinks#onDatagram(Supplier, byte[], int)}. */

@@ -7,7 +7,7 @@ import tessera.base.Formats;
 
 /**
  * The unencrypted header of a datagram. Every datagram begins with the envelope version and its
- * kind.
+ * kind. Spare bits hold a {@link LaneTag}.
  *
  * <pre>
  * HELLO   version kind  fields, padded to one size   HMAC

@@ -150,7 +150,7 @@ final class HandshakeProtocol {
         endpoint.metrics.count(DropReason.MALFORMED);
         return;
       }
-      onHello(hello, from);
+      onHello(hello, from.withLane(hello.advertised().lane()));
     }
   }
 

@@ -59,7 +59,7 @@ final class LocalEndpoint {
 
   void send(Address to, byte[] datagram) {
     count(datagram.length);
-    network.send(to, datagram);
+    network.send(to, tagged(datagram, datagram.length, to));
   }
 
   /** See {@link Network#admitsProbe}. */
@@ -81,7 +81,7 @@ final class LocalEndpoint {
   int sendPayload(Address to, SessionCipher cipher, long number) {
     int length = writer.seal(cipher, number, sealed);
     count(length);
-    network.sendCopy(to, sealed, length);
+    network.sendCopy(to, tagged(sealed, length, to), length);
     return length;
   }
 
@@ -91,7 +91,11 @@ final class LocalEndpoint {
 
   void reply(Address source, byte[] datagram) {
     count(datagram.length);
-    network.reply(source, datagram);
+    network.reply(source, tagged(datagram, datagram.length, source));
+  }
+
+  private byte[] tagged(byte[] datagram, int length, Address to) {
+    return LaneTag.add(datagram, length, advertised.lane(), to.lane());
   }
 
   private void count(int datagramBytes) {

@@ -69,6 +69,22 @@ final class HandshakeTest {
   }
 
   @Test
+  void aPromptFindsItsWayBackToTheLaneThatSpoke() {
+    TestServer c = network.start("c", new Address("c", 1, Address.MAX_LANES - 1), SECRET);
+    TestServer d = network.start("d", new Address("d", 1, 2), SECRET);
+    c.links.learn(d.id, d.address);
+    deliver(c, d);
+    network.runMillis(100);
+    TestServer reborn = network.start("d", d.address, SECRET);
+
+    c.send(reborn, 0, MESSAGE);
+
+    network.runUntil(() -> c.sessions.contains(reborn.member), 3);
+    assertThat(network.sent)
+        .allMatch(it -> LaneTag.recipientOf(it.bytes(), it.bytes().length) == it.to().lane());
+  }
+
+  @Test
   void aRestartIsNoticedBehindAProxyThatPassesNoPromptsBack() {
     deliver(a, b);
     network.blocked = datagram -> datagram.bytes()[1] == DatagramHeader.PROMPT;

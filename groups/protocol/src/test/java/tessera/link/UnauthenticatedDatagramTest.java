@@ -31,7 +31,7 @@ final class UnauthenticatedDatagramTest {
 
         @Override
         public void reply(Address to, byte[] datagram) {
-          assertThat(to).isEqualTo(stranger);
+          assertThat(to.withLane(0)).isEqualTo(stranger);
           replies.add(datagram);
         }
       };
