@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -14,6 +15,35 @@ import tessera.base.ServerId;
 
 /** Tests members so far apart that a hash comparison takes longer than it is given at first. */
 class DistantMembersTest extends GroupScenario {
+  @Test
+  void aDistantMemberThatTheMajorityNeedsStopsFetchingThoughItsMemoryIsSpent() {
+    begin(THREE.withSmallSettings());
+    for (int millis = 20; millis <= 240; millis += 20) {
+      network.delay(E, D, ofMillis(millis).toNanos());
+      fleet.runFor(ofMillis(200));
+    }
+    fleet.pause(E);
+    sendSteadily(200);
+    fleet.resume(E);
+    fleet.crash(F);
+    sendSteadily(1_000);
+    long fetched = count(E, TAIL_ENTRIES_FETCHED);
+    long seq = board.on(D).seq();
+
+    sendSteadily(600);
+
+    assertThat(board.on(D).seq()).isGreaterThan(seq);
+    assertThat(count(E, TAIL_ENTRIES_FETCHED)).isEqualTo(fetched);
+    recover();
+  }
+
+  private void sendSteadily(int edits) {
+    for (int edit = 0; edit < edits; edit++) {
+      attemptVia(edit % 2 == 0 ? D : E);
+      fleet.runFor(ofMillis(5));
+    }
+  }
+
   @Test
   void aWrongStateIsRebuiltThoughItsClientsNeverPause() {
     begin(THREE);

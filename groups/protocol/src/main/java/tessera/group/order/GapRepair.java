@@ -63,17 +63,8 @@ final class GapRepair {
       if (viewMembers.isStraggler(viewMembers.own())) {
         transferReceiver.fetchViewWithPermit(holders, viewMembers.viewNumber());
       } else {
-        transferReceiver.fetchGap(holders, viewMembers.viewNumber(), this::haveOthersAMajority);
+        transferReceiver.fetchGap(holders, viewMembers.viewNumber(), viewMembers::haveOthersAMajority);
       }
     }
-  }
-
-  private boolean haveOthersAMajority() {
-    return viewMembers.isMajority(
-        viewMembers.where(
-            other ->
-                other != viewMembers.own()
-                    && viewMembers.isPresent(other)
-                    && viewMembers.hasRoom(other)));
   }
 }

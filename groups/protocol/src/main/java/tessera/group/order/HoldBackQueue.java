@@ -96,10 +96,13 @@ final class HoldBackQueue {
 
   /**
    * Empties the queue if it is over its limit, which happens when this member has fallen far
-   * behind.
+   * behind. A member that the majority needs keeps it for longer. Otherwise the group would go on
+   * at the pace of one fetch in a round trip, and under load that member would never catch up.
    */
   void shed() {
-    if (bytes > (memory.isSpent() ? MIN_BYTES : MAX_BYTES)) {
+    boolean lacksMemory =
+        memory.isOverdrawn() || (memory.isSpent() && viewMembers.haveOthersAMajority());
+    if (bytes > (lacksMemory ? MIN_BYTES : MAX_BYTES)) {
       clear();
     }
   }

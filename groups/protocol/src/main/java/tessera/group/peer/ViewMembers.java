@@ -137,6 +137,11 @@ public final class ViewMembers {
     return Integer.bitCount(memberSet & voters) >= majority();
   }
 
+  /** Whether entries can become safe without this member. */
+  public boolean haveOthersAMajority() {
+    return isMajority(where(other -> other != own() && isPresent(other) && hasRoom(other)));
+  }
+
   public boolean hasMajorityPresent() {
     return isMajority(present);
   }
