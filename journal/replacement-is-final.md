@@ -1,6 +1,6 @@
 # A replacement is final: no supplanted log completes a quorum
 
-**Decision:** a log in whose name another log has been admitted completes no quorum, and a replaced process is never taken back unless it restarts. A disk from before a wipe, beside another restart, therefore waits for an operator.
+**Decision:** a log in whose name another log has been admitted completes no quorum, and a replaced process is taken back only after a restart, or once it has outlived its successor. A disk from before a wipe, beside another restart, therefore waits for an operator.
 This replaces rules 2 to 4 of [the earlier fix](bug-replaced-servers-and-an-old-disk.md).
 
 ## The problem
@@ -29,9 +29,16 @@ The change removed `NameRegistry.isCompleteAfter`, its barrier at the directory,
 
 Three stories of `ReplacedServerTest` took a first process back. They now assert that it enters no view, and that the group goes on with its successor. Four had a disk from before a wipe, and now assert the wait, its report and its remedies.
 
-## What is left
+## The rightful process can be the supplanted one
 
-Seeds 60018775 and 60053693 fail at `b83dda93`, by a wait. In each, a server is wiped and rejoins a board while another member is paused. That member wakes, and proposes a view from an old status of the wiped server.
-The rightful process then counts as supplanted. It calls itself proven, so `GroupPeers.isBarred` keeps it out, and only a restart should let it in again. The former code would have taken it back, because the directory lists it.
-In seed 60095639 a replaced process that had an empty disk runs again for 0.15 s, a view names it, and its successor then stays out of the directory.
-The group goes on without that server, and nothing is lost. The step at which its log comes to count as supplanted has not been traced, and the restart has not been tried on these seeds.
+The first form of this rule kept a supplanted process out until it restarted. Three of 100,000 seeds then ended with a group that was one member short for good.
+
+- In seeds 60018775 and 60053693, a server was wiped twice. A coordinator proposed to admit the first empty log, got its answer, and was paused. The second log joined a view with a lower number.
+  The coordinator woke and finished its proposal, so the dead log had the later admission.
+- In seed 60095639, a replaced process with an empty disk ran for 0.15 s, and a view of the directory named it.
+
+The first guess was one more check in `Admissions.admit`, which would have been the fourth against a dead predecessor. The traces refuted it: both admissions were correct when they were made, and both processes had answered.
+No rule can know that an admitted process is about to die. So the wait had to end by itself.
+
+A process that a working group has taken for supplanted for 10 s now drops its claim to be proven (`SeekingPhase`). From then on it is treated as if it had restarted, which `two-processes.pml` allows at any moment (`RESTARTS`), so no quorum rule changes.
+A successor that lives registers well within that time, and that stops the first process.

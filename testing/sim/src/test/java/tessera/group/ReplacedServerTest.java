@@ -635,6 +635,19 @@ class ReplacedServerTest extends GroupScenario {
   }
 
   @Test
+  void aProcessWhoseSuccessorHasEndedComesBackByItself() {
+    SimulatedServer first = keepCOutBeforeItsSuccessorRegisters();
+    fleet.crash(C);
+
+    fleet.runFor(AGES.multipliedBy(2));
+    fleet.crash(A);
+    fleet.runFor(AGES);
+
+    assertThat(first.isUp()).isTrue();
+    assertThat(fleet.directory().on(B).status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  @Test
   void aFirstProcessThatWasKeptOutAndEndsAsAnotherDiskIsLostDoesNotStopTheGroup() {
     keepCOutBeforeItsSuccessorRegisters().crash();
     fleet.wipe(A);

@@ -1,5 +1,8 @@
 package tessera.group.membership;
 
+import tessera.group.message.LogTrust;
+import tessera.runtime.Clock;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Comparator;
@@ -20,11 +23,18 @@ import tessera.group.store.HardState;
 final class SeekingPhase implements MembershipPhase {
   private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(50);
 
+  /**
+   * How long a supplanted process stays out of a working group. A successor that lives takes the
+   * name within seconds, which stops this process.
+   */
+  private static final long SUPPLANTED_NANOS = SECONDS.toNanos(10);
+
   private final ReplicaComponents components;
   private final GroupPeers peers;
   private final HardState hardState;
   private final StateTransferReceiver transferReceiver;
   private final ElectionPolicy election;
+  private long supplantedSinceNanos = Clock.NEVER;
 
   SeekingPhase(ReplicaComponents components, ElectionPolicy election) {
     this.components = components;
@@ -47,7 +57,30 @@ final class SeekingPhase implements MembershipPhase {
       // This schedules the next look, because deliveries come after this step.
       components.trigger().isPast(components.trigger().nowNanos() + REPLAY_POLL_NANOS);
     }
+    if (hasOutlivedSuccessor()) {
+      hardState.dropProof();
+    }
     return election.due().map(next::coordinate).orElse(this);
+  }
+
+  /**
+   * Whether the group has long taken this process for replaced, and yet nobody has stopped it. The
+   * log that was admitted in its name then belongs to a process that has ended, and this one may
+   * return as it would after a restart.
+   */
+  private boolean hasOutlivedSuccessor() {
+    if (hardState.trust() != LogTrust.PROVEN || peers.othersAlive(this::knowsSuccessor).isEmpty()) {
+      supplantedSinceNanos = Clock.NEVER;
+      return false;
+    }
+    supplantedSinceNanos = Math.min(supplantedSinceNanos, components.trigger().nowNanos());
+    return components.trigger().isPast(supplantedSinceNanos + SUPPLANTED_NANOS);
+  }
+
+  private boolean knowsSuccessor(GroupPeer peer) {
+    return peer.memberStatus()
+        .admissions()
+        .isSupplanted(peers.identity(), peers.self().memberStatus().voter());
   }
 
   @Override

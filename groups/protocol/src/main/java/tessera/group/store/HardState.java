@@ -157,6 +157,12 @@ public final class HardState {
     isVouched = intact;
   }
 
+  /** Makes the replica count as if it had restarted on a disk that may be old. */
+  public void dropProof() {
+    proven = false;
+    isVouched = false;
+  }
+
   /** Lets this process begin the roster's era. That is not logged, so no other process can. */
   public void becomeStarter() {
     isStarter = true;
