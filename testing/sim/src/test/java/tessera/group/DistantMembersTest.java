@@ -1,12 +1,12 @@
 package tessera.group;
 
-import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.world.RarePath.REPLICAS_REBUILT;
+import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 
 import java.time.Duration;
 import java.util.List;

@@ -1,19 +1,19 @@
 package tessera.group.membership;
 
-import tessera.group.message.LogTrust;
-import tessera.runtime.Clock;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import tessera.group.message.LogEntry;
+import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.HardState;
+import tessera.runtime.Clock;
 
 /**
  * The phase of a replica that is neither in a view nor in a view change. If the group is working

@@ -63,7 +63,8 @@ final class GapRepair {
       if (viewMembers.isStraggler(viewMembers.own())) {
         transferReceiver.fetchViewWithPermit(holders, viewMembers.viewNumber());
       } else {
-        transferReceiver.fetchGap(holders, viewMembers.viewNumber(), viewMembers::haveOthersAMajority);
+        transferReceiver.fetchGap(
+            holders, viewMembers.viewNumber(), viewMembers::haveOthersAMajority);
       }
     }
   }
