@@ -67,17 +67,17 @@ public sealed interface Command extends Request {
   /** Tells a server of this cluster about rivals that the directory is unable to record. */
   record SpreadFence(long cluster, List<Standing> rivals) implements Command {}
 
-  /** Asks a server of another cluster for its {@link Report.Holdings}. */
+  /** Asks a server of another cluster for its {@link Report.ServerHoldings}. */
   record ShowHoldings() implements Command {}
 
   /**
    * Asks whether a server may join this cluster by itself. If it may, the answer is the {@link
    * Report.Sites} of the directory's members.
    */
-  record JoinLate(long cluster, Report.Holdings holdings) implements Command {}
+  record JoinLate(long cluster, Report.ServerHoldings holdings) implements Command {}
 
   /**
-   * Has a server of another cluster join the adopter's, if it still holds what it has shown.
+   * Has a lane of another cluster join the adopter's, if it still holds what it has shown.
    *
    * @param setAside the groups whose era on that server must not go on
    * @param members where the adopter's directory is

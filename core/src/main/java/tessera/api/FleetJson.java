@@ -20,6 +20,13 @@ public final class FleetJson {
     String name();
   }
 
+  /** A lane prints as its server. */
+  private interface AsServer {
+    @JsonValue
+    @Override
+    String toString();
+  }
+
   /** Adds the report's type for other servers. A client knows the type from its request. */
   private record Tagged(
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind") Report report) {}
@@ -33,10 +40,12 @@ public final class FleetJson {
               checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
           .build();
 
+  private static final JsonMapper FOR_CLIENTS = MAPPER.rebuild().addMixIn(ServerId.class, AsServer.class).build();
+
   private FleetJson() {}
 
   public static byte[] forClient(Report report) {
-    return MAPPER.writeValueAsBytes(report);
+    return FOR_CLIENTS.writeValueAsBytes(report);
   }
 
   static byte[] write(Command command) {

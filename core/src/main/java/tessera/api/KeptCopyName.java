@@ -68,7 +68,7 @@ public final class KeptCopyName {
   }
 
   private static String headFor(ServerId holder) {
-    return PREFIX + digits(holder.name(), HOLDER_DIGITS);
+    return PREFIX + digits(holder.host().name(), HOLDER_DIGITS);
   }
 
   private static String digits(String text, int count) {

@@ -140,7 +140,7 @@ public final class BackupRequestHandler {
             made.affinity(),
             made.pinned(),
             made.initDigest());
-    return new Answer.Listing.Entry(spec, board.roster().servers());
+    return new Answer.Listing.Entry(spec, ServerId.hostsOf(board.roster().servers()));
   }
 
   /**

@@ -61,7 +61,7 @@ record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
         .map(
             board ->
                 new Report.Adoption.Effect(
-                    server, board.holding().board(), wordFor(board.effect(), setsAside)))
+                    server.host(), board.holding().board(), wordFor(board.effect(), setsAside)))
         .toList();
   }
 

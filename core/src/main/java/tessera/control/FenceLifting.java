@@ -31,12 +31,11 @@ public record FenceLifting(DirectoryMirror mirror, ForeignCalls calls, Clock clo
       return;
     }
     calls.call(
-        rival.get().address(),
+        rival.get().address().withLane(0),
         new Command.ShowHoldings(),
         clock.nanos() + SILENCE_NANOS,
         answer -> {
-          if (answer instanceof Report.Holdings held
-              && held.cluster().id() == rival.get().cluster().id()) {
+          if (answer instanceof Report.ServerHoldings held && held.lanes().stream().anyMatch(it -> it.cluster().id() == rival.get().cluster().id())) {
             command.refuse(
                 remove.server()
                     + " still runs and follows another directory: adopt it, or stop it");
@@ -69,7 +68,7 @@ public record FenceLifting(DirectoryMirror mirror, ForeignCalls calls, Clock clo
 
   private Optional<Standing> rivalNamed(ServerId server) {
     return mirror.directory().fence().rivals().stream()
-        .filter(rival -> rival.server().equals(server))
+        .filter(rival -> rival.server().sameHost(server))
         .findFirst();
   }
 }

@@ -1,5 +1,7 @@
 package tessera.control;
 
+import java.util.function.LongSupplier;
+import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -35,6 +37,7 @@ import tessera.routing.TimeoutQueue;
 /**
  * Collects status from many servers within a deadline. A long list is split into shares, and one
  * delegate in each share surveys the rest of it, so no server contacts more than a few others.
+ * Only a server's first lane is asked, and it answers for all of them.
  */
 public final class FleetSurvey {
   private static final int FAN_OUT = 16;
@@ -57,7 +60,9 @@ public final class FleetSurvey {
   static final Subject DIRECTORY_ONLY = new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE);
 
   private final ServerId self;
-  private final LocalStatusReporter statusReporter;
+  private final Siblings<FleetSurvey> lanes;
+ private final LongSupplier cluster;
+ private final LocalStatusReporter statusReporter;
   private final Supplier<Report.@Nullable Encounters> encounters;
   private final Router router;
   private final AddressDistributor addresses;
@@ -66,13 +71,15 @@ public final class FleetSurvey {
 
   public FleetSurvey(
       ServerId self,
-      LocalStatusReporter statusReporter,
+      Siblings<FleetSurvey> lanes, LongSupplier cluster, LocalStatusReporter statusReporter,
       Supplier<Report.@Nullable Encounters> encounters,
       Router router,
       AddressDistributor addresses,
       TimeoutQueue deadlines) {
     this.addresses = addresses;
     this.self = self;
+ this.lanes = lanes;
+ this.cluster = cluster;
     this.statusReporter = statusReporter;
     this.encounters = encounters;
     this.router = router;
@@ -146,7 +153,7 @@ public final class FleetSurvey {
    * that is cut off from the directory does not see them register, and may reach nobody else.
    */
   List<ServerId> withUnlistedPeers(List<ServerId> servers) {
-    return Stream.concat(servers.stream(), addresses.unlistedPeers().stream()).distinct().toList();
+    return Stream.concat(servers.stream(), addresses.unlistedPeers().stream().map(ServerId::host)).distinct().toList();
   }
 
   static List<ServerId> silentAmong(List<ServerId> asked, Report.Findings findings) {
@@ -177,6 +184,17 @@ public final class FleetSurvey {
         new Request.Barrier(board.name()),
         deadlines.nanos() + MILLISECONDS.toNanos(timeoutMillis),
         reply -> hasMajority.accept(reply.answer() instanceof Answer.Reached));
+  }
+
+  /** A lane that an adoption has left in another cluster is silent, as a whole server would be. */
+  private Report.Findings examine(List<Subject> subjects, long askingCluster) {
+    if (cluster.getAsLong() != askingCluster && cluster.getAsLong() != 0) {
+      var silent = new Report.Vitals(self, 0, 0, 0, 0, 0).with(List.of(0L), null);
+      return new Report.Findings(List.of(silent), List.of());
+    }
+    Report.Findings own = statusReporter.examine(subjects);
+    Report.Vitals vitals = own.vitals().get(0);
+    return new Report.Findings(List.of(vitals.with(vitals.incarnations(), encounters.get())), own.replicas());
   }
 
   private final class PatientSurvey {
@@ -245,20 +263,32 @@ public final class FleetSurvey {
       if (others.size() == survey.servers().size()) {
         endShare();
       } else if (survey.rollCall() == null) {
-        endOwnShare(true);
+        addOwnFindings();
       } else {
-        answerer.accept(survey.rollCall(), this::endOwnShare);
+        RollCall rollCall = survey.rollCall();
+        lanes.<Boolean>askAll(
+            (lane, isDone) -> lane.answerer.accept(rollCall, isDone),
+            areDone -> {
+              if (areDone.contains(false)) {
+                endShare();
+              } else {
+                addOwnFindings();
+              }
+            });
       }
     }
 
-    private void endOwnShare(boolean reports) {
-      if (reports) {
-        Report.Findings own = statusReporter.examine(survey.subjects());
-        add(
-            new Report.Findings(
-                List.of(own.vitals().get(0).with(encounters.get())), own.replicas()));
-      }
-      endShare();
+    private void addOwnFindings() {
+      long ownCluster = cluster.getAsLong();
+      lanes.readAll(
+          lane -> lane.examine(survey.subjects(), ownCluster),
+          all -> {
+            add(
+                new Report.Findings(
+                    all.stream().map(it -> it.vitals().get(0)).reduce(Report.Vitals::plus).stream().toList(),
+                    all.stream().flatMap(it -> it.replicas().stream()).toList()));
+            endShare();
+          });
     }
 
     void relay(ServerId relay, Runnable onFailure) {

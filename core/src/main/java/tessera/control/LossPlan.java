@@ -116,7 +116,7 @@ final class LossPlan {
       obstacles.add(name + obstacle.get());
     } else if (best.isPresent()) {
       goOnFrom(best.get(), stall);
-    } else if (name.equals(loss.board()) && loss.lost().containsAll(stall.roster())) {
+    } else if (name.equals(loss.board()) && loss.lost().containsAll(ServerId.hostsOf(stall.roster()))) {
       writeOff(stall);
     } else {
       obstacles.add(
@@ -127,7 +127,7 @@ final class LossPlan {
 
   private void goOnFrom(Report.Replica best, StalledBoard stall) {
     BoardEntry board = stall.board();
-    List<ServerId> survivors = stall.survivors(loss.lost(), best);
+    List<ServerId> survivors = survey.survivorsOf(stall, loss.lost(), best);
     var issue =
         new IssueEras.Issue(
             board.group(),
@@ -164,10 +164,10 @@ final class LossPlan {
                     + (voters.isEmpty() ? "" : DOUBT_STAYS.formatted(voters, loss.board())));
     GroupId group = stall.board().group();
     // The target of a move need not be named, if it has just answered that it has no copy.
+    List<ServerId> involved = stall.board().involved();
+    Stream<ServerId> lostLanes = involved.stream().filter(it -> loss.lost().contains(it.host()));
     List<ServerId> without =
-        Stream.concat(loss.lost().stream(), survey.answeredAmong(stall.board().involved()))
-            .distinct()
-            .toList();
+        Stream.of(loss.lost().stream(), lostLanes, survey.answeredAmong(involved)).flatMap(it -> it).distinct().toList();
     boards.add(stall.board());
     writeOff =
         isFinal

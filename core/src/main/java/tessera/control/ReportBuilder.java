@@ -42,8 +42,7 @@ final class ReportBuilder {
   static List<ServerId> withUncountedReplicas(Report.Findings findings, Directory directory) {
     return findings.replicas().stream()
         .filter(replica -> SurveyAnalysis.isUncounted(replica, directory))
-        .map(Report.Replica::server)
-        .toList();
+        .map(replica -> replica.server().host()).toList();
   }
 
   /**
@@ -146,7 +145,7 @@ final class ReportBuilder {
         furthest.map(Report.Replica::view).orElse(0L),
         furthest.map(Report.Replica::sequencer).orElse(null),
         findings.replicas().stream().sorted(Comparator.comparing(Report.Replica::server)).toList(),
-        board.involved().stream().filter(server -> !answered.contains(server)).toList(),
+        board.involved().stream().filter(server -> !answered.contains(server.host())).toList(),
         List.of(),
         List.of());
   }
@@ -194,7 +193,7 @@ final class ReportBuilder {
         replicas,
         directory.neighboursOf(position.id()),
         Optional.ofNullable(analysis.vitalsOf(position.id()))
-            .map(it -> it.with(null))
+            .map(it -> it.with(null, null))
             .orElse(null));
   }
 
@@ -212,7 +211,7 @@ final class ReportBuilder {
                     position.cell(),
                     0,
                     0,
-                    vitals.with(null)));
+                    vitals.with(null, null)));
   }
 
   private static Optional<Report.Progress> progress(FleetPosition position, Directory directory) {

@@ -63,7 +63,7 @@ public record ServerAdoption(
         () -> {
           Directory copy = mirror.directory();
           List<Report.Adoption.Effect> effects =
-              AdoptionEffects.of(request.holdings(), copy).describe(false);
+              request.holdings().lanes().stream().flatMap(lane -> AdoptionEffects.of(lane, copy).describe(false).stream()).distinct().toList();
           if (copy.cluster() != request.cluster()) {
             command.finish(RoutingRefusals.catchingUp("the directory has changed its id"));
           } else if (effects.isEmpty()) {
@@ -142,7 +142,7 @@ public record ServerAdoption(
             findings.vitals().stream()
                 .flatMap(vitals -> Stream.ofNullable(vitals.encounters()))
                 .flatMap(encounters -> encounters.standings().stream())
-                .forEach(it -> met.put(it.server(), it.address()));
+                .forEach(it -> met.put(it.server().host(), it.address().withLane(0)));
             List<ServerId> unknown =
                 servers.stream().filter(it -> addressOf(it).isEmpty()).toList();
             if (unknown.isEmpty()) {
@@ -156,7 +156,7 @@ public record ServerAdoption(
 
     private void onShown(Map<ServerId, Answer> answers) {
       for (ServerId server : servers) {
-        if (!(answers.get(server) instanceof Report.Holdings held
+        if (!(answers.get(server) instanceof Report.ServerHoldings held
             && held.server().equals(server))) {
           command.finish(
               RoutingRefusals.noMajority(
@@ -166,10 +166,9 @@ public record ServerAdoption(
                       + ": start it"));
           return;
         }
-        long cluster = held.cluster().id();
-        if (cluster != 0 && cluster != mirror.directory().cluster()) {
-          foreign.put(server, held);
-        }
+        for (Report.Holdings lane : held.lanes()) {
+ long cluster = lane.cluster().id();
+ if (cluster != 0 && cluster != mirror.directory().cluster()) { foreign.put(lane.server(), lane); } }
       }
       Optional<String> objection =
           foreign.values().stream().flatMap(held -> objectionTo(held).stream()).findFirst();
@@ -177,7 +176,7 @@ public record ServerAdoption(
     }
 
     private Optional<String> objectionTo(Report.Holdings held) {
-      ServerId server = held.server();
+      ServerId server = held.server().host();
       Directory copy = mirror.directory();
       FleetPosition listed = copy.position(server);
       if (!met.containsKey(server)
@@ -226,7 +225,7 @@ public record ServerAdoption(
           new Report.Adoption(
               order.isConfirmed(),
               servers,
-              effects.stream().flatMap(it -> it.describe(order.setsAside()).stream()).toList());
+              effects.stream().flatMap(it -> it.describe(order.setsAside()).stream()).distinct().toList());
       if (!order.isConfirmed()) {
         command.finish(report);
         return;
@@ -238,7 +237,7 @@ public record ServerAdoption(
           () ->
               ServerAdoption.<AdoptionEffects, Answer>gather(
                   effects,
-                  (each, then) -> call(each.server(), orderFor(each), then),
+                  (each, then) -> call(each.server().host(), orderFor(each), then),
                   answers -> onTaken(new ArrayList<>(answers.values()), report)));
     }
 

@@ -1,5 +1,7 @@
 package tessera.control;
 
+import java.util.function.Consumer;
+import tessera.api.Siblings;
 import java.util.List;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -28,12 +30,12 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
     }
     List<StalledBoard> stalls =
         survey.stalls().stream()
-            .filter(stall -> stall.needed().contains(server) && !stall.frozen().contains(server))
+            .filter(stall -> stall.needed().stream().anyMatch(lane -> server.sameHost(lane) && !stall.frozen().contains(lane)))
             .toList();
     if (stalls.isEmpty()) {
       command.refuse(
           survey.stalls().stream()
-              .filter(stall -> stall.frozen().contains(server))
+              .filter(stall -> stall.frozen().stream().anyMatch(server::sameHost))
               .map(stall -> FROZEN.formatted(stall.board().name(), server, stall.roster()))
               .findFirst()
               .orElse(SurveyAnalysis.noneWaits(vouch.board(), List.of(server))));
@@ -49,6 +51,17 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
     } else {
       command.finish(report);
     }
+  }
+
+  /** Carries out an order on all lanes of the server that is vouched for. */
+  static void obey(Command.Rescue rescue, Siblings<LocalStatusReporter> lanes, Consumer<Answer> answer) {
+    lanes.<List<Order>>askAll(
+        (lane, done) -> lane.rescue(rescue, done),
+        done ->
+            answer.accept(
+                done.stream().flatMap(List::stream).distinct().count() == rescue.orders().size()
+                    ? new Report.Accepted("done")
+                    : new Answer.Unknown("a board has changed since the survey")));
   }
 
   private void order(List<StalledBoard> stalls, Report.Rescue report) {

@@ -1,5 +1,6 @@
 package tessera.fence;
 
+import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -21,6 +22,9 @@ import tessera.runtime.Clock;
 /**
  * A server's part in being adopted by another directory: it shows what it holds, and changes its
  * cluster when a keeper of that directory says so, whether for an operator or at its own request.
+ *
+ * <p>The keeper judges what all lanes hold together, but each lane changes its own cluster. One that a
+ * crash leaves behind meets the first lane as a foreigner, keeps the server fenced, and is adopted as a whole server would be.
  */
 public final class Adoptee {
   private static final Logger LOG = LoggerFactory.getLogger(Adoptee.class);
@@ -32,21 +36,23 @@ public final class Adoptee {
   private static final long REFUSED_PAUSE_NANOS = SECONDS.toNanos(10);
 
   private final ServerId self;
-  private final Adoption adoption;
+  private final Siblings<Adoptee> lanes;
+ private final Adoption adoption;
   private final Fence fence;
   private final ForeignCalls calls;
   private final Clock clock;
   private long nextRequestNanos;
   private String lastObjection = "";
 
-  public Adoptee(ServerId self, Adoption adoption, Fence fence, ForeignCalls calls, Clock clock) {
+  public Adoptee(ServerId self, Siblings<Adoptee> lanes, Adoption adoption, Fence fence, ForeignCalls calls, Clock clock) {
     this.self = self;
+ this.lanes = lanes;
     this.adoption = adoption;
     this.fence = fence;
     this.calls = calls;
     this.clock = clock;
-    calls.serve(Command.ShowHoldings.class, (unused, answer) -> answer.accept(holdings()));
-    calls.serve(Command.TakeCluster.class, this::obey);
+    calls.serve(Command.ShowHoldings.class, (unused, answer) -> showHoldings(answer::accept));
+    calls.serve(Command.TakeCluster.class, this::passOn);
   }
 
   /** Asks a working descendant for a late join, which it grants if that changes no board. */
@@ -55,15 +61,25 @@ public final class Adoptee {
       return;
     }
     nextRequestNanos = Clock.NEVER;
-    Report.Holdings shown = holdings();
+    showHoldings(shown -> askToJoin(descendant, shown));
+  }
+
+  private void showHoldings(Consumer<Report.ServerHoldings> then) {
+    lanes.readAll(Adoptee::holdings, all -> then.accept(new Report.ServerHoldings(self.host(), all)));
+  }
+
+  private void askToJoin(Standing descendant, Report.ServerHoldings all) {
+    List<Report.Holdings> shown = all.lanes().stream().filter(it -> descendant.cluster().descendsFrom(it.cluster())).toList();
     calls.call(
         descendant.address(),
-        new Command.JoinLate(descendant.cluster().id(), shown),
+        new Command.JoinLate(descendant.cluster().id(), new Report.ServerHoldings(all.server(), shown)),
         clock.nanos() + 2 * JOIN_NANOS,
         answer -> {
           nextRequestNanos = 0;
-          if (answer instanceof Report.Sites members && shown.equals(holdings())) {
-            join(descendant, Set.of(), members.sites(), () -> {});
+          if (answer instanceof Report.Sites members) {
+  for (Report.Holdings lane : shown) {
+    passOn(new Command.TakeCluster(lane, descendant, List.of(), members.sites()), unused -> {});
+  }
           } else if (answer instanceof Answer.Invalid objection) {
             onObjection(objection.message());
           }
@@ -76,6 +92,14 @@ public final class Adoptee {
       lastObjection = objection;
       LOG.warn("This server cannot join the recovered directory by itself: {}", objection);
     }
+  }
+
+  /** The first lane refuses an order for a lane that this server no longer has. */
+  private void passOn(Command.TakeCluster order, Consumer<Answer> answer) {
+    int named = order.shown().server().lane();
+    int lane = named < lanes.count() ? named : 0;
+    Consumer<Answer> back = lanes.callbackFrom(lane, answer);
+    lanes.tell(lane, it -> it.obey(order, back));
   }
 
   private void obey(Command.TakeCluster order, Consumer<Answer> answer) {

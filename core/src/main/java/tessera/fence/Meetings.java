@@ -1,5 +1,6 @@
 package tessera.fence;
 
+import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -38,6 +39,8 @@ import tessera.runtime.Clock;
  * <p>Only <em>kin</em> are ranked: directories that were recovered from one. Whether a restored
  * cluster has replaced this one is for the {@link ClusterCheck} to say, since a restore may also be
  * a drill beside a healthy fleet.
+ *
+ * <p>Two servers meet through their first lanes. Any other lane meets only its own server's lanes.
  */
 public final class Meetings implements ClusterCheck.Fencing {
   /** Each side may have to wait for its own directory. */
@@ -55,7 +58,8 @@ public final class Meetings implements ClusterCheck.Fencing {
   private static final int MAX_KNOWN = 1_024;
 
   private final Report.Site self;
-  private final Adoption adoption;
+  private final Siblings<Meetings> lanes;
+ private final Adoption adoption;
   private final Adoptee adoptee;
   private final Fence fence;
   private final FenceRecorder recorder;
@@ -73,8 +77,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   private int turn;
 
   public Meetings(
-      Report.Site self,
-      Adoption adoption,
+      Report.Site self, Siblings<Meetings> lanes, Adoption adoption,
       Adoptee adoptee,
       Fence fence,
       FenceRecorder recorder,
@@ -83,6 +86,7 @@ public final class Meetings implements ClusterCheck.Fencing {
       ForeignCalls calls,
       Clock clock) {
     this.self = self;
+ this.lanes = lanes;
     this.adoption = adoption;
     this.adoptee = adoptee;
     this.fence = fence;
@@ -177,6 +181,15 @@ public final class Meetings implements ClusterCheck.Fencing {
   }
 
   private void onForeignHello(Address advertised, long cluster) {
+    Address server = advertised.withLane(0);
+    if (server.equals(self.address().withLane(0))) {
+      meetAnew(advertised, cluster);
+    } else {
+      lanes.tell(0, first -> first.meetAnew(server, cluster));
+    }
+  }
+
+  private void meetAnew(Address advertised, long cluster) {
     if (adoption.cluster().id() != 0 && !met.containsKey(advertised)) {
       meet(advertised, cluster);
     }

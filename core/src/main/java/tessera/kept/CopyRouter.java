@@ -1,5 +1,7 @@
 package tessera.kept;
 
+import java.util.function.IntConsumer;
+import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
@@ -29,7 +31,7 @@ import tessera.routing.TimeoutQueue;
  */
 public record CopyRouter(
     ServerId self,
-    KeptCopies own,
+     Siblings<KeptCopies> lanes,
     DirectoryMirror mirror,
     DirectoryForwarder keepers,
     AddressDistributor addresses,
@@ -51,37 +53,47 @@ public record CopyRouter(
         || request instanceof Request.History
         || request instanceof Command.Delete)) {
       answer.accept(BoardRefusals.keptCopy(name));
-    } else if (own.has(name)) {
-      ask(self, request, deadlineNanos, answer);
     } else {
-      locate(
-          name,
-          deadlineNanos,
-          found -> {
-            if (found instanceof Report.Sites holders) {
-              holders.sites().forEach(addresses::learn);
-              List<ServerId> servers = holders.sites().stream().map(Report.Site::server).toList();
-              askInTurn(
-                  servers,
-                  request,
-                  deadlineNanos,
-                  last -> answer.accept(finalAnswer(request, last)));
+      lanes.readAll(lane -> lane.has(name), have -> { if (have.contains(true)) {
+              ask(self, request, deadlineNanos, answer);
             } else {
-              answer.accept(found);
+              askElsewhere(request, deadlineNanos, answer);
             }
           });
     }
   }
 
+  private void askElsewhere(Request request, long deadlineNanos, Consumer<Answer> answer) {
+    locate(
+        boardIn(request),
+        deadlineNanos,
+        found -> {
+          if (found instanceof Report.Sites holders) {
+            holders.sites().forEach(addresses::learn);
+            List<ServerId> servers = holders.sites().stream().map(Report.Site::server).toList();
+            askInTurn(servers, request, deadlineNanos, last -> answer.accept(finalAnswer(request, last)));
+          } else {
+            answer.accept(found);
+          }
+        });
+  }
+
+  
+
   /** Answers a request that another server, or this one, has forwarded here. */
   public void serve(Request forwarded, Consumer<Answer> answer) {
     Request request = unwrapped(forwarded);
     if (request instanceof Command.ListCopies) {
-      answer.accept(own.list());
+      lanes.readAll(
+          KeptCopies::list,
+          all -> answer.accept(new Report.Copies(all.stream().flatMap(it -> it.copies().stream()).toList())));
     } else if (request instanceof Command.LocateCopy locate) {
       answer.accept(holdersOf(locate.board()));
     } else {
-      own.serve(boardIn(request), request, answer);
+      // Every lane is asked, since each says that it has no such copy only after a sync.
+      lanes.<Answer>askAll(
+          (lane, its) -> lane.serve(boardIn(request), request, its),
+          all -> answer.accept(all.stream().filter(it -> !isNotFound(it)).findAny().orElse(all.get(0))));
     }
   }
 

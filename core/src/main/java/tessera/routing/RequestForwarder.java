@@ -343,7 +343,7 @@ final class RequestForwarder {
       } else {
         ServerId sequencer = sooner == null ? from : sooner;
         noteSequencer(sequencer);
-        finish(answer, sequencer.equals(self) ? null : sequencer);
+        finish(answer, sequencer.sameHost(self) ? null : sequencer);
       }
     }
 

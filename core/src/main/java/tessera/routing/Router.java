@@ -134,7 +134,8 @@ public final class Router {
       return null;
     }
     return route.roster().servers().stream()
-        .filter(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server))
+        .filter(server -> !server.sameHost(self))
+.filter(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server))
         .findFirst()
         .orElse(null);
   }

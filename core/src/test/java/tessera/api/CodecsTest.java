@@ -112,7 +112,7 @@ class CodecsTest {
             new Command.Meet(INTRODUCTION),
             new Command.SpreadFence(7, List.of(STANDING)),
             new Command.ShowHoldings(),
-            new Command.JoinLate(7, HOLDINGS),
+            new Command.JoinLate(7, new Report.ServerHoldings(S1, List.of(HOLDINGS))),
             new Command.TakeCluster(HOLDINGS, STANDING, List.of(4), SITES),
             new Command.AdoptServers(SOME, true, false),
             new Command.Resize("north", 5),
@@ -193,8 +193,7 @@ class CodecsTest {
                 true,
                 false),
             new Report.Accepted("done"),
-            INTRODUCTION,
-            HOLDINGS,
+            INTRODUCTION, new Report.ServerHoldings(S1, List.of(HOLDINGS)),
             new Report.Adoption(
                 true, SOME, List.of(new Report.Adoption.Effect(S1, "north", "frozen"))),
             new Report.Sites(SITES),

@@ -32,8 +32,7 @@ public final class Metrics {
   /** A metric and the function that reads its value. */
   public record Metric(String name, String help, Merge merge, LongSupplier value) {}
 
-  /** A histogram and its description. */
-  public record Distribution(String name, String help, DurationHistogram histogram) {}
+  private record Distribution(String name, String help, DurationHistogram histogram) {}
 
   private final Map<String, Distribution> distributions = new TreeMap<>();
   private final Map<String, Metric> byName = new TreeMap<>();
@@ -76,9 +75,7 @@ public final class Metrics {
         .histogram();
   }
 
-  public Collection<Distribution> distributions() {
-    return Collections.unmodifiableCollection(distributions.values());
-  }
+  
 
   public long value(String name) {
     return requireNonNull(byName.get(name), name).value().getAsLong();

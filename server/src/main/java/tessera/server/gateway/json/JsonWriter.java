@@ -128,7 +128,7 @@ public final class JsonWriter {
 
   JsonWriter field(String name, List<ServerId> servers) {
     name(name).beginArray();
-    servers.forEach(server -> string(server.name()));
+    servers.forEach(server -> string(server.toString()));
     return endArray();
   }
 

@@ -75,7 +75,7 @@ public final class ResponseJson {
       success(json.field("status", "ok"), answer);
     }
     if (reply.sooner() != null) {
-      json.field("try", reply.sooner().name());
+      json.field("try", reply.sooner().toString());
     }
   }
 
@@ -184,7 +184,7 @@ public final class ResponseJson {
       if (replica.sequencer() == null) {
         json.name("sequencer").literal("null");
       } else {
-        json.field("sequencer", replica.sequencer().name());
+        json.field("sequencer", replica.sequencer().toString());
       }
       json.field("seq", replica.seq()).field("hash", replica.hash());
       json.field("pending", replica.pending()).field("status", replica.status());
