@@ -40,7 +40,8 @@ public final class FleetJson {
               checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
           .build();
 
-  private static final JsonMapper FOR_CLIENTS = MAPPER.rebuild().addMixIn(ServerId.class, AsServer.class).build();
+  private static final JsonMapper FOR_CLIENTS =
+      MAPPER.rebuild().addMixIn(ServerId.class, AsServer.class).build();
 
   private FleetJson() {}
 

@@ -72,6 +72,10 @@ public final class Siblings<T> {
 
   public void tellAll(Consumer<T> task) {
     task.accept(local.get());
+    tellOthers(task);
+  }
+
+  public void tellOthers(Consumer<T> task) {
     for (int step = 1; step < count(); step++) {
       mail.post((own + step) % count(), task);
     }

@@ -35,7 +35,9 @@ public record FenceLifting(DirectoryMirror mirror, ForeignCalls calls, Clock clo
         new Command.ShowHoldings(),
         clock.nanos() + SILENCE_NANOS,
         answer -> {
-          if (answer instanceof Report.ServerHoldings held && held.lanes().stream().anyMatch(it -> it.cluster().id() == rival.get().cluster().id())) {
+          if (answer instanceof Report.ServerHoldings held
+              && held.lanes().stream()
+                  .anyMatch(it -> it.cluster().id() == rival.get().cluster().id())) {
             command.refuse(
                 remove.server()
                     + " still runs and follows another directory: adopt it, or stop it");

@@ -1,7 +1,5 @@
 package tessera.control;
 
-import java.util.function.LongSupplier;
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -14,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,6 +23,7 @@ import tessera.api.Command.Survey.RollCall;
 import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
@@ -36,8 +36,8 @@ import tessera.routing.TimeoutQueue;
 
 /**
  * Collects status from many servers within a deadline. A long list is split into shares, and one
- * delegate in each share surveys the rest of it, so no server contacts more than a few others.
- * Only a server's first lane is asked, and it answers for all of them.
+ * delegate in each share surveys the rest of it, so no server contacts more than a few others. Only
+ * a server's first lane is asked, and it answers for all of them.
  */
 public final class FleetSurvey {
   private static final int FAN_OUT = 16;
@@ -61,8 +61,8 @@ public final class FleetSurvey {
 
   private final ServerId self;
   private final Siblings<FleetSurvey> lanes;
- private final LongSupplier cluster;
- private final LocalStatusReporter statusReporter;
+  private final LongSupplier cluster;
+  private final LocalStatusReporter statusReporter;
   private final Supplier<Report.@Nullable Encounters> encounters;
   private final Router router;
   private final AddressDistributor addresses;
@@ -71,15 +71,17 @@ public final class FleetSurvey {
 
   public FleetSurvey(
       ServerId self,
-      Siblings<FleetSurvey> lanes, LongSupplier cluster, LocalStatusReporter statusReporter,
+      Siblings<FleetSurvey> lanes,
+      LongSupplier cluster,
+      LocalStatusReporter statusReporter,
       Supplier<Report.@Nullable Encounters> encounters,
       Router router,
       AddressDistributor addresses,
       TimeoutQueue deadlines) {
     this.addresses = addresses;
     this.self = self;
- this.lanes = lanes;
- this.cluster = cluster;
+    this.lanes = lanes;
+    this.cluster = cluster;
     this.statusReporter = statusReporter;
     this.encounters = encounters;
     this.router = router;
@@ -153,7 +155,9 @@ public final class FleetSurvey {
    * that is cut off from the directory does not see them register, and may reach nobody else.
    */
   List<ServerId> withUnlistedPeers(List<ServerId> servers) {
-    return Stream.concat(servers.stream(), addresses.unlistedPeers().stream().map(ServerId::host)).distinct().toList();
+    return Stream.concat(servers.stream(), addresses.unlistedPeers().stream().map(ServerId::host))
+        .distinct()
+        .toList();
   }
 
   static List<ServerId> silentAmong(List<ServerId> asked, Report.Findings findings) {
@@ -194,7 +198,8 @@ public final class FleetSurvey {
     }
     Report.Findings own = statusReporter.examine(subjects);
     Report.Vitals vitals = own.vitals().get(0);
-    return new Report.Findings(List.of(vitals.with(vitals.incarnations(), encounters.get())), own.replicas());
+    return new Report.Findings(
+        List.of(vitals.with(vitals.incarnations(), encounters.get())), own.replicas());
   }
 
   private final class PatientSurvey {
@@ -285,7 +290,8 @@ public final class FleetSurvey {
           all -> {
             add(
                 new Report.Findings(
-                    all.stream().map(it -> it.vitals().get(0)).reduce(Report.Vitals::plus).stream().toList(),
+                    all.stream().map(it -> it.vitals().get(0)).reduce(Report.Vitals::plus).stream()
+                        .toList(),
                     all.stream().flatMap(it -> it.replicas().stream()).toList()));
             endShare();
           });

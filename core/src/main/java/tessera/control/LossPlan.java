@@ -116,7 +116,8 @@ final class LossPlan {
       obstacles.add(name + obstacle.get());
     } else if (best.isPresent()) {
       goOnFrom(best.get(), stall);
-    } else if (name.equals(loss.board()) && loss.lost().containsAll(ServerId.hostsOf(stall.roster()))) {
+    } else if (name.equals(loss.board())
+        && loss.lost().containsAll(ServerId.hostsOf(stall.roster()))) {
       writeOff(stall);
     } else {
       obstacles.add(
@@ -167,7 +168,10 @@ final class LossPlan {
     List<ServerId> involved = stall.board().involved();
     Stream<ServerId> lostLanes = involved.stream().filter(it -> loss.lost().contains(it.host()));
     List<ServerId> without =
-        Stream.of(loss.lost().stream(), lostLanes, survey.answeredAmong(involved)).flatMap(it -> it).distinct().toList();
+        Stream.of(loss.lost().stream(), lostLanes, survey.answeredAmong(involved))
+            .flatMap(it -> it)
+            .distinct()
+            .toList();
     boards.add(stall.board());
     writeOff =
         isFinal

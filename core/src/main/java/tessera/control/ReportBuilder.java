@@ -42,7 +42,8 @@ final class ReportBuilder {
   static List<ServerId> withUncountedReplicas(Report.Findings findings, Directory directory) {
     return findings.replicas().stream()
         .filter(replica -> SurveyAnalysis.isUncounted(replica, directory))
-        .map(replica -> replica.server().host()).toList();
+        .map(replica -> replica.server().host())
+        .toList();
   }
 
   /**

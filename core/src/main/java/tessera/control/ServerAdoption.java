@@ -63,7 +63,10 @@ public record ServerAdoption(
         () -> {
           Directory copy = mirror.directory();
           List<Report.Adoption.Effect> effects =
-              request.holdings().lanes().stream().flatMap(lane -> AdoptionEffects.of(lane, copy).describe(false).stream()).distinct().toList();
+              request.holdings().lanes().stream()
+                  .flatMap(lane -> AdoptionEffects.of(lane, copy).describe(false).stream())
+                  .distinct()
+                  .toList();
           if (copy.cluster() != request.cluster()) {
             command.finish(RoutingRefusals.catchingUp("the directory has changed its id"));
           } else if (effects.isEmpty()) {
@@ -167,8 +170,11 @@ public record ServerAdoption(
           return;
         }
         for (Report.Holdings lane : held.lanes()) {
- long cluster = lane.cluster().id();
- if (cluster != 0 && cluster != mirror.directory().cluster()) { foreign.put(lane.server(), lane); } }
+          long cluster = lane.cluster().id();
+          if (cluster != 0 && cluster != mirror.directory().cluster()) {
+            foreign.put(lane.server(), lane);
+          }
+        }
       }
       Optional<String> objection =
           foreign.values().stream().flatMap(held -> objectionTo(held).stream()).findFirst();
@@ -225,7 +231,10 @@ public record ServerAdoption(
           new Report.Adoption(
               order.isConfirmed(),
               servers,
-              effects.stream().flatMap(it -> it.describe(order.setsAside()).stream()).distinct().toList());
+              effects.stream()
+                  .flatMap(it -> it.describe(order.setsAside()).stream())
+                  .distinct()
+                  .toList());
       if (!order.isConfirmed()) {
         command.finish(report);
         return;

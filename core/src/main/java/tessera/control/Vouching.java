@@ -1,12 +1,12 @@
 package tessera.control;
 
-import java.util.function.Consumer;
-import tessera.api.Siblings;
 import java.util.List;
+import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Rescue.Order;
 import tessera.api.Report;
+import tessera.api.Siblings;
 import tessera.base.ServerId;
 
 /**
@@ -30,7 +30,10 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
     }
     List<StalledBoard> stalls =
         survey.stalls().stream()
-            .filter(stall -> stall.needed().stream().anyMatch(lane -> server.sameHost(lane) && !stall.frozen().contains(lane)))
+            .filter(
+                stall ->
+                    stall.needed().stream()
+                        .anyMatch(lane -> server.sameHost(lane) && !stall.frozen().contains(lane)))
             .toList();
     if (stalls.isEmpty()) {
       command.refuse(
@@ -54,7 +57,8 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
   }
 
   /** Carries out an order on all lanes of the server that is vouched for. */
-  static void obey(Command.Rescue rescue, Siblings<LocalStatusReporter> lanes, Consumer<Answer> answer) {
+  static void obey(
+      Command.Rescue rescue, Siblings<LocalStatusReporter> lanes, Consumer<Answer> answer) {
     lanes.<List<Order>>askAll(
         (lane, done) -> lane.rescue(rescue, done),
         done ->

@@ -1,6 +1,5 @@
 package tessera.fence;
 
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -12,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Siblings;
 import tessera.api.Standing;
 import tessera.base.ServerId;
 import tessera.discovery.Adoption;
@@ -23,8 +23,9 @@ import tessera.runtime.Clock;
  * A server's part in being adopted by another directory: it shows what it holds, and changes its
  * cluster when a keeper of that directory says so, whether for an operator or at its own request.
  *
- * <p>The keeper judges what all lanes hold together, but each lane changes its own cluster. One that a
- * crash leaves behind meets the first lane as a foreigner, keeps the server fenced, and is adopted as a whole server would be.
+ * <p>The keeper judges what all lanes hold together, but each lane changes its own cluster. One
+ * that a crash leaves behind meets the first lane as a foreigner, keeps the server fenced, and is
+ * adopted as a whole server would be.
  */
 public final class Adoptee {
   private static final Logger LOG = LoggerFactory.getLogger(Adoptee.class);
@@ -37,16 +38,22 @@ public final class Adoptee {
 
   private final ServerId self;
   private final Siblings<Adoptee> lanes;
- private final Adoption adoption;
+  private final Adoption adoption;
   private final Fence fence;
   private final ForeignCalls calls;
   private final Clock clock;
   private long nextRequestNanos;
   private String lastObjection = "";
 
-  public Adoptee(ServerId self, Siblings<Adoptee> lanes, Adoption adoption, Fence fence, ForeignCalls calls, Clock clock) {
+  public Adoptee(
+      ServerId self,
+      Siblings<Adoptee> lanes,
+      Adoption adoption,
+      Fence fence,
+      ForeignCalls calls,
+      Clock clock) {
     this.self = self;
- this.lanes = lanes;
+    this.lanes = lanes;
     this.adoption = adoption;
     this.fence = fence;
     this.calls = calls;
@@ -65,21 +72,26 @@ public final class Adoptee {
   }
 
   private void showHoldings(Consumer<Report.ServerHoldings> then) {
-    lanes.readAll(Adoptee::holdings, all -> then.accept(new Report.ServerHoldings(self.host(), all)));
+    lanes.readAll(
+        Adoptee::holdings, all -> then.accept(new Report.ServerHoldings(self.host(), all)));
   }
 
   private void askToJoin(Standing descendant, Report.ServerHoldings all) {
-    List<Report.Holdings> shown = all.lanes().stream().filter(it -> descendant.cluster().descendsFrom(it.cluster())).toList();
+    List<Report.Holdings> shown =
+        all.lanes().stream().filter(it -> descendant.cluster().descendsFrom(it.cluster())).toList();
     calls.call(
         descendant.address(),
-        new Command.JoinLate(descendant.cluster().id(), new Report.ServerHoldings(all.server(), shown)),
+        new Command.JoinLate(
+            descendant.cluster().id(), new Report.ServerHoldings(all.server(), shown)),
         clock.nanos() + 2 * JOIN_NANOS,
         answer -> {
           nextRequestNanos = 0;
           if (answer instanceof Report.Sites members) {
-  for (Report.Holdings lane : shown) {
-    passOn(new Command.TakeCluster(lane, descendant, List.of(), members.sites()), unused -> {});
-  }
+            for (Report.Holdings lane : shown) {
+              passOn(
+                  new Command.TakeCluster(lane, descendant, List.of(), members.sites()),
+                  unused -> {});
+            }
           } else if (answer instanceof Answer.Invalid objection) {
             onObjection(objection.message());
           }

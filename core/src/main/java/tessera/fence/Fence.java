@@ -84,7 +84,8 @@ public final class Fence implements DirectoryMirror.Listener {
   public void tellLanes() {
     int own = lanes.own();
     List<Standing> told = rivals;
-    lanes.tellAll(lane -> lane.onRivalsOf(own, told));
+    lanes.tellOthers(lane -> lane.onRivalsOf(own, told));
+    onRivalsOf(own, told);
   }
 
   public boolean isUp() {

@@ -1,6 +1,5 @@
 package tessera.fence;
 
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Siblings;
 import tessera.api.Standing;
 import tessera.base.Address;
 import tessera.base.ClusterId;
@@ -59,7 +59,7 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   private final Report.Site self;
   private final Siblings<Meetings> lanes;
- private final Adoption adoption;
+  private final Adoption adoption;
   private final Adoptee adoptee;
   private final Fence fence;
   private final FenceRecorder recorder;
@@ -77,7 +77,9 @@ public final class Meetings implements ClusterCheck.Fencing {
   private int turn;
 
   public Meetings(
-      Report.Site self, Siblings<Meetings> lanes, Adoption adoption,
+      Report.Site self,
+      Siblings<Meetings> lanes,
+      Adoption adoption,
       Adoptee adoptee,
       Fence fence,
       FenceRecorder recorder,
@@ -86,7 +88,7 @@ public final class Meetings implements ClusterCheck.Fencing {
       ForeignCalls calls,
       Clock clock) {
     this.self = self;
- this.lanes = lanes;
+    this.lanes = lanes;
     this.adoption = adoption;
     this.adoptee = adoptee;
     this.fence = fence;

@@ -1,7 +1,5 @@
 package tessera.kept;
 
-import java.util.function.IntConsumer;
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
@@ -11,6 +9,7 @@ import tessera.api.Command;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
 import tessera.directory.DirectoryMirror;
@@ -31,7 +30,7 @@ import tessera.routing.TimeoutQueue;
  */
 public record CopyRouter(
     ServerId self,
-     Siblings<KeptCopies> lanes,
+    Siblings<KeptCopies> lanes,
     DirectoryMirror mirror,
     DirectoryForwarder keepers,
     AddressDistributor addresses,
@@ -54,7 +53,10 @@ public record CopyRouter(
         || request instanceof Command.Delete)) {
       answer.accept(BoardRefusals.keptCopy(name));
     } else {
-      lanes.readAll(lane -> lane.has(name), have -> { if (have.contains(true)) {
+      lanes.readAll(
+          lane -> lane.has(name),
+          have -> {
+            if (have.contains(true)) {
               ask(self, request, deadlineNanos, answer);
             } else {
               askElsewhere(request, deadlineNanos, answer);
@@ -71,14 +73,13 @@ public record CopyRouter(
           if (found instanceof Report.Sites holders) {
             holders.sites().forEach(addresses::learn);
             List<ServerId> servers = holders.sites().stream().map(Report.Site::server).toList();
-            askInTurn(servers, request, deadlineNanos, last -> answer.accept(finalAnswer(request, last)));
+            askInTurn(
+                servers, request, deadlineNanos, last -> answer.accept(finalAnswer(request, last)));
           } else {
             answer.accept(found);
           }
         });
   }
-
-  
 
   /** Answers a request that another server, or this one, has forwarded here. */
   public void serve(Request forwarded, Consumer<Answer> answer) {
@@ -86,14 +87,18 @@ public record CopyRouter(
     if (request instanceof Command.ListCopies) {
       lanes.readAll(
           KeptCopies::list,
-          all -> answer.accept(new Report.Copies(all.stream().flatMap(it -> it.copies().stream()).toList())));
+          all ->
+              answer.accept(
+                  new Report.Copies(all.stream().flatMap(it -> it.copies().stream()).toList())));
     } else if (request instanceof Command.LocateCopy locate) {
       answer.accept(holdersOf(locate.board()));
     } else {
       // Every lane is asked, since each says that it has no such copy only after a sync.
       lanes.<Answer>askAll(
           (lane, its) -> lane.serve(boardIn(request), request, its),
-          all -> answer.accept(all.stream().filter(it -> !isNotFound(it)).findAny().orElse(all.get(0))));
+          all ->
+              answer.accept(
+                  all.stream().filter(it -> !isNotFound(it)).findAny().orElse(all.get(0))));
     }
   }
 

@@ -135,7 +135,7 @@ public final class Router {
     }
     return route.roster().servers().stream()
         .filter(server -> !server.sameHost(self))
-.filter(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server))
+        .filter(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server))
         .findFirst()
         .orElse(null);
   }

@@ -193,7 +193,8 @@ class CodecsTest {
                 true,
                 false),
             new Report.Accepted("done"),
-            INTRODUCTION, new Report.ServerHoldings(S1, List.of(HOLDINGS)),
+            INTRODUCTION,
+            new Report.ServerHoldings(S1, List.of(HOLDINGS)),
             new Report.Adoption(
                 true, SOME, List.of(new Report.Adoption.Effect(S1, "north", "frozen"))),
             new Report.Sites(SITES),

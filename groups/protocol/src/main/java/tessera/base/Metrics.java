@@ -75,8 +75,6 @@ public final class Metrics {
         .histogram();
   }
 
-  
-
   public long value(String name) {
     return requireNonNull(byName.get(name), name).value().getAsLong();
   }
