@@ -16,23 +16,24 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
-/** The file that holds the log's marks, each in a sector of its own. */
+/** The file with the copy of the log's marks. One thread writes it, and any thread may sync it. */
 final class MarkFile implements Closeable {
   private static final String NAME = "log.marks";
 
   private final Path path;
 
   /** Is null until the file is open. */
-  private @Nullable FileChannel channel;
+  private volatile @Nullable FileChannel channel;
 
   private @Nullable FileIdentity identity;
+  private volatile boolean isDirty;
 
   MarkFile(Path directory) {
     this.path = directory.resolve(NAME);
   }
 
-  /** Creates the file if it is missing. If there is no room for it, this run writes no marks. */
-  void open() throws IOException {
+  /** Creates the file if it is missing. If there is no room for it, this run keeps no copy. */
+  synchronized void open() throws IOException {
     int bytes = MARK_SLOTS * SECTOR_BYTES;
     try {
       channel = FileChannel.open(path, CREATE, READ, WRITE);
@@ -46,7 +47,6 @@ final class MarkFile implements Closeable {
         throw e;
       }
       close();
-      channel = null;
       identity = null;
     }
   }
@@ -65,19 +65,30 @@ final class MarkFile implements Closeable {
     }
   }
 
-  /** Writes the whole sector, which mends one that cannot be read. */
+  /** A mark is written with its whole sector, which mends one that cannot be read. */
+  static ByteBuffer sectorOf(Disk.Mark mark) {
+    return ByteBuffer.wrap(Arrays.copyOf(mark.bytes(), SECTOR_BYTES));
+  }
+
   void write(Disk.Mark mark) throws IOException {
     if (channel != null) {
-      var sector = ByteBuffer.wrap(Arrays.copyOf(mark.bytes(), SECTOR_BYTES));
-      SegmentFiles.writeFully(channel, sector, (long) mark.slot() * SECTOR_BYTES);
+      SegmentFiles.writeFully(channel, sectorOf(mark), (long) mark.slot() * SECTOR_BYTES);
+      isDirty = true;
+    }
+  }
+
+  synchronized void sync() throws IOException {
+    if (channel != null && isDirty) {
+      isDirty = false;
       channel.force(false);
     }
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     if (channel != null) {
       channel.close();
+      channel = null;
     }
   }
 }

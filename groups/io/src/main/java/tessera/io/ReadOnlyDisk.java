@@ -67,7 +67,7 @@ public final class ReadOnlyDisk implements Disk {
   }
 
   @Override
-  public byte[] readMark(int slot) {
+  public byte[] readMarkCopy(int slot) {
     return marks.get(slot);
   }
 

@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.runtime.Disk;
 
 /**
  * One open segment, which can tell whether another program has emptied, shortened or overwritten
@@ -24,6 +26,9 @@ final class SegmentFile implements Closeable {
 
   /** A batch begins with its log's salt and its own position, which lie within this many bytes. */
   private static final int SAMPLE_BYTES = 64;
+
+  /** The marks there keep changing, and no batch begins so late in a file without them. */
+  private static final int TRAILER_BYTES = Disk.MARK_SLOTS * Disk.SECTOR_BYTES;
 
   private static final int SEARCH_BYTES = 256 << 10;
   private static final byte[] ZEROS = new byte[SEARCH_BYTES];
@@ -49,14 +54,15 @@ final class SegmentFile implements Closeable {
   /** Whether a write has found the sample of the write before it gone. */
   private volatile boolean hasLostWrite;
 
-  /** Takes over the channel of a file whose bytes are all zeros from {@code blankFrom} on. */
+  /** Takes over the channel of a file that has no batch from {@code blankFrom} on. */
   SegmentFile(FileIdentity identity, FileChannel channel, int size, int blankFrom)
       throws IOException {
     this.channel = channel;
     this.identity = identity;
     this.size = size;
     this.first = sampleAt(0);
-    this.latest = sampleAt(Math.max(0, endOfData(blankFrom) - SAMPLE_BYTES));
+    this.latest =
+        sampleAt(Math.max(0, endOfData(Math.min(blankFrom, size - TRAILER_BYTES)) - SAMPLE_BYTES));
   }
 
   private Sample sampleAt(int offset) throws IOException {
@@ -112,12 +118,19 @@ final class SegmentFile implements Closeable {
     PageCacheRepair.repair(path(), cached, unreadableSectors(), channel);
   }
 
+  boolean hasSlotFor(Disk.Mark mark) {
+    return mark.offset() < size;
+  }
+
   /** Writes and syncs. The caller must then ask {@link #isSound} before it relies on that. */
-  void write(int offset, ByteBuffer bytes) throws IOException {
+  void write(int offset, ByteBuffer bytes, Disk.@Nullable Mark mark) throws IOException {
     int length = bytes.remaining();
     byte[] start = new byte[Math.min(SAMPLE_BYTES, length)];
     bytes.get(bytes.position(), start);
     SegmentFiles.writeFully(channel, bytes, offset);
+    if (mark != null && hasSlotFor(mark)) {
+      SegmentFiles.writeFully(channel, MarkFile.sectorOf(mark), mark.offset());
+    }
     channel.force(false);
 
     var written = new Sample(offset, ByteBuffer.wrap(start));

@@ -39,7 +39,7 @@ final class DestroyedFilesTest {
     folder = parent.resolve("data");
     segment = folder.resolve("000000000001.log");
     files = SegmentFiles.open(folder);
-    files.create(1, SIZE);
+    files.create(1, SIZE, new byte[0]);
     assertThat(write(1)).isTrue();
     afterFirstWrite = Files.readAllBytes(segment);
     assertThat(write(2)).isTrue();
@@ -142,7 +142,7 @@ final class DestroyedFilesTest {
   }
 
   private boolean write(int number) throws IOException {
-    return files.write(1, (number - 1) * SECTOR, ByteBuffer.wrap(new byte[] {(byte) number}));
+    return files.write(1, (number - 1) * SECTOR, ByteBuffer.wrap(new byte[] {(byte) number}), null);
   }
 
   private void assertMendedTo(int... firstBytesOfSectors) throws IOException {

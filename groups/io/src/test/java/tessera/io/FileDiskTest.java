@@ -33,6 +33,8 @@ final class FileDiskTest {
   private static final Path FULL_DEVICE = Path.of("/dev/full");
 
   private static final int SEGMENT_BYTES = 300_000;
+  private static final Disk.Mark MARK =
+      new Disk.Mark(1, SEGMENT_BYTES + Disk.SECTOR_BYTES, new byte[] {4, 5}, false);
 
   private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
   private final List<String> fatal = new ArrayList<>();
@@ -55,18 +57,34 @@ final class FileDiskTest {
   }
 
   @Test
-  void aMarkIsSyncedWithItsWrite() throws Exception {
+  void aMarkGoesToTheTrailerAndToTheCopy() throws Exception {
+    byte[] trailer = new byte[2 * Disk.SECTOR_BYTES];
+    trailer[0] = 9;
     try (FileDisk disk = open()) {
-      create(disk, 7);
-      var mark = new Disk.Mark(1, new byte[] {4, 5});
-      disk.writeFrom(7, 0, new byte[] {1}, 1, mark, () -> results.add("synced"));
-      runUntil(() -> results.contains("synced"));
+      disk.create(7, SEGMENT_BYTES, trailer, results::add);
+      runUntil(() -> results.contains(true));
+      writeWithMark(disk);
     }
 
     try (FileDisk disk = open()) {
-      assertThat(disk.readMark(0)).containsOnly(0);
-      assertThat(disk.readMark(1)).startsWith(4, 5, 0);
-      assertThat(new ReadOnlyDisk(directory).readMark(1)).startsWith(4, 5, 0);
+      assertThat(disk.readNow(7, SEGMENT_BYTES, 2)).containsExactly(9, 0);
+      assertThat(disk.readNow(7, MARK.offset(), 3)).containsExactly(4, 5, 0);
+      assertThat(disk.readMarkCopy(1)).startsWith(4, 5, 0);
+    }
+  }
+
+  @Test
+  void aSegmentWithoutATrailerHasItsMarksInTheCopyAlone() throws Exception {
+    try (FileDisk disk = open()) {
+      create(disk, 7);
+      writeWithMark(disk);
+    }
+
+    try (FileDisk disk = open()) {
+      assertThat(disk.sizeOf(7)).isEqualTo(SEGMENT_BYTES);
+      assertThat(disk.readMarkCopy(0)).containsOnly(0);
+      assertThat(disk.readMarkCopy(1)).startsWith(4, 5, 0);
+      assertThat(new ReadOnlyDisk(directory).readMarkCopy(1)).startsWith(4, 5, 0);
     }
   }
 
@@ -77,9 +95,7 @@ final class FileDiskTest {
 
     try (FileDisk disk = open()) {
       create(disk, 7);
-      var mark = new Disk.Mark(1, new byte[] {4, 5});
-      disk.writeFrom(7, 0, new byte[] {1}, 1, mark, () -> results.add("synced"));
-      runUntil(() -> results.contains("synced"));
+      writeWithMark(disk);
 
       assertThat(fatal).isEmpty();
     }
@@ -205,6 +221,11 @@ final class FileDiskTest {
       assertThat(replayed.stream().map(bytes -> new String(bytes, UTF_8)))
           .containsExactly(checkpoint, "record");
     }
+  }
+
+  private void writeWithMark(FileDisk disk) throws InterruptedException {
+    disk.writeFrom(7, 0, new byte[] {1}, 1, MARK, () -> results.add("synced"));
+    runUntil(() -> results.contains("synced"));
   }
 
   private FileDisk open() throws IOException {

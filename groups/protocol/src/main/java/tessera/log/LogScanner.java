@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
@@ -69,68 +69,69 @@ final class LogScanner {
 
   /** Scans the log. The arguments are used only if the log turns out to be new. */
   LogTail scan(long newSalt, int newSegmentBytes) {
-    OptionalLong salt = findSalt();
-    if (salt.isEmpty()) {
+    BatchHeader first = findHeader();
+    if (first == null) {
       long start =
           Math.max(
-              segmentAfterHoles(oldestSegment(), newSegmentBytes), segmentAfter(unreadableFrom(0)));
+              segmentAfterHoles(oldestSegment(), newSegmentBytes),
+              segmentAfter(unreadableFrom(0, newSegmentBytes)));
       if (start > 0) {
         listener.onBlindFlaw();
       }
       return tail(newSalt, newSegmentBytes, LogOffset.of(start, 0), LogOffset.NONE);
     }
-    var checksum = new Checksum(salt.getAsLong());
-    WriteMarks marks = WriteMarks.read(disk, checksum);
+    var checksum = new Checksum(first.salt());
+    // They are read first, so that they are not ahead of the batches if the log is being written.
+    var marks = new FoundMarks(new WriteMarks(disk, first.salt(), first.segmentBytes()), segments);
     Supplier<byte[]> next = disk.readAhead(oldestSegment());
     for (int i = 0; i < segments.size(); i++) {
       byte[] bytes = next.get();
       if (i + 1 < segments.size()) {
         next = disk.readAhead(segments.get(i + 1));
       }
-      scanSegment(segments.get(i), bytes, salt.getAsLong(), checksum);
+      scanSegment(segments.get(i), bytes, first, checksum);
     }
     onBatch(Objects.requireNonNull(newest), checksum);
     return judgeLast(Objects.requireNonNull(latest), marks);
   }
 
   /**
-   * Finds the log's salt. Only a header at the start of a segment is certain not to be a forgery
-   * inside a payload.
+   * Finds a header with the log's salt and the size of its segments. Only one at the start of a
+   * segment is certain not to be a forgery inside a payload.
    */
-  private OptionalLong findSalt() {
-    long[] salts =
-        segments.stream()
-            .filter(segment -> disk.sizeOf(segment) >= BatchHeader.BYTES)
-            .map(segment -> saltAt(disk.readNow(segment, 0, BatchHeader.BYTES), segment, 0))
-            .filter(Objects::nonNull)
-            .mapToLong(Long::longValue)
-            .distinct()
-            .toArray();
-    if (salts.length > 1) {
-      throw new UnreadableLogException("the data directory mixes segments of different logs");
+  private @Nullable BatchHeader findHeader() {
+    BatchHeader first = null;
+    for (long segment : segments) {
+      byte[] bytes = readIfThere(LogOffset.of(segment, 0), BatchHeader.BYTES);
+      Long salt = saltAt(bytes, segment, 0);
+      if (salt != null && first == null) {
+        first = BatchHeader.read(bytes, LogOffset.of(segment, 0));
+      } else if (salt != null && first != null && salt != first.salt()) {
+        throw new UnreadableLogException("the data directory mixes segments of different logs");
+      }
     }
-    return salts.length == 1 ? OptionalLong.of(salts[0]) : searchForSalt();
+    return first != null ? first : searchForHeader();
   }
 
-  private OptionalLong searchForSalt() {
+  private @Nullable BatchHeader searchForHeader() {
     for (long segment : segments) {
       byte[] bytes = disk.readNow(segment, 0, disk.sizeOf(segment));
       for (int offset = skipZeros(bytes, 0);
           offset < bytes.length;
           offset = skipZeros(bytes, offset + 1)) {
-        Long salt = saltAt(bytes, segment, offset);
-        if (salt != null) {
-          return OptionalLong.of(salt);
+        if (saltAt(bytes, segment, offset) != null) {
+          return BatchHeader.read(bytes, LogOffset.of(segment, offset));
         }
       }
     }
-    return OptionalLong.empty();
+    return null;
   }
 
-  private void scanSegment(long segment, byte[] bytes, long salt, Checksum checksum) {
-    for (int offset = skipZeros(bytes, 0); offset < bytes.length; ) {
+  private void scanSegment(long segment, byte[] bytes, BatchHeader first, Checksum checksum) {
+    int end = Math.min(bytes.length, first.segmentBytes());
+    for (int offset = skipZeros(bytes, 0); offset < end; ) {
       Long found = saltAt(bytes, segment, offset);
-      if (found != null && found == salt) {
+      if (found != null && found == first.salt()) {
         ScannedBatch batch = ScannedBatch.read(bytes, LogOffset.of(segment, offset), checksum);
         onFound(batch, checksum);
         offset = skipZeros(bytes, LogOffset.offset(batch.end()));
@@ -223,7 +224,7 @@ final class LogScanner {
     }
   }
 
-  private LogTail judgeLast(ScannedBatch last, WriteMarks marks) {
+  private LogTail judgeLast(ScannedBatch last, FoundMarks marks) {
     BatchHeader header = last.header();
     if (last.isWhole()) {
       accept(last);
@@ -235,9 +236,14 @@ final class LogScanner {
     // that it lacked.
     long position = last.end();
     long sound = segmentAfterHoles(LogOffset.segment(position), header.segmentBytes());
-    List<Long> unreadable = unreadableFrom(position);
+    List<Long> unreadable = unreadableFrom(position, header.segmentBytes());
+    long syncedThrough = last.isWhole() ? last.end() : header.syncedThrough();
+    LongPredicate mayHoldEnd =
+        each ->
+            each >= LogOffset.segment(syncedThrough)
+                && (each <= LogOffset.segment(last.position()) || !isBlank(each, 0));
     if (unreadable.size() > (last.isWhole() ? 1 : 0)
-        && !marks.ruleOutTwoAfter(judgedSerial)
+        && !marks.ruleOutTwoAfter(judgedSerial, mayHoldEnd)
         && mayHaveBatchFrom(position)) {
       // The sectors may be readable again later, so no serial number in them may be used again.
       long resumed = LogOffset.of(Math.max(sound, segmentAfter(unreadable)), 0);
@@ -256,7 +262,6 @@ final class LogScanner {
     }
     long resumedAt = position;
     unreadable.stream().filter(sector -> sector >= resumedAt).forEach(spoiledAhead::add);
-    long syncedThrough = last.isWhole() ? last.end() : header.syncedThrough();
     return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
   }
 
@@ -282,10 +287,10 @@ final class LogScanner {
     return spoiledAhead;
   }
 
-  private List<Long> unreadableFrom(long position) {
+  private List<Long> unreadableFrom(long position, int segmentBytes) {
     return segments.stream()
         .flatMap(each -> disk.unreadableSectors(each).stream().map(at -> LogOffset.of(each, at)))
-        .filter(sector -> sector >= position)
+        .filter(sector -> sector >= position && LogOffset.offset(sector) < segmentBytes)
         .toList();
   }
 
@@ -299,7 +304,7 @@ final class LogScanner {
   private long segmentAfterHoles(long from, int segmentBytes) {
     long sound = from;
     for (long segment = from; segment < endSegment(); segment++) {
-      if (!segments.contains(segment) || disk.sizeOf(segment) != segmentBytes) {
+      if (!segments.contains(segment) || !WriteMarks.hasFullSize(disk, segment, segmentBytes)) {
         sound = segment + 1;
       }
     }

@@ -21,6 +21,7 @@ final class SegmentAllocator {
 
   private final Disk disk;
   private final int segmentBytes;
+  private final byte[] trailer;
   private final LogSettings settings;
   private final Supplier<MoveCosts> moveCosts;
   private final Runnable onCreationEnded;
@@ -61,6 +62,7 @@ final class SegmentAllocator {
       Clock clock) {
     this.disk = disk;
     this.segmentBytes = tail.segmentBytes();
+    this.trailer = new WriteMarks(disk, tail.salt(), segmentBytes).newTrailer();
     this.settings = settings;
     this.spareSegments = settings.spareSegments();
     this.heldSegments = spareSegments;
@@ -171,7 +173,7 @@ final class SegmentAllocator {
     if (!creating && !retry.isSet() && (lacksSpare() || isExtending())) {
       creating = true;
       waitingSinceNanos = clock.nanos();
-      disk.create(end, segmentBytes, this::onCreated);
+      disk.create(end, segmentBytes, trailer, this::onCreated);
     }
   }
 

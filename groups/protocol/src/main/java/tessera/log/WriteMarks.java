@@ -5,54 +5,85 @@ import java.util.OptionalLong;
 import tessera.runtime.Disk;
 
 /**
- * What the marks on the disk say about the end of the log. Each batch is synced together with a
- * mark that holds its serial number, and lies far from it. Recovery therefore knows which batch was
- * begun last, even if it can read nothing of that batch.
+ * Writes and reads the marks that tell where the log ends. Each batch is synced together with a
+ * mark that holds its serial number. Recovery therefore knows which batch was begun last, even if
+ * it can read nothing of that batch.
  *
- * <p>The marks take turns in two slots, so that a power loss destroys at most one of them.
- *
- * @param begun a batch that was begun, so that all earlier ones were synced, or -1
- * @param bound no batch after this one has been synced
+ * <p>The marks lie in a trailer after the segment's batches, so that one sync covers both. They
+ * take turns in two sectors, so that a power loss destroys at most one of them. Their copy outside
+ * the segments reveals a file that was blanked or replaced together with its trailer. A segment of
+ * format 10 or earlier has no trailer, and its marks are in the copy alone.
  */
-record WriteMarks(long begun, long bound) {
+final class WriteMarks {
   private static final int BYTES = Long.BYTES + Integer.BYTES;
 
-  static Disk.Mark of(long serial, Checksum checksum) {
-    int slot = (int) (serial % Disk.MARK_SLOTS);
-    var mark = ByteBuffer.allocate(BYTES).putLong(serial);
-    return new Disk.Mark(slot, mark.putInt(checksum.of(slot, mark.array(), 0, Long.BYTES)).array());
+  /** A new segment's slots hold this, so that they cannot be mistaken for lost ones. */
+  static final long NO_BATCH = -1;
+
+  private final Disk disk;
+  private final Checksum checksum;
+  private final int segmentBytes;
+
+  WriteMarks(Disk disk, long salt, int segmentBytes) {
+    this.disk = disk;
+    this.checksum = new Checksum(salt);
+    this.segmentBytes = segmentBytes;
   }
 
-  static WriteMarks read(Disk disk, Checksum checksum) {
-    long begun = -1;
-    int lost = 0;
+  /** Returns whether the segment has the size that it was made with, in any format. */
+  static boolean hasFullSize(Disk disk, long segment, int segmentBytes) {
+    int size = disk.sizeOf(segment);
+    return size == segmentBytes || size == offsetOf(disk, segmentBytes, Disk.MARK_SLOTS);
+  }
+
+  byte[] newTrailer() {
+    var trailer = ByteBuffer.allocate(offsetOf(Disk.MARK_SLOTS) - segmentBytes);
     for (int slot = 0; slot < Disk.MARK_SLOTS; slot++) {
-      OptionalLong serial = decode(disk.readMark(slot), slot, checksum);
-      begun = Math.max(begun, serial.orElse(-1));
-      lost += serial.isEmpty() ? 1 : 0;
+      trailer.put(offsetOf(slot) - segmentBytes, encode(NO_BATCH, slot));
     }
-    // A slot that is lost may have held the next mark.
-    return new WriteMarks(begun, lost < Disk.MARK_SLOTS ? begun + lost : Long.MAX_VALUE);
+    return trailer.array();
   }
 
-  private static OptionalLong decode(byte[] mark, int slot, Checksum checksum) {
+  /** A segment's second batch syncs the copy, which then proves that the file is not blank. */
+  Disk.Mark of(BatchHeader batch, boolean isSecondOfSegment) {
+    int slot = (int) (batch.serial() % Disk.MARK_SLOTS);
+    return new Disk.Mark(slot, offsetOf(slot), encode(batch.serial(), slot), isSecondOfSegment);
+  }
+
+  /** Returns the serial number in the copy of a slot, unless that is lost. */
+  OptionalLong readCopy(int slot) {
+    return decode(disk.readMarkCopy(slot), slot);
+  }
+
+  /** Returns the serial number in a segment's slot, unless that is lost. */
+  OptionalLong read(long segment, int slot) {
+    if (disk.sizeOf(segment) == segmentBytes) {
+      return readCopy(slot);
+    }
+    return disk.sizeOf(segment) < offsetOf(Disk.MARK_SLOTS)
+        ? OptionalLong.empty()
+        : decode(disk.readNow(segment, offsetOf(slot), BYTES), slot);
+  }
+
+  private int offsetOf(int slot) {
+    return offsetOf(disk, segmentBytes, slot);
+  }
+
+  private static int offsetOf(Disk disk, int segmentBytes, int slot) {
+    int sectorBytes = disk.sectorBytes();
+    return segmentBytes + Math.floorMod(-segmentBytes, sectorBytes) + slot * sectorBytes;
+  }
+
+  private byte[] encode(long serial, int slot) {
+    var mark = ByteBuffer.allocate(BYTES).putLong(serial);
+    return mark.putInt(checksum.of(slot, mark.array(), 0, Long.BYTES)).array();
+  }
+
+  private OptionalLong decode(byte[] mark, int slot) {
     ByteBuffer fields = ByteBuffer.wrap(mark);
     return mark.length >= BYTES
             && fields.getInt(Long.BYTES) == checksum.of(slot, mark, 0, Long.BYTES)
         ? OptionalLong.of(fields.getLong(0))
         : OptionalLong.empty();
-  }
-
-  /** Returns whether the batch after this one was synced. */
-  boolean proveLossAfter(long serial) {
-    return begun > serial + 1;
-  }
-
-  /**
-   * Returns whether at most one batch follows this one. Marks that are older than the batch, as in
-   * a folder that was copied file by file, say nothing.
-   */
-  boolean ruleOutTwoAfter(long serial) {
-    return begun >= serial && bound <= serial + 1;
   }
 }

@@ -21,11 +21,18 @@ public interface Disk {
   /** The sector of current devices, and the page and block of the usual kernel and file systems. */
   int SECTOR_BYTES = 4 << 10;
 
-  /** The number of sectors that hold a {@link Mark}. */
+  /** The number of sectors that hold a {@link Mark}, at the end of a segment and in the copy. */
   int MARK_SLOTS = 2;
 
-  /** A few bytes that have a sector to themselves, apart from all segments. */
-  record Mark(int slot, byte[] bytes) {}
+  /**
+   * A few bytes that have a sector of a segment's trailer to themselves. The disk also keeps a copy
+   * apart from all segments, which a power loss may leave a moment out of date, or destroy.
+   *
+   * @param offset where the sector begins. If the segment ends before it, the copy is synced
+   *     instead
+   * @param syncsCopy whether the write must also wait for the copy's sync
+   */
+  record Mark(int slot, int offset, byte[] bytes, boolean syncsCopy) {}
 
   /** The unit in which the device writes. Every segment begins at the start of a sector. */
   default int sectorBytes() {
@@ -66,6 +73,11 @@ public interface Disk {
    */
   void create(long segment, int bytes, Consumer<Boolean> done);
 
+  /** Creates a segment in which the zeros are followed by a trailer, if this disk keeps marks. */
+  default void create(long segment, int bytes, byte[] trailer, Consumer<Boolean> done) {
+    create(segment, bytes, done);
+  }
+
   /**
    * Writes and syncs. A power loss before {@code synced} runs may leave anything in every sector
    * that the write touches, also in place of bytes that were synced earlier.
@@ -74,8 +86,8 @@ public interface Disk {
 
   /**
    * Like {@link #write}, for the first bytes of a buffer. The caller leaves them unchanged until
-   * {@code synced} runs, and may then reuse the buffer. The mark is written and synced at the same
-   * time, unless this disk keeps none.
+   * {@code synced} runs, and may then reuse the buffer. The mark shares the write's sync, unless
+   * this disk keeps none.
    */
   default void writeFrom(
       long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
@@ -83,10 +95,10 @@ public interface Disk {
   }
 
   /**
-   * Returns what the slot holds, which may be padded, empty or garbage. Only recovery may call
-   * this.
+   * Returns the copy of the slot's latest mark, which may be padded, empty or garbage. Only
+   * recovery may call this.
    */
-  default byte[] readMark(int slot) {
+  default byte[] readMarkCopy(int slot) {
     return new byte[0];
   }
 

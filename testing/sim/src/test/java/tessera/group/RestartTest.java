@@ -21,6 +21,7 @@ import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.View;
+import tessera.runtime.Disk;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedDisk;
@@ -201,7 +202,7 @@ final class RestartTest extends GroupScenario {
     for (var member : board.roster()) {
       fleet.crash(member);
       SimulatedDisk disk = fleet.server(member).disk();
-      byte[] log = disk.readNow(0, 0, disk.sizeOf(0));
+      byte[] log = disk.readNow(0, 0, disk.sizeOf(0) - Disk.MARK_SLOTS * disk.sectorBytes());
       int last = log.length - 1;
       while (log[last] == 0) {
         last--;

@@ -157,8 +157,8 @@ final class LogRecoveryTest {
   }
 
   private int slotOfLatestMark() {
-    long first = ByteBuffer.wrap(rig.disk.readMark(0)).getLong();
-    return first > ByteBuffer.wrap(rig.disk.readMark(1)).getLong() ? 0 : 1;
+    long first = ByteBuffer.wrap(rig.disk.readMarkCopy(0)).getLong();
+    return first > ByteBuffer.wrap(rig.disk.readMarkCopy(1)).getLong() ? 0 : 1;
   }
 
   @Test
@@ -247,6 +247,7 @@ final class LogRecoveryTest {
     }
     assertThat(packed.find("old 2")).isLessThan(rig.disk.sectorBytes());
     rig.disk.restore(packed.disk.image());
+    rig.disk.segments().forEach(each -> rig.disk.truncate(each, SEGMENT_BYTES)); // No trailers.
     rig.disk.garbleEveryTornWrite();
 
     rig.restart();

@@ -76,8 +76,13 @@ final class ObservedDisk implements Disk {
 
   @Override
   public void create(long segment, int bytes, Consumer<Boolean> done) {
+    create(segment, bytes, new byte[0], done);
+  }
+
+  @Override
+  public void create(long segment, int bytes, byte[] trailer, Consumer<Boolean> done) {
     changesUnderWay++;
-    disk.create(segment, bytes, made -> finish(() -> done.accept(made)));
+    disk.create(segment, bytes, trailer, made -> finish(() -> done.accept(made)));
   }
 
   @Override
@@ -115,8 +120,8 @@ final class ObservedDisk implements Disk {
   }
 
   @Override
-  public byte[] readMark(int slot) {
-    return disk.readMark(slot);
+  public byte[] readMarkCopy(int slot) {
+    return disk.readMarkCopy(slot);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
 
@@ -64,6 +65,7 @@ public final class SimulatedDisk implements Disk {
   private final int sectorBytes;
   private final TreeMap<Long, File> files = new TreeMap<>();
   private final Map<Integer, byte[]> marks = new TreeMap<>();
+  private final Map<Integer, byte[]> syncedMarks = new TreeMap<>();
   private final OperationQueue writes = new OperationQueue();
   private final OperationQueue directory = new OperationQueue();
   private final OperationQueue reads = new OperationQueue();
@@ -108,16 +110,24 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void create(long segment, int bytes, Consumer<Boolean> done) {
-    directory.add(
-        () -> done.accept(allocate(segment, bytes)), maybe(() -> allocate(segment, bytes)));
+    create(segment, bytes, new byte[0], done);
   }
 
-  private boolean allocate(long segment, int bytes) {
+  @Override
+  public void create(long segment, int bytes, byte[] trailer, Consumer<Boolean> done) {
+    directory.add(
+        () -> done.accept(allocate(segment, bytes, trailer)),
+        maybe(() -> allocate(segment, bytes, trailer)));
+  }
+
+  private boolean allocate(long segment, int bytes, byte[] trailer) {
     invariant(!files.containsKey(segment), "a segment is created once");
     if (full || usedBytes() + bytes > capacityBytes) {
       return false;
     }
-    files.put(segment, new File(bytes));
+    var file = new File(bytes + trailer.length, bytes);
+    file.put(bytes, trailer, 0, trailer.length);
+    files.put(segment, file);
     return true;
   }
 
@@ -129,31 +139,73 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void writeFrom(
       long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
+    File file = file(segment);
+    boolean isInFile = mark.offset() < file.size;
     Runnable marked =
         () -> {
           marks.put(mark.slot(), mark.bytes());
+          if (isInFile) {
+            putMark(file, mark.offset(), mark.bytes());
+          }
+          if (!isInFile || mark.syncsCopy()) {
+            syncedMarks.putAll(marks);
+          }
           synced.run();
         };
-    write(segment, offset, Arrays.copyOf(buffer, length), marked, () -> tear(mark));
+    Runnable torn = isInFile ? () -> tear(file, mark) : () -> tearCopy(mark);
+    write(segment, offset, Arrays.copyOf(buffer, length), marked, torn);
   }
 
-  /** Keeps the old mark, the new one or neither, as the salted checksum in the mark decides. */
-  private void tear(Mark mark) {
-    switch (Math.floorMod(Arrays.hashCode(mark.bytes()), 3)) {
+  private static void putMark(File file, int offset, byte[] bytes) {
+    file.put(offset, bytes, 0, bytes.length);
+    file.unreadable.remove(offset);
+  }
+
+  /**
+   * Keeps the old mark, the new one or neither, as the salted checksum in the mark decides. The
+   * copy of a busy log's marks is as old as it may be.
+   */
+  private void tear(File file, Mark mark) {
+    switch (fateOf(mark)) {
+      case 0 -> putMark(file, mark.offset(), mark.bytes());
+      case 1 -> putMark(file, mark.offset(), new byte[mark.bytes().length]);
+      default -> {}
+    }
+    outdateMarkCopy();
+  }
+
+  private void tearCopy(Mark mark) {
+    switch (fateOf(mark)) {
       case 0 -> marks.put(mark.slot(), mark.bytes());
-      case 1 -> loseMark(mark.slot());
+      case 1 -> marks.remove(mark.slot());
       default -> {}
     }
   }
 
+  private static int fateOf(Mark mark) {
+    return Math.floorMod(Arrays.hashCode(mark.bytes()), 3);
+  }
+
   @Override
-  public byte[] readMark(int slot) {
+  public byte[] readMarkCopy(int slot) {
     return marks.getOrDefault(slot, new byte[0]);
   }
 
-  /** Makes the sector of a mark unreadable, until it is written again. */
+  /** Takes the copy of the marks back to the last time that a write waited for its sync. */
+  public void outdateMarkCopy() {
+    marks.clear();
+    marks.putAll(syncedMarks);
+  }
+
+  /** Makes a slot unreadable in every segment and in the copy, until it is written again. */
   public void loseMark(int slot) {
     marks.remove(slot);
+    files.forEach(
+        (segment, file) -> {
+          if (file.size > file.trailerStart) {
+            spoilSector(segment, file.size - (MARK_SLOTS - slot) * sectorBytes);
+          }
+        });
   }
 
   private void write(long segment, int offset, byte[] bytes, Runnable synced, Runnable torn) {
@@ -290,10 +342,11 @@ public final class SimulatedDisk implements Disk {
     this.extraNanos = extraNanos;
   }
 
+  /** Leaves out the trailers, which are next to nothing of a real segment. */
   public long usedBytes() {
     long bytes = 0;
     for (File file : files.values()) {
-      bytes += file.size;
+      bytes += Math.min(file.size, file.trailerStart);
     }
     return bytes;
   }
@@ -358,6 +411,12 @@ public final class SimulatedDisk implements Disk {
     file(segment).put(offset, one, 0, 1);
   }
 
+  /** Overwrites bytes with zeros, which stay readable. */
+  public void blank(long segment, int offset, int length) {
+    damaged.add(segment);
+    file(segment).put(offset, new byte[length], 0, length);
+  }
+
   /** Makes the sector with this byte unreadable, until all of it is written. */
   public void spoilSector(long segment, int offset) {
     damaged.add(segment);
@@ -419,6 +478,7 @@ public final class SimulatedDisk implements Disk {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
     marks.putAll(image.marks);
+    syncedMarks.putAll(marks);
     lastWrite = image.lastWrite;
     damaged.clear();
     damaged.addAll(image.damaged);
@@ -429,6 +489,7 @@ public final class SimulatedDisk implements Disk {
     crash();
     files.clear();
     marks.clear();
+    syncedMarks.clear();
     damaged.clear();
     lastWrite = Extent.NONE;
   }
@@ -497,13 +558,15 @@ public final class SimulatedDisk implements Disk {
     private static final int PAGE_BYTES = 256;
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
+    final int trailerStart;
     int size;
     int syncedEnd;
     final BitSet written = new BitSet();
     final TreeSet<Integer> unreadable = new TreeSet<>();
-    private final List<byte[]> pages = new ArrayList<>();
+    private final Int2ObjectHashMap<byte[]> pages = new Int2ObjectHashMap<>();
 
-    File(int size) {
+    File(int size, int trailerStart) {
+      this.trailerStart = trailerStart;
       this.size = size;
     }
 
@@ -512,14 +575,11 @@ public final class SimulatedDisk implements Disk {
         int index = (offset + done) / PAGE_BYTES;
         int start = (offset + done) % PAGE_BYTES;
         int count = Math.min(length - done, PAGE_BYTES - start);
-        while (pages.size() <= index) {
-          pages.add(ZEROS);
-        }
-        byte[] page = pages.get(index);
+        byte[] page = pages.getOrDefault(index, ZEROS);
         if (!Arrays.equals(page, start, start + count, source, from + done, from + done + count)) {
           page = page.clone(); // Pages are shared, so they never change.
           System.arraycopy(source, from + done, page, start, count);
-          pages.set(index, page);
+          pages.put(index, page);
         }
         done += count;
       }
@@ -527,21 +587,22 @@ public final class SimulatedDisk implements Disk {
 
     byte[] get(int offset, int length) {
       byte[] bytes = new byte[length];
-      for (int done = 0; done < length && (offset + done) / PAGE_BYTES < pages.size(); ) {
+      for (int done = 0; done < length; ) {
         int start = (offset + done) % PAGE_BYTES;
         int count = Math.min(length - done, PAGE_BYTES - start);
-        System.arraycopy(pages.get((offset + done) / PAGE_BYTES), start, bytes, done, count);
+        System.arraycopy(
+            pages.getOrDefault((offset + done) / PAGE_BYTES, ZEROS), start, bytes, done, count);
         done += count;
       }
       return bytes;
     }
 
     File copy() {
-      var copy = new File(size);
+      var copy = new File(size, trailerStart);
       copy.syncedEnd = syncedEnd;
       copy.written.or(written);
       copy.unreadable.addAll(unreadable);
-      copy.pages.addAll(pages);
+      copy.pages.putAll(pages);
       return copy;
     }
   }

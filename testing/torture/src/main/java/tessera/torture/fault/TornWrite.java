@@ -12,11 +12,14 @@ import java.util.Random;
 final class TornWrite {
   private static final List<Integer> SECTOR_BYTES = List.of(512, 4_096);
 
+  /** A segment ends with two sectors that hold marks, and no entries. */
+  static final int TRAILER_BYTES = 8_192;
+
   private TornWrite() {}
 
   /**
-   * Overwrites the last sector that holds anything with noise or with zeros. Segments are numbered
-   * in order and preallocated with zeros, so no knowledge of the log's format is needed.
+   * Overwrites the last sector of entries with noise or with zeros. Segments are numbered in order
+   * and preallocated with zeros, so the entries need not be parsed.
    */
   static void damageLastSector(Path data, Random random) throws IOException {
     List<Path> newestFirst;
@@ -29,7 +32,7 @@ final class TornWrite {
     }
     for (var segment : newestFirst) {
       byte[] bytes = Files.readAllBytes(segment);
-      int last = bytes.length - 1;
+      int last = bytes.length - TRAILER_BYTES - 1;
       while (last >= 0 && bytes[last] == 0) {
         last--;
       }

@@ -33,7 +33,8 @@ class TornWriteTest {
   }
 
   private byte[] segment(String name, int written) throws IOException {
-    byte[] bytes = new byte[SEGMENT_BYTES];
+    byte[] bytes = new byte[SEGMENT_BYTES + TornWrite.TRAILER_BYTES];
+    Arrays.fill(bytes, SEGMENT_BYTES, bytes.length, (byte) 9);
     Arrays.fill(bytes, 0, written, (byte) 7);
     Files.write(data.resolve(name), bytes);
     return bytes;

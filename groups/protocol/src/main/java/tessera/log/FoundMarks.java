@@ -1,0 +1,59 @@
+package tessera.log;
+
+import static tessera.log.WriteMarks.NO_BATCH;
+import static tessera.runtime.Disk.MARK_SLOTS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+
+/** The {@link WriteMarks} that recovery has found, and what they say about the end of the log. */
+final class FoundMarks {
+  private record Slot(long segment, int number, OptionalLong serial) {}
+
+  private final List<Slot> slots = new ArrayList<>();
+  private final long begun;
+
+  FoundMarks(WriteMarks marks, List<Long> segments) {
+    long copied = NO_BATCH;
+    for (int number = 0; number < MARK_SLOTS; number++) {
+      copied = Math.max(copied, marks.readCopy(number).orElse(NO_BATCH));
+      for (long segment : segments) {
+        slots.add(new Slot(segment, number, marks.read(segment, number)));
+      }
+    }
+    begun = Math.max(copied, latest(slots));
+  }
+
+  /** Returns a batch that was begun, so that all earlier ones were synced, or -1. */
+  long begun() {
+    return begun;
+  }
+
+  /** Returns whether the batch after this one was synced. */
+  boolean proveLossAfter(long serial) {
+    return begun > serial + 1;
+  }
+
+  /**
+   * Returns whether at most one batch follows this one. Marks that are older than the batch, as in
+   * a folder that was copied file by file, say nothing. Neither does the copy, which may lag.
+   *
+   * @param mayHoldEnd tells the segments that may hold this batch or a later one
+   */
+  boolean ruleOutTwoAfter(long serial, LongPredicate mayHoldEnd) {
+    List<Slot> used = slots.stream().filter(slot -> mayHoldEnd.test(slot.segment())).toList();
+    long lost =
+        used.stream().filter(slot -> slot.serial().isEmpty()).map(Slot::number).distinct().count();
+    // A slot that is lost may have held the next mark.
+    return !proveLossAfter(serial)
+        && lost < MARK_SLOTS
+        && latest(used) >= serial
+        && latest(used) + lost <= serial + 1;
+  }
+
+  private static long latest(List<Slot> slots) {
+    return slots.stream().flatMapToLong(slot -> slot.serial().stream()).max().orElse(NO_BATCH);
+  }
+}
