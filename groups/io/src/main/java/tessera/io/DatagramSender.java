@@ -57,7 +57,6 @@ final class DatagramSender {
   DatagramSender(DatagramChannel channel) {
     this.channel = channel;
     helper.setDaemon(true);
-    helper.start();
   }
 
   long unsent() {
@@ -91,6 +90,9 @@ final class DatagramSender {
     int count = waiting.size();
     boolean handsOff = mayHandOff && hasSpareCore && count >= HAND_OFF_THRESHOLD;
     if (count > 0 && (handsOff || !trySendAll())) {
+      if (helper.getState() == Thread.State.NEW) {
+        helper.start();
+      }
       LockSupport.unpark(helper);
     }
   }

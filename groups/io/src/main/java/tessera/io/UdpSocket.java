@@ -8,12 +8,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jctools.queues.MpscArrayQueue;
 import tessera.base.Address;
 import tessera.base.Metrics;
+import tessera.link.LaneTag;
 import tessera.runtime.Network;
 
 /**
@@ -34,6 +40,11 @@ final class UdpSocket implements Network, Closeable {
     }
   }
 
+  private record HandedOver(Supplier<Address> from, byte[] datagram) {}
+
+  /** Beyond this many, datagrams from other lanes are dropped and counted, as by a full socket. */
+  private static final int MAX_HANDED_OVER = 4096;
+
   /** Enough for a burst from every neighbour. Linux grants at most {@code net.core.rmem_max}. */
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
@@ -46,21 +57,32 @@ final class UdpSocket implements Network, Closeable {
   private final Selector selector;
   private final DatagramSender sender;
   private final ProbePacer probes = new ProbePacer(this::halfOfSendBuffer, new SplittableRandom());
+  private final SharedPort port;
+  private final int lane;
+  private final Supplier<Address> ownAddress;
+  private final Queue<HandedOver> inbox = new MpscArrayQueue<>(MAX_HANDED_OVER);
+  private final Set<UdpSocket> siblingsToWake = new HashSet<>();
+  private volatile boolean isWaiting;
   private boolean isBacklogged;
+  private long misdirected;
+  private long notHandedOver;
 
-  UdpSocket(InetSocketAddress address, Executor owner) throws IOException {
+  UdpSocket(SharedPort port, Executor owner) throws IOException {
+    this.port = port;
+    ownAddress = port::advertised;
     channel = DatagramChannel.open();
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
-      channel.bind(address).configureBlocking(false);
+      lane = port.bind(channel, this);
+      channel.configureBlocking(false);
       selector = Selector.open();
       channel.register(selector, SelectionKey.OP_READ);
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
     }
-    addresses = new AddressResolver(owner, address.getAddress());
+    addresses = new AddressResolver(owner, port.listen().getAddress());
     sender = new DatagramSender(channel);
   }
 
@@ -68,7 +90,11 @@ final class UdpSocket implements Network, Closeable {
     metrics.gauge(
         "datagrams_unsent_total",
         "Datagrams that the socket could not send: no route, no room, or an unresolved name.",
-        sender::unsent);
+        () -> sender.unsent() + notHandedOver);
+    metrics.gauge(
+        "datagrams_misdirected_total",
+        "Datagrams that the kernel gave to the wrong thread, which handed them over.",
+        () -> misdirected);
   }
 
   @Override
@@ -78,7 +104,19 @@ final class UdpSocket implements Network, Closeable {
 
   @Override
   public void sendCopy(Address to, byte[] buffer, int length) {
-    sender.add(addresses.socketOf(to), buffer, length);
+    UdpSocket sibling = port.sibling(lane, to.lane());
+    if (sibling != null && to.sharesPortWith(port.advertised())) {
+      handOver(sibling, ownAddress, buffer, length);
+    } else {
+      sender.add(addresses.socketOf(to), buffer, length);
+    }
+  }
+
+  private void handOver(UdpSocket sibling, Supplier<Address> from, byte[] buffer, int length) {
+    if (!sibling.inbox.offer(new HandedOver(from, Arrays.copyOf(buffer, length)))) {
+      notHandedOver++;
+    }
+    siblingsToWake.add(sibling);
   }
 
   /**
@@ -111,6 +149,14 @@ final class UdpSocket implements Network, Closeable {
   }
 
   void flush(boolean mayHandOff) {
+    if (!siblingsToWake.isEmpty()) {
+      for (UdpSocket sibling : siblingsToWake) {
+        if (sibling.isWaiting) {
+          sibling.wake();
+        }
+      }
+      siblingsToWake.clear();
+    }
     sender.flush(mayHandOff);
   }
 
@@ -123,16 +169,45 @@ final class UdpSocket implements Network, Closeable {
       long startNanos = System.nanoTime();
       int count = 0;
       isBacklogged = false;
-      while (!isBacklogged && channel.receive(arriving.clear()) instanceof InetSocketAddress from) {
-        int length = arriving.position();
-        arriving.get(0, arrived, 0, length);
-        receiver.onDatagram(new Source(from), arrived, length);
-        isBacklogged = ++count == max || System.nanoTime() - startNanos >= maxNanos;
+      // The two sources take turns, so that neither can starve the other.
+      boolean mayHaveMore = true;
+      while (!isBacklogged) {
+        mayHaveMore = mayHaveMore && receiveFromKernel(receiver);
+        int taken = (mayHaveMore ? 1 : 0) + (receiveFromSibling(receiver) ? 1 : 0);
+        if (taken == 0) {
+          break;
+        }
+        count += taken;
+        isBacklogged = count >= max || System.nanoTime() - startNanos >= maxNanos;
       }
       return count;
     } catch (IOException e) {
       throw new IllegalStateException("cannot read the peers' socket", e);
     }
+  }
+
+  private boolean receiveFromKernel(Receiver receiver) throws IOException {
+    if (!(channel.receive(arriving.clear()) instanceof InetSocketAddress from)) {
+      return false;
+    }
+    int length = arriving.position();
+    arriving.get(0, arrived, 0, length);
+    UdpSocket sibling = port.sibling(lane, LaneTag.recipientOf(arrived, length));
+    if (sibling == null) {
+      receiver.onDatagram(new Source(from), arrived, length);
+    } else {
+      misdirected++;
+      handOver(sibling, new Source(from), arrived, length);
+    }
+    return true;
+  }
+
+  private boolean receiveFromSibling(Receiver receiver) {
+    HandedOver next = inbox.poll();
+    if (next != null) {
+      receiver.onDatagram(next.from(), next.datagram(), next.datagram().length);
+    }
+    return next != null;
   }
 
   /** Returns whether the last call of {@link #receive} ended at one of its limits. */
@@ -145,10 +220,15 @@ final class UdpSocket implements Network, Closeable {
    * rounded up to a millisecond.
    */
   void await(long nanos) {
+    isWaiting = true;
     try {
-      selector.select(ready -> {}, TimeUnit.NANOSECONDS.toMillis(nanos - 1) + 1);
+      if (inbox.isEmpty()) {
+        selector.select(ready -> {}, TimeUnit.NANOSECONDS.toMillis(nanos - 1) + 1);
+      }
     } catch (IOException e) {
       throw new IllegalStateException("cannot wait on the peers' socket", e);
+    } finally {
+      isWaiting = false;
     }
   }
 

@@ -18,7 +18,8 @@ import tessera.base.Address;
 class UdpSocketTest {
   private final Address address = freeAddress();
   private final UdpSocket socket =
-      new UdpSocket(new InetSocketAddress(address.host(), address.port()), Runnable::run);
+      new UdpSocket(
+          new SharedPort(new InetSocketAddress(address.host(), address.port())), Runnable::run);
 
   UdpSocketTest() throws IOException {}
 

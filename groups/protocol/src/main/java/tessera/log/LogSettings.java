@@ -129,6 +129,22 @@ public record LogSettings(
         heapBytes / HEAP_PER_INDEX / INDEX_BYTES_PER_RECORD);
   }
 
+  /** Returns the share of one of so many logs that have one disk and one heap between them. */
+  public LogSettings forOneOf(int logs) {
+    int segment = Math.max(4 * batchBytes, segmentBytes / Integer.highestOneBit(logs));
+    return new LogSettings(
+        segment,
+        batchBytes,
+        spareSegments,
+        Math.max((spareSegments + 2L) * segmentBytes, budgetBytes / logs),
+        Math.max(Math.min(backlogBytes, 8L * batchBytes), backlogBytes / logs),
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos,
+        maxBatchDelayNanos,
+        indexedRecords / logs);
+  }
+
   public LogSettings withMaxBatchDelayNanos(long nanos) {
     return new LogSettings(
         segmentBytes,

@@ -60,6 +60,10 @@ public final class AppJar {
     }
   }
 
+  Path file() {
+    return file;
+  }
+
   List<App> load() {
     List<String> classes =
         new String(entries.getOrDefault(SERVICES, new byte[0]), UTF_8)

@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.app.App;
 import tessera.berthplan.BerthPlanApp;
 import tessera.directory.DirectoryApp;
@@ -21,19 +22,31 @@ public final class AppLoader {
 
   /** Returns the built-in apps, followed by each jar's apps in the order given. */
   public static List<App> with(List<Path> jars) {
+    return forLanes(jars, 1).get(0);
+  }
+
+  /**
+   * Loads the apps once for each lane. Each lane has its own classes, so an app's static fields
+   * need not be safe for several threads.
+   */
+  public static List<List<App>> forLanes(List<Path> files, int lanes) {
+    List<AppJar> jars = files.stream().map(AppJar::new).toList();
+    return Stream.generate(() -> load(jars)).limit(lanes).toList();
+  }
+
+  private static List<App> load(List<AppJar> jars) {
     List<App> apps = new ArrayList<>(List.of(new BerthPlanApp(), new JsonApp()));
     List<String> taken = new ArrayList<>(apps.stream().map(App::name).toList());
     taken.add(new DirectoryApp().name());
     if (!jars.isEmpty()) {
       makeSharedMapperDeterministic();
     }
-    for (Path file : jars) {
-      var jar = new AppJar(file);
+    for (AppJar jar : jars) {
       for (App app : jar.load()) {
         if (!NameSyntax.isValid(app.name()) || taken.contains(app.name())) {
           throw new StartupException(
               "%s calls an app '%s'; a name matches %s, and is none of %s"
-                  .formatted(file, app.name(), NameSyntax.PATTERN, taken));
+                  .formatted(jar.file(), app.name(), NameSyntax.PATTERN, taken));
         }
         apps.add(new GuardedApp(app, jar.version()));
       }

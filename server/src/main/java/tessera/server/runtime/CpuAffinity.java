@@ -53,15 +53,15 @@ public final class CpuAffinity {
     return new CpuAffinity(cpus);
   }
 
-  /** Returns whether the protocol thread will have a core to itself. */
-  public boolean reservesCore() {
-    return cpus.size() > 1;
+  /** Returns whether each of so many lanes will have a core to itself. */
+  public boolean reservesCores(int lanes) {
+    return ThreadPlacement.reservesCores(cpus, lanes);
   }
 
   /** Starts to pin threads. Call it after everything that asks how many cores there are. */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
-  public void pinThreads(int gatewayThreads) {
-    var placement = new ThreadPlacement(cpus, gatewayThreads);
+  public void pinThreads(int lanes, int gatewayThreads) {
+    var placement = new ThreadPlacement(cpus, lanes, gatewayThreads);
     Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("affinity", true))
         .scheduleWithFixedDelay(() -> pinNewThreads(placement), 0, 1, SECONDS);
   }

@@ -121,7 +121,7 @@ public final class DataFolder implements AutoCloseable {
     try {
       write(
           path.resolve("owner"),
-          Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret));
+          Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret).line());
     } catch (IOException e) {
       try {
         Files.deleteIfExists(path.resolve("owner"));
@@ -129,6 +129,17 @@ public final class DataFolder implements AutoCloseable {
         e.addSuppressed(also);
       }
       throw unusable(path, e);
+    }
+  }
+
+  /** Records the number of lanes. A full disk does not stop a server that has them already. */
+  public void storeLanes(int count) {
+    try {
+      if (count != LaneFolders.storedCount(path)) {
+        write(path.resolve(LaneFolders.COUNT_FILE), count + "\n");
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot record the number of lanes in {}: {}", path, e.toString());
     }
   }
 
@@ -146,10 +157,10 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private void write(Path file, Owner owner) throws IOException {
-    Path draft = path.resolve("owner.new");
+  private void write(Path file, String text) throws IOException {
+    Path draft = Path.of(file + ".new");
     try (FileChannel out = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
-      Channels.newOutputStream(out).write(owner.line().getBytes(ISO_8859_1));
+      Channels.newOutputStream(out).write(text.getBytes(ISO_8859_1));
       sync.force(out, draft, true);
     }
     Files.move(draft, file, ATOMIC_MOVE);

@@ -1,7 +1,5 @@
 package tessera.server.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -21,17 +19,16 @@ import tessera.io.EventLoopHooks;
 import tessera.io.GroupServer;
 import tessera.log.LogSettings;
 import tessera.node.Node;
-import tessera.server.audit.AuditLog;
 
 /**
- * The one thread that owns a {@link Node}. It runs the event loop of a {@link GroupServer}, and
- * adds the clients' requests to each turn.
+ * The thread that owns one lane's {@link Node}. It runs the event loop of a {@link GroupServer},
+ * and adds the clients' requests to each turn.
  *
  * <p>An idle server sleeps until something arrives or a timer is due. A busy one starts its turns
  * at the interval that the {@link BatchingPolicy} sets, or one after another if this thread has a
  * core to itself. Under still more load, turns get longer and batches grow.
  */
-public final class ProtocolThread implements ServiceThread {
+final class ProtocolThread implements ServiceLane {
   private static final int MAX_WAITING_CALLS = 1 << 15;
 
   /**
@@ -57,34 +54,30 @@ public final class ProtocolThread implements ServiceThread {
   private final BatchingPolicy batching;
   private final ThreadPacer pacer = new ThreadPacer();
   private final GroupServer server;
-  private @Nullable AuditLog auditLog;
-  private volatile @Nullable Metrics metrics;
+
   private volatile long gatewayIntervalNanos;
   private boolean wereCallsCutShort;
 
   /**
-   * Makes the calling thread the protocol thread.
-   *
    * @param hasOwnCore whether no other thread will use its core, so that polling costs nobody
    *     anything, and the use of the other cores is no reason to wait
    */
-  public ProtocolThread(GroupServer server, boolean hasOwnCore) {
-    Thread.currentThread().setName("protocol");
+  ProtocolThread(GroupServer server, boolean hasOwnCore) {
+
     this.server = server;
     this.hasOwnCore = hasOwnCore;
     this.batching = new BatchingPolicy(hasOwnCore ? () -> 0 : ProcessorTime.ofThisServer());
   }
 
   /** Returns the settings of the log that suit this thread's pacing. */
-  public LogSettings logSettings() {
+  LogSettings logSettings() {
     return hasOwnCore
         ? LogSettings.DEFAULT.withMaxBatchDelayNanos(UNPACED_BATCH_DELAY_NANOS)
         : LogSettings.DEFAULT;
   }
 
   /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
-  public void run(Node node, AuditLog auditLog) {
-    this.auditLog = auditLog;
+  void run(Node node) {
     node.metrics()
         .gauge(
             "turn_interval_nanos",
@@ -98,7 +91,7 @@ public final class ProtocolThread implements ServiceThread {
             ManagementFactory.getPlatformMXBean(ThreadMXBean.class)
                 ::getCurrentThreadAllocatedBytes);
     var work = new ClientWork(node);
-    metrics = node.metrics();
+
     server.run(work);
   }
 
@@ -182,27 +175,20 @@ public final class ProtocolThread implements ServiceThread {
     return count;
   }
 
-  @Override
-  public long pacingNanos() {
+  long pacingNanos() {
     if (gate.isActive()) {
       return OVERLOADED_PACING_NANOS;
     }
     return hasOwnCore ? 0 : gatewayIntervalNanos;
   }
 
-  @Override
-  public boolean batchesEvents() {
+  boolean batchesEvents() {
     return gate.isActive() || gatewayIntervalNanos > 0;
   }
 
   @Override
   public @Nullable Reply earlyRefusal(Request request) {
     return request instanceof Request.Edit edit ? gate.refusalFor(edit.subject()) : null;
-  }
-
-  @Override
-  public boolean hasStarted() {
-    return metrics != null;
   }
 
   @Override
@@ -217,18 +203,11 @@ public final class ProtocolThread implements ServiceThread {
     server.execute(task);
   }
 
-  @Override
-  public void afterTurn(Runnable task) {
+  void afterTurn(Runnable task) {
     afterTurn.add(task);
   }
 
-  @Override
-  public Metrics metrics() {
-    return requireNonNull(metrics);
-  }
-
-  @Override
-  public AuditLog auditLog() {
-    return requireNonNull(auditLog);
+  GroupServer server() {
+    return server;
   }
 }

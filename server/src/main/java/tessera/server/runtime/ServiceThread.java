@@ -1,15 +1,15 @@
 package tessera.server.runtime;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import tessera.api.Reply;
+import java.util.List;
 import tessera.api.Request;
-import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.server.audit.AuditLog;
 
-/** The thread that owns a {@link Service}, as other threads see it. */
-public interface ServiceThread {
+/**
+ * The threads that own a server's services, as the gateway sees them. Every lane answers for the
+ * whole server, and what is offered here goes to the first.
+ */
+public interface ServiceThread extends ServiceLane {
   /** False while the server is still reading its log. */
   boolean hasStarted();
 
@@ -24,26 +24,26 @@ public interface ServiceThread {
     return pacingNanos() > 0;
   }
 
-  /** Returns the refusal of an edit that need not be offered, or null. Any thread may call this. */
-  default @Nullable Reply earlyRefusal(Request request) {
-    return null;
+  default List<? extends ServiceLane> lanes() {
+    return List.of(this);
   }
 
-  /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
-  boolean offer(Consumer<Service> call);
+  /** Returns the lane that serves a board with the least work. Any thread may call this. */
+  default ServiceLane laneFor(String board) {
+    return this;
+  }
 
-  /**
-   * Runs a task in a coming turn, ahead of clients' calls. Callers must bound the number of their
-   * own tasks.
-   */
-  void execute(Runnable task);
+  /** Returns the lane that serves a request with the least work. Any thread may call this. */
+  default ServiceLane laneFor(Request request) {
+    return this;
+  }
 
-  /** Runs a task when the current turn has ended. Only the service's thread may call this. */
+  /** Runs a task when the current turn of the lane that calls this has ended. */
   void afterTurn(Runnable task);
 
-  /** Only the service's thread may call this. */
+  /** Only the first lane may call this. */
   Metrics metrics();
 
-  /** Only the service's thread may call this. */
+  /** Only the first lane may call this. */
   AuditLog auditLog();
 }

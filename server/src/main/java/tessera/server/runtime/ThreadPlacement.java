@@ -10,15 +10,19 @@ import java.util.regex.Pattern;
  * <p>Every edit waits for the log's writer. It shares the first gateway thread's core, because that
  * thread runs in short bursts, whereas the compiler and the collector keep a core for milliseconds.
  */
-record ThreadPlacement(CpuList cpus, int gatewayThreads) {
+record ThreadPlacement(CpuList cpus, int lanes, int gatewayThreads) {
   private static final Pattern GATEWAY = Pattern.compile("gateway-\\d+-(\\d+)");
 
   /** These work only while the JVM has stopped all others, so they may use every core. */
   private static final Pattern STOPS_THE_WORLD = Pattern.compile("VM Thread|GC Thread#\\d+");
 
+  static boolean reservesCores(CpuList cpus, int lanes) {
+    return lanes == 1 && cpus.size() > 1;
+  }
+
   /** Returns the cores of the thread that the kernel knows by this name. */
   CpuList coresOf(String thread) {
-    if (cpus.size() == 1 || STOPS_THE_WORLD.matcher(thread).matches()) {
+    if (!reservesCores(cpus, lanes) || STOPS_THE_WORLD.matcher(thread).matches()) {
       return cpus;
     }
     int exclusive = Math.min(1 + gatewayThreads, cpus.size() - 1);

@@ -20,7 +20,7 @@ final class ThreadPlacementTest {
         "0-3,9 | 0 1 2 1 3,9 0,1,2,3,9"
       })
   void theBusiestThreadsGetCoresOfTheirOwnWhileOneRemainsForTheRest(String cpus, String expected) {
-    var placement = new ThreadPlacement(CpuList.parse(cpus), 2);
+    var placement = new ThreadPlacement(CpuList.parse(cpus), 1, 2);
 
     assertThat(
             Stream.of(

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import tessera.api.Answer;
 import tessera.api.Reply;
+import tessera.server.runtime.ServiceLane;
 import tessera.server.runtime.ServiceThread;
 
 /** Drains a gateway's connections at shutdown, so that none closes with a request unanswered. */
@@ -82,8 +83,10 @@ public final class ConnectionDrainer {
     }
     // A read stops counting as in flight in the turn that answers it, but reaches its event
     // loop only when that turn ends.
-    var handedOver = new CountDownLatch(1);
-    thread.execute(() -> thread.afterTurn(handedOver::countDown));
+    var handedOver = new CountDownLatch(thread.lanes().size());
+    for (ServiceLane lane : thread.lanes()) {
+      lane.execute(() -> thread.afterTurn(handedOver::countDown));
+    }
     boolean unused = handedOver.await(STEP_TIMEOUT_MILLIS, MILLISECONDS);
 
     enter(Stage.CLOSED, loops);

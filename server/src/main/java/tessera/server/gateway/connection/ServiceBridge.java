@@ -21,12 +21,13 @@ import tessera.server.audit.AdminAction;
 import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.ResponseJson;
+import tessera.server.runtime.ServiceLane;
 import tessera.server.runtime.ServiceThread;
 
 /**
- * Passes work between one event loop and the service's thread. Calls cross one at a time, through a
- * bounded queue. Results are batched during a turn and cross back as one task, so the service's
- * thread wakes each loop at most once per turn, and never encodes JSON or writes to a client.
+ * Passes work between one event loop and the service's threads, one for each lane. Calls cross one
+ * at a time, through a bounded queue. Results are batched during a turn and cross back as one task,
+ * so a lane wakes each loop at most once per turn, and never encodes JSON or writes to a client.
  */
 public final class ServiceBridge {
   private static final Reply NO_OUTCOME =
@@ -42,8 +43,9 @@ public final class ServiceBridge {
   private final ConnectionMemoryBudget.Account inTransit;
   private final WriteFlusher flusher;
 
-  /** Owned by the service's thread. */
-  private List<Runnable> batch = new ArrayList<>();
+  /** Each lane has its own. */
+  @SuppressWarnings("ThreadLocalUsage") // A bridge lives as long as the lanes do.
+  private final ThreadLocal<Outbox> outbox = ThreadLocal.withInitial(Outbox::new);
 
   /**
    * The last encoded event, which the loop keeps for the length of a batch. All watchers of an
@@ -51,7 +53,6 @@ public final class ServiceBridge {
    */
   private @Nullable Encoded latest;
 
-  private final Runnable handOver = this::handOver;
   private final JsonWriter writer = new JsonWriter();
 
   private record Encoded(Event event, byte[] json) {}
@@ -83,20 +84,20 @@ public final class ServiceBridge {
     return thread;
   }
 
-  /** Runs {@code call} on the service's thread, or tells {@code refused} at once. */
-  public void call(Consumer<Service> call, Consumer<Reply> refused) {
-    Reply refusal = offer(call);
+  /** Runs {@code call} on a lane, or tells {@code refused} at once. */
+  public void call(ServiceLane lane, Consumer<Service> call, Consumer<Reply> refused) {
+    Reply refusal = offer(lane, call);
     if (refusal != null) {
       refused.accept(refusal);
     }
   }
 
-  /** Runs {@code call} on the service's thread and returns null, or else returns a refusal. */
-  public @Nullable Reply offer(Consumer<Service> call) {
+  /** Runs {@code call} on a lane and returns null, or else returns a refusal. */
+  public @Nullable Reply offer(ServiceLane lane, Consumer<Service> call) {
     if (!thread.hasStarted()) {
       return refusal(Answer.Refused.Reason.CATCHING_UP, "this server is still reading its log");
     }
-    return thread.offer(call)
+    return lane.offer(call)
         ? null
         : overloaded("this server has too many requests waiting; try another");
   }
@@ -136,6 +137,7 @@ public final class ServiceBridge {
   /** Runs a call that has no answer on the service's thread, or drops it if there is no room. */
   public void tell(Consumer<Service> call, RequestCharge charge) {
     callCharged(
+        thread,
         service -> {
           call.accept(service);
           post(charge::release);
@@ -145,12 +147,13 @@ public final class ServiceBridge {
   }
 
   /** Like {@link #call}. Unless it is refused, the call must release the charge on the loop. */
-  private void callCharged(Consumer<Service> call, RequestCharge charge, Consumer<Reply> refused) {
+  private void callCharged(
+      ServiceLane lane, Consumer<Service> call, RequestCharge charge, Consumer<Reply> refused) {
     if (!charge.tryHold()) {
       refused.accept(tooManyInFlight());
       return;
     }
-    call(call, releasing(charge, refused));
+    call(lane, call, releasing(charge, refused));
   }
 
   private static <T> Consumer<T> releasing(RequestCharge charge, Consumer<T> then) {
@@ -166,7 +169,8 @@ public final class ServiceBridge {
    */
   public void submit(
       Request request, long timeoutMillis, RequestCharge charge, Consumer<Reply> reply) {
-    Reply early = thread.earlyRefusal(request);
+    ServiceLane lane = thread.laneFor(request);
+    Reply early = lane.earlyRefusal(request);
     if (early != null) {
       reply.accept(early);
       return;
@@ -174,7 +178,7 @@ public final class ServiceBridge {
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postReply(given, releasing(charge, once));
-    callCharged(service -> submitInTime(service, request, pendingCall, answer), charge, once);
+    callCharged(lane, service -> submitInTime(service, request, pendingCall, answer), charge, once);
   }
 
   /**
@@ -217,6 +221,7 @@ public final class ServiceBridge {
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postReply(given, releasing(charge, once));
     callCharged(
+        thread,
         service ->
             thread
                 .auditLog()
@@ -291,6 +296,7 @@ public final class ServiceBridge {
     Consumer<T> found = releasing(charge, unlessAnswered(pendingCall, answer));
     Consumer<Reply> failed = releasing(charge, unlessAnswered(pendingCall, refused));
     callCharged(
+        thread,
         service -> {
           if (pendingCall.take()) {
             question.put(
@@ -311,17 +317,27 @@ public final class ServiceBridge {
     return value -> loop.execute(() -> orCrash(() -> then.accept(value)));
   }
 
-  /** From the service's thread: runs {@code delivery} on the loop, in the order posted. */
+  /** From any lane: runs {@code delivery} on the loop, in the order in which that lane posts. */
   public void post(Runnable delivery) {
-    if (batch.isEmpty()) {
-      thread.afterTurn(handOver);
-    }
-    batch.add(delivery);
+    outbox.get().add(delivery);
   }
 
-  private void handOver() {
-    loop.execute(new Batch(batch));
-    batch = new ArrayList<>(batch.size());
+  /** Collects what one lane posts, and hands it to the loop when that lane's turn ends. */
+  private final class Outbox implements Runnable {
+    private List<Runnable> batch = new ArrayList<>();
+
+    void add(Runnable delivery) {
+      if (batch.isEmpty()) {
+        thread.afterTurn(this);
+      }
+      batch.add(delivery);
+    }
+
+    @Override
+    public void run() {
+      loop.execute(new Batch(batch));
+      batch = new ArrayList<>(batch.size());
+    }
   }
 
   /** What one turn has posted. */

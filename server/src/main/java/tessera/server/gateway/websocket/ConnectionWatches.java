@@ -16,6 +16,7 @@ import tessera.api.Service;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.PendingCall;
 import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.runtime.ServiceLane;
 
 /**
  * One WebSocket's watches, at most one per board. The connection's event loop owns it.
@@ -62,6 +63,7 @@ public final class ConnectionWatches {
     account.charge(bytes);
     byBoard.put(board, subscription);
     bridge.call(
+        subscription.lane,
         service -> subscription.start(service, after, local),
         refusal -> {
           subscription.release();
@@ -86,11 +88,12 @@ public final class ConnectionWatches {
   private final class Subscription {
     private final String ref;
     private final String board;
+    private final ServiceLane lane;
     private final PendingCall pendingCall = bridge.pendingCall(this::onExpired);
     private final AtomicLong charge;
     private volatile boolean cancelled;
 
-    // Owned by the service's thread.
+    // Owned by the lane.
     private Service.@Nullable Watch watch;
     private boolean answered;
 
@@ -98,6 +101,7 @@ public final class ConnectionWatches {
       this.charge = new AtomicLong(bytes);
       this.ref = ref;
       this.board = board;
+      this.lane = bridge.thread().laneFor(board);
     }
 
     void start(Service service, OptionalLong after, boolean local) {
@@ -122,7 +126,7 @@ public final class ConnectionWatches {
         release();
         bridge.post(this::forget);
       } else if (cancelled) {
-        bridge.thread().execute(this::stop);
+        lane.execute(this::stop);
       }
     }
 
@@ -149,7 +153,7 @@ public final class ConnectionWatches {
 
     void cancel() {
       cancelled = true;
-      bridge.thread().execute(this::stop);
+      lane.execute(this::stop);
     }
 
     /**

@@ -10,6 +10,7 @@ import tessera.api.Service;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.PendingCall;
 import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.runtime.ServiceLane;
 
 /**
  * One WebSocket request on its way to the service's thread and back. It is charged to the
@@ -43,9 +44,9 @@ final class SubmittedRequest implements Consumer<Service>, PendingCall.Expiry {
     this.pendingCall = bridge.pendingCall(timeoutMillis, this);
   }
 
-  void submit() {
+  void submit(ServiceLane lane) {
     inFlight.charge(bytes);
-    Reply refusal = bridge.offer(this);
+    Reply refusal = bridge.offer(lane, this);
     if (refusal != null) {
       answer(refusal);
     }

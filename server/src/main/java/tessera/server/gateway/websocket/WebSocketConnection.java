@@ -41,6 +41,7 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.ResponseJson;
+import tessera.server.runtime.ServiceLane;
 
 /**
  * One WebSocket connection. It authenticates the client and dispatches its requests. A request for
@@ -243,7 +244,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   private void submit(String ref, Request request, ClientRequest message) {
     long timeoutMillis = RequestValidator.timeoutMillis(message);
-    Reply early = closing ? ConnectionDrainer.REFUSAL : bridge.thread().earlyRefusal(request);
+    ServiceLane lane = bridge.thread().laneFor(request);
+    Reply early = closing ? ConnectionDrainer.REFUSAL : lane.earlyRefusal(request);
     if (early != null) {
       sender.answer(ref, early);
       return;
@@ -259,7 +261,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, bridge.tooManyInFlight());
       return;
     }
-    new SubmittedRequest(bridge, sender, inFlight, bytes, ref, request, timeoutMillis).submit();
+    new SubmittedRequest(bridge, sender, inFlight, bytes, ref, request, timeoutMillis).submit(lane);
   }
 
   /**

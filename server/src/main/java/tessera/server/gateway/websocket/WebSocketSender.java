@@ -34,8 +34,8 @@ final class WebSocketSender {
   private final WebSocketWriteBuffer writeBuffer;
   private final Runnable onTooSlow;
 
-  /** Owned by the service's thread. Once one event is dropped no later one may follow it. */
-  private boolean overflowed;
+  /** Set by any lane. Once one event is dropped no later one may follow it. */
+  private volatile boolean overflowed;
 
   private boolean isAuthenticated;
 
@@ -176,14 +176,15 @@ final class WebSocketSender {
   }
 
   private boolean tryCharge(long charge) {
-    if (!overflowed && !unsent.hasRoomFor(charge)) {
+    if (overflowed) {
+      return false;
+    } else if (!unsent.hasRoomFor(charge)) {
       overflowed = true;
       bridge.post(this::tooSlow);
+      return false;
     }
-    if (!overflowed) {
-      unsent.charge(charge);
-    }
-    return !overflowed;
+    unsent.charge(charge);
+    return true;
   }
 
   void tooSlow() {
