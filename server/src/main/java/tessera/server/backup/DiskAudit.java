@@ -2,6 +2,7 @@ package tessera.server.backup;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import tessera.base.Metrics;
 import tessera.control.FleetSettings;
 import tessera.directory.BoardEntry;
@@ -41,6 +42,21 @@ public record DiskAudit(
             .filter(group -> log.ledger(Log.Namespace.GROUP, group).wasDamaged())
             .map(group -> nameOf(group, mirror))
             .toList());
+  }
+
+  /** Each lane whose log is missing counts as one flaw. */
+  public static DiskAudit ofLostLogs(int lanes) {
+    return new DiskAudit(0, 0, false, lanes, List.of());
+  }
+
+  /** Adds another lane of the same server. */
+  public DiskAudit plus(DiskAudit lane) {
+    return new DiskAudit(
+        segments + lane.segments,
+        replicas + lane.replicas,
+        hasTornTail || lane.hasTornTail,
+        flaws + lane.flaws,
+        Stream.concat(damaged.stream(), lane.damaged.stream()).toList());
   }
 
   public boolean isSound() {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -25,16 +24,15 @@ import tessera.board.Salvage;
 import tessera.board.machine.MissingAppException;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.SetAsideCopy;
-import tessera.io.ReadOnlyDisk;
 import tessera.log.Log;
 import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
 import tessera.log.UnreadableLogException;
 import tessera.runtime.Clock;
+import tessera.runtime.Disk;
 import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.BackupWriter;
-import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.StartupException;
 
 @Command(
@@ -79,44 +77,44 @@ final class SalvageCommand implements Callable<Integer> {
   }
 
   private void salvage() throws IOException {
-    if (!Files.isDirectory(data) || new ReadOnlyDisk(data).segments().isEmpty()) {
-      throw new StartupException(data + " holds no server's log");
-    }
-    try (DataFolder unused = DataFolder.lock(data)) {
-      Log log =
-          SegmentedLog.recover(
-              new ReadOnlyDisk(data),
-              LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory()),
-              new Clock(),
-              new SplittableRandom(),
-              new Metrics());
-      if (number == null) {
-        list(log);
-      } else {
-        export(number, log);
+    var table = new TextTable("COPY", "BOARD", "CAUSE", "SET ASIDE", "BYTES");
+    try (var server = StoppedServer.in(data)) {
+      int highest = 0;
+      for (Disk disk : server.disks()) {
+        Log log = recover(disk);
+        int offset = highest; // Each lane numbers its copies from 1.
+        for (SetAsideCopy copy : SetAsideCopy.allIn(log)) {
+          int shown = offset + copy.number();
+          if (number != null && number == shown) {
+            export(copy, log);
+            return;
+          }
+          addRow(table, shown, copy);
+          highest = Math.max(highest, shown);
+        }
       }
     }
-  }
-
-  private static void list(Log log) {
-    var table = new TextTable("COPY", "BOARD", "CAUSE", "SET ASIDE", "BYTES");
-    for (SetAsideCopy copy : SetAsideCopy.allIn(log)) {
-      table.add(
-          copy.number(),
-          copy.name().isEmpty() ? "-" : copy.name(),
-          copy.cause().name().toLowerCase(Locale.ROOT),
-          Instant.ofEpochMilli(copy.wallMillis()).truncatedTo(ChronoUnit.SECONDS),
-          copy.bytes());
+    if (number != null) {
+      throw new StartupException(data + " has no copy " + number);
     }
     table.print();
   }
 
-  private void export(int wanted, Log log) throws IOException {
-    SetAsideCopy copy =
-        SetAsideCopy.allIn(log).stream()
-            .filter(each -> each.number() == wanted)
-            .findAny()
-            .orElseThrow(() -> new StartupException(data + " has no copy " + wanted));
+  private static Log recover(Disk disk) {
+    LogSettings settings = LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory());
+    return SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
+  }
+
+  private static void addRow(TextTable table, int number, SetAsideCopy copy) {
+    table.add(
+        number,
+        copy.name().isEmpty() ? "-" : copy.name(),
+        copy.cause().name().toLowerCase(Locale.ROOT),
+        Instant.ofEpochMilli(copy.wallMillis()).truncatedTo(ChronoUnit.SECONDS),
+        copy.bytes());
+  }
+
+  private void export(SetAsideCopy copy, Log log) throws IOException {
     List<App> apps = new ArrayList<>(AppLoader.with(appJars));
     apps.add(new DirectoryApp());
     Salvage.Result board =
@@ -132,7 +130,7 @@ final class SalvageCommand implements Callable<Integer> {
     if (!board.isWhole()) {
       throw new StartupException(
           "copy %d is damaged or incomplete: it was exported up to seq %d, and any later edits are missing; try another server's copy"
-              .formatted(wanted, board.snapshot().seq()));
+              .formatted(number, board.snapshot().seq()));
     }
   }
 

@@ -33,7 +33,8 @@ public final class StatusCommand implements Callable<Integer> {
             "TOKENS",
             "EDITS/S",
             "P99 MS",
-            "VIEWS");
+            "VIEWS",
+            "LANES");
     for (JsonNode server : status.path("servers")) {
       JsonNode vitals = server.path("vitals");
       long p99Micros = vitals.path("p99Micros").asLong(0);
@@ -47,7 +48,8 @@ public final class StatusCommand implements Callable<Integer> {
           vitals.path("tokens"),
           vitals.path("editsPerSecond"),
           p99Micros == 0 ? "-" : String.format(Locale.ROOT, "%.1f", p99Micros / 1000.0),
-          vitals.path("viewChanges"));
+          vitals.path("viewChanges"),
+          vitals.path("lanes"));
     }
     table.print();
   }

@@ -2,7 +2,6 @@ package tessera.server.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,14 +15,12 @@ import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.backup.Restore;
-import tessera.io.ReadOnlyDisk;
 import tessera.log.UnreadableLogException;
 import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.DiskAudit;
 import tessera.server.backup.ReplicaAudit.Finding;
 import tessera.server.backup.ReplicaAudit.Verdict;
-import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -87,12 +84,12 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private int disk(Path path) throws IOException {
-    if (!Files.isDirectory(path) || new ReadOnlyDisk(path).segments().isEmpty()) {
-      throw new StartupException(path + " holds no server's log");
-    }
     DiskAudit audit;
-    try (DataFolder unused = DataFolder.lock(path)) {
-      audit = DiskAudit.of(new ReadOnlyDisk(path));
+    try (var server = StoppedServer.in(path)) {
+      audit =
+          server.disks().stream()
+              .map(DiskAudit::of)
+              .reduce(DiskAudit.ofLostLogs(server.lostLogs()), DiskAudit::plus);
     }
     ObjectNode json =
         RemoteOptions.object().put("sound", audit.isSound()).put("flaws", audit.flaws());

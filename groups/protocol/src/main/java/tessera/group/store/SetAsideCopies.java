@@ -113,7 +113,7 @@ public final class SetAsideCopies {
     invariant(lost.remove(copy.number()) != null, "a copy is released once");
     lostBytes -= copy.bytes();
     changeCause(copy, cause, coveringEra);
-    LOG.info("Copy {} of board {} will now expire ({})", copy.number(), copy.name(), cause);
+    LOG.info("A copy of board {} will now expire ({})", copy.name(), cause);
   }
 
   /** Returns the copies that were released because an era has all that they have, oldest first. */
@@ -168,7 +168,7 @@ public final class SetAsideCopies {
     SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
     track(copy);
     added.increment();
-    LOG.info("The replica of board {} is set aside as copy {} ({})", name, number, cause);
+    LOG.info("The replica of board {} is set aside ({})", name, cause);
     dropWhatIsDue();
     if (cause == SetAsideCopy.Cause.DECLARED_LOST) {
       lostListener.accept(copy);
