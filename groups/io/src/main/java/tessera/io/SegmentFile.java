@@ -1,5 +1,7 @@
 package tessera.io;
 
+import static java.nio.file.StandardOpenOption.READ;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -122,8 +124,8 @@ final class SegmentFile implements Closeable {
     return mark.offset() < size;
   }
 
-  /** Writes and syncs. The caller must then ask {@link #isSound} before it relies on that. */
-  void write(int offset, ByteBuffer bytes, Disk.@Nullable Mark mark) throws IOException {
+  /** Writes and syncs, and returns whether the file {@link #isSound} afterwards. */
+  boolean write(int offset, ByteBuffer bytes, Disk.@Nullable Mark mark) throws IOException {
     int length = bytes.remaining();
     byte[] start = new byte[Math.min(SAMPLE_BYTES, length)];
     bytes.get(bytes.position(), start);
@@ -143,6 +145,23 @@ final class SegmentFile implements Closeable {
     }
     if (first.overlaps(offset, length)) {
       first = written;
+    }
+    return isWholeAtPath() || isSound();
+  }
+
+  /**
+   * Checks the file without asking for its attributes. Once they were asked for, Linux gives the
+   * next write a time of its own, and that write's sync must then update the inode too.
+   */
+  private boolean isWholeAtPath() {
+    try (var found = FileChannel.open(path(), READ)) {
+      var bytes = ByteBuffer.allocate(latest.bytes().limit());
+      found.read(bytes, latest.offset());
+      return !hasLostWrite
+          && bytes.flip().equals(latest.bytes())
+          && found.read(ByteBuffer.allocate(2), size - 1) == 1;
+    } catch (IOException e) {
+      return false;
     }
   }
 
