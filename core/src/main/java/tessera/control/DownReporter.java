@@ -23,7 +23,8 @@ import tessera.runtime.Clock;
 
 /**
  * Reports failed neighbours to the directory, and refutes any such report about this server, as in
- * SWIM. The directory thus learns of each failure and recovery without receiving heartbeats.
+ * SWIM. The directory thus learns of each failure and recovery without receiving heartbeats. A
+ * report about any lane stands for its whole server, and lane 0 refutes it.
  */
 public final class DownReporter implements DirectoryMirror.Listener {
   /**
@@ -77,10 +78,15 @@ public final class DownReporter implements DirectoryMirror.Listener {
     liveness.addListener(this::onVerdict);
   }
 
-  /** Returns the servers that this one believes to be down, among those that it monitors. */
+  /** Returns the hosts that this lane believes to be down, among those that it monitors. */
   public List<ServerId> serversDown() {
     missed.removeIf(server -> !isDown(server));
-    return List.copyOf(missed);
+    return ServerId.hostsOf(missed.stream().filter(this::standsForItsHost).toList());
+  }
+
+  private boolean standsForItsHost(ServerId lane) {
+    FleetPosition position = mirror.directory().position(lane);
+    return position == null || !position.isGone();
   }
 
   boolean isDown(ServerId server) {
@@ -105,7 +111,8 @@ public final class DownReporter implements DirectoryMirror.Listener {
   }
 
   private void step() {
-    FleetPosition own = mirror.directory().position(self.server());
+    FleetPosition own =
+        self.server().lane() == 0 ? mirror.directory().position(self.server()) : null;
     if (own != null && own.isDown() && own.server().member().equals(self)) {
       refute();
     }
@@ -115,7 +122,8 @@ public final class DownReporter implements DirectoryMirror.Listener {
         .keySet()
         .removeIf(
             server ->
-                server.equals(self.server()) || liveness.verdict(server) != Liveness.Verdict.GONE);
+                server.sameHost(self.server())
+                    || liveness.verdict(server) != Liveness.Verdict.GONE);
     List.copyOf(dueNanos.keySet()).forEach(this::reportIfDue);
   }
 

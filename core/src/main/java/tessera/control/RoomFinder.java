@@ -42,7 +42,7 @@ final class RoomFinder {
   DirectoryChange.@Nullable Redirect redirect(BoardEntry board, Board replica) {
     Directory directory = mirror.directory();
     Predicate<ServerId> fits =
-        server -> server.equals(self) ? replica.fitsHere() : replica.fitsOn(server);
+        server -> server.sameHost(self) ? replica.fitsHere() : replica.fitsOn(server);
     List<ServerId> chosen = board.founding() == null ? board.newcomers() : board.involved();
     if (chosen.stream().allMatch(fits) || !directory.mayRedirect(board)) {
       return null;
@@ -57,7 +57,7 @@ final class RoomFinder {
         directory.positions().stream()
             .filter(position -> position.isActive() && cells.contains(position.cell()))
             .map(FleetPosition::id)
-            .filter(server -> server.equals(self) || monitoredServers.mayBeUp(server))
+            .filter(server -> server.sameHost(self) || monitoredServers.mayBeUp(server))
             .filter(fits)
             .toList();
     var redirect = new DirectoryChange.Redirect(board.group(), board.target(), roomy);

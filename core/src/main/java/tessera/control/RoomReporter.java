@@ -67,7 +67,7 @@ public final class RoomReporter {
     if (!isReporting
         && own != null
         && own.server().member().equals(self)
-        && own.hasRoom() == lacksRoom) {
+        && own.hasRoomOn(self.server().lane()) == lacksRoom) {
       isReporting = true;
       directory.submit(
           new DirectoryChange.ReportRoom(self, !lacksRoom),

@@ -120,9 +120,9 @@ public record BoardEntry(
     return roster.size() < Math.min(SAFE_SIZE, replicas) && !isClosing;
   }
 
-  /** Whether the board {@link #isExposed}, and this server holds none of its copies. */
+  /** Whether the board {@link #isExposed}, and no lane of this server holds a copy. */
   public boolean isExposedWithout(ServerId server) {
-    return isExposed() && !roster.contains(server);
+    return isExposed() && roster.laneOn(server) == null;
   }
 
   /** Returns the servers that will hold the board once any move in progress has finished. */

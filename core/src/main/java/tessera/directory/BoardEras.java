@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tessera.app.Rejection;
+import tessera.base.ServerId;
 import tessera.directory.DirectoryChange.IssueEras;
 import tessera.group.api.Decree;
 import tessera.group.api.Roster;
@@ -70,6 +71,7 @@ public record BoardEras(Directory directory) {
         && board.founding() == null
         && board.roster().epoch() == issue.listedEpoch()
         && !issue.survivors().isEmpty()
+        && ServerId.onDistinctHosts(issue.survivors())
         && obstacleTo(board, issue).isEmpty();
   }
 

@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import tessera.directory.LoadIndex.Cell;
-import tessera.directory.LoadIndex.Load;
+import tessera.directory.LoadIndex.Host;
 
 /**
  * Divides the active servers into cells. A board that is not moving has all its replicas in one
@@ -46,12 +46,12 @@ final class CellAssignment {
         loads.lightestFirst().stream()
             .min(
                 Comparator.<Cell>comparingInt(cell -> cell.inZone(zone).size())
-                    .thenComparingDouble(cell -> -cell.replicasPerServer())
+                    .thenComparingDouble(cell -> -cell.replicasPerLane())
                     .thenComparingInt(Cell::size))
             .map(cell -> cell.id)
             .orElse(0);
     directory.put(position.inCell(id));
-    Cell cell = requireNonNull(loads.of(position.id()).cell);
+    Cell cell = requireNonNull(loads.hostOf(position.id()).cell);
     if (cell.size() > MAX_CELL) {
       split(cell);
     }
@@ -59,7 +59,7 @@ final class CellAssignment {
 
   /** Records that a server is no longer active, and repairs the cell that it leaves. */
   void leave(FleetPosition position) {
-    Cell cell = loads.of(position.id()).cell;
+    Cell cell = loads.hostOf(position.id()).cell;
     directory.put(position.inCell(FleetPosition.NONE));
     if (cell == null || loads.lightestFirst().size() < 2) {
       return;
@@ -78,11 +78,11 @@ final class CellAssignment {
    * load.
    */
   private void split(Cell cell) {
-    List<Load> members =
+    List<Host> members =
         cell.members().stream()
             .sorted(
-                Comparator.<Load, String>comparing(load -> load.zone)
-                    .thenComparingInt(load -> load.replicas))
+                Comparator.<Host, String>comparing(host -> host.zone)
+                    .thenComparingInt(host -> host.replicas))
             .toList();
     int other = loads.unusedCellId();
     for (int i = 1; i < members.size(); i += 2) {
@@ -92,17 +92,17 @@ final class CellAssignment {
 
   private void borrow(Cell poor, String zone) {
     int has = poor.inZone(zone).size();
-    List<Load> richest =
+    List<Host> richest =
         Collections.max(
             loads.lightestFirst().stream().map(cell -> cell.inZone(zone)).toList(),
             Comparator.comparingInt(List::size));
     if (has < MIN_OF_A_ZONE && richest.size() > has + 1) {
-      Load lightest = Collections.min(richest, Comparator.comparingInt(load -> load.replicas));
+      Host lightest = Collections.min(richest, Comparator.comparingInt(host -> host.replicas));
       directory.put(positionOf(lightest).inCell(poor.id));
     }
   }
 
-  private FleetPosition positionOf(Load load) {
-    return requireNonNull(directory.position(load.id));
+  private FleetPosition positionOf(Host host) {
+    return requireNonNull(directory.position(host.id));
   }
 }

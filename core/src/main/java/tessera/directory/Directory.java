@@ -112,6 +112,7 @@ public final class Directory implements State, StreamedState, EraAware {
   private final Map<String, BoardEntry> boardsByName = new HashMap<>();
 
   private final Map<Integer, FleetPosition> positionsByNumber = new HashMap<>();
+  private final Map<ServerId, FleetPosition> positionsByLane = new HashMap<>();
   private final BitSet numbersTaken = new BitSet();
 
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
@@ -199,28 +200,37 @@ public final class Directory implements State, StreamedState, EraAware {
     return own == null ? new Roster(List.of()) : own.roster();
   }
 
-  public @Nullable FleetPosition position(ServerId id) {
-    return positions.get(id);
+  /**
+   * Returns the record of a lane's server, with that lane's name, incarnation and address. A lane
+   * that the server no longer has counts as down.
+   */
+  public @Nullable FleetPosition position(ServerId lane) {
+    FleetPosition position = positionsByLane.get(lane);
+    if (position != null) {
+      return position;
+    }
+    FleetPosition host = positions.get(lane.host());
+    return host == null ? null : host.ofLane(lane);
   }
 
   public @Nullable FleetPosition positionNumbered(int number) {
     return positionsByNumber.get(number);
   }
 
-  /** Returns all recorded servers in name order, including removed ones. */
+  /** Returns one record for each server in name order, including removed ones. */
   public Collection<FleetPosition> positions() {
     return Collections.unmodifiableCollection(positions.values());
   }
 
-  /** How many rosters a server is on. */
+  /** How many rosters a server is on, with all its lanes. */
   public int replicasOn(ServerId server) {
-    LoadIndex.Load load = loads.of(server);
-    return load.replicas - load.arriving + load.departing;
+    LoadIndex.Host host = loads.hostOf(server);
+    return host.replicas - host.arriving + host.departing;
   }
 
   /** Returns how many servers share a board with this one, including boards that are moving. */
   public int neighboursOf(ServerId server) {
-    return loads.of(server).shared.size();
+    return loads.hostOf(server).shared.size();
   }
 
   /**
@@ -574,6 +584,12 @@ public final class Directory implements State, StreamedState, EraAware {
       positionsByNumber.put(position.number(), position);
       numbersTaken.set(position.number());
     }
+    if (old != null) {
+      old.lanes().forEach(positionsByLane::remove);
+    }
+    for (ServerId lane : position.lanes()) {
+      positionsByLane.put(lane, lane.lane() == 0 ? position : position.ofLane(lane));
+    }
     loads.update(position);
     rehash(old, position);
     observer.onPosition(position);
@@ -581,6 +597,7 @@ public final class Directory implements State, StreamedState, EraAware {
 
   /** Drops a server that is removed and holds nothing. */
   void remove(FleetPosition position) {
+    position.lanes().forEach(positionsByLane::remove);
     rehash(positions.remove(position.id()), null);
   }
 

@@ -128,11 +128,11 @@ public final class DirectoryMirror {
 
   /**
    * Whether the server should keep the whole directory. In a small fleet every server does, even
-   * before it has joined.
+   * before it has joined. Of its lanes, only lane 0 does.
    */
   public boolean isKeeper(ServerId server) {
     BoardEntry own = directory.boardOf(DirectoryApp.GROUP);
-    return keepers().size() < maxKeepers
+    return (server.lane() == 0 && keepers().size() < maxKeepers)
         || keepers().contains(server)
         || (own != null && own.involved().contains(server));
   }

@@ -18,6 +18,8 @@ import tessera.group.api.GroupId;
  * loss, one such board is among them too, because a server with a new disk is not ready until then.
  * So is each such board whose copy on this server was declared lost.
  *
+ * <p>The excerpt of lane 0 covers all lanes of its server, because it feeds the others.
+ *
  * <p>Once an entry has been sent, every change to it is sent for as long as the stream lasts. The
  * server therefore keeps hearing about a board that it has left, and none of its entries stays
  * stale.
@@ -64,7 +66,12 @@ public final class ExcerptFilter {
     return needsFirst() || !changedGroups.isEmpty() || !changedServers.isEmpty();
   }
 
-  /** The next event of the server's feed. The mirror must be whole. */
+  /** Makes the next excerpt a full one. */
+  public void startOver() {
+    era = -1;
+  }
+
+  /** The next event of the server's feed. The mirror must be whole, or be that of its lane 0. */
   public Event.Snapshot next() {
     Directory whole = mirror.directory();
     boolean isFirst = needsFirst();
@@ -114,10 +121,19 @@ public final class ExcerptFilter {
   }
 
   private boolean concerns(BoardEntry board) {
-    return board.roster().contains(server)
-        || board.target().contains(server)
+    return covers(board.roster().servers())
+        || covers(board.target())
         || board.isDirectory()
-        || (board.isExposed() && board.roster().lost().contains(server));
+        || (board.isExposed() && covers(board.roster().lost()));
+  }
+
+  private boolean covers(List<ServerId> lanes) {
+    for (ServerId lane : lanes) {
+      if (server.lane() == 0 ? lane.sameHost(server) : lane.equals(server)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void includeRequiredServers(Directory whole) {
@@ -133,8 +149,8 @@ public final class ExcerptFilter {
   }
 
   private void includeServer(ServerId other) {
-    if (servers.add(other)) {
-      changedServers.add(other);
+    if (servers.add(other.host())) {
+      changedServers.add(other.host());
     }
   }
 }

@@ -37,6 +37,6 @@ record LiveServers(Directory directory, List<ServerId> down) {
 
   private boolean isUp(ServerId server) {
     FleetPosition position = directory.position(server);
-    return position != null && !position.isDown() && !down.contains(server);
+    return position != null && !position.isDown() && !down.contains(server.host());
   }
 }

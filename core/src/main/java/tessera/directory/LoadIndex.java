@@ -9,32 +9,27 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
 /**
- * An index of the load that boards put on each server and cell. It is derived from the directory's
- * entries. The cost of an update depends on the size of a roster, not on the size of the fleet.
+ * An index of the load that boards put on each lane, host and cell. It is derived from the
+ * directory's entries. The cost of an update depends on the size of a roster, not on the size of
+ * the fleet.
  */
 final class LoadIndex {
-  /** The load on one server. */
+  /** The load on one lane. */
   static final class Load {
     final ServerId id;
-    String zone = "";
-    boolean isDown;
-    boolean isFull;
+    final Host host;
+    private final int lane;
 
-    /** Null unless the server is active. */
-    @Nullable Cell cell;
-
-    /** The number of replicas that the server will hold once all moves have finished. */
+    /** The number of replicas that the lane will hold once all moves have finished. */
     int replicas;
 
     /** The sum of those replicas' weights, in edits a second. */
     long weight;
-
-    /** The heap that those replicas took when they were restored. Other sizes are not known. */
-    long bytes;
 
     /**
      * The number of boards for which it will be the preferred sequencer once all moves have
@@ -42,26 +37,81 @@ final class LoadIndex {
      */
     int preferredSequencerCount;
 
+    private Load(ServerId id, Host host) {
+      this.id = id;
+      this.host = host;
+      this.lane = id.lane();
+    }
+
+    /** Whether the host has come back without this lane, and so without its replicas. */
+    boolean isGone() {
+      return lane > 0 && lane >= host.lanes.size();
+    }
+
+    boolean isDown() {
+      return host.isDown || isGone();
+    }
+
+    /** Returns null unless the lane exists on an active host. */
+    @Nullable Cell cell() {
+      return isGone() ? null : host.cell;
+    }
+
+    /** Whether the lane could take in one more replica now. */
+    boolean canReceive() {
+      return !isDown() && !host.isFull;
+    }
+
+    /** Whether the two have the same number, modulo the lanes of the smaller host. */
+    boolean isAlignedWith(Load other) {
+      int lanes = Math.max(1, Math.min(host.lanes.size(), other.host.lanes.size()));
+      return lane % lanes == other.lane % lanes;
+    }
+  }
+
+  /** What the lanes of one server share: its fate, its heap, its disk and its network. */
+  static final class Host {
+    final ServerId id;
+    String zone = "";
+    boolean isDown;
+    boolean isFull;
+
+    /** Empty until the server has registered. */
+    List<Load> lanes = List.of();
+
+    /** Null unless the server is active. */
+    @Nullable Cell cell;
+
+    /** The number of replicas that its lanes will hold once all moves have finished. */
+    int replicas;
+
+    /** The heap that those replicas took when they were restored. Other sizes are not known. */
+    long bytes;
+
     int arriving;
     int departing;
 
     /** How many boards it shares with each neighbour. Never iterated. */
-    final Map<Load, Integer> shared = new HashMap<>();
+    final Map<Host, Integer> shared = new HashMap<>();
 
-    private Load(ServerId id) {
+    private Host(ServerId id) {
       this.id = id;
     }
 
-    /** Whether the server could take in one more replica now. */
-    boolean canReceive() {
-      return !isDown && !isFull;
+    boolean hasOneOf(Collection<Load> loads) {
+      for (Load load : loads) {
+        if (load.host == this) {
+          return true;
+        }
+      }
+      return false;
     }
 
     /** Returns how many neighbours the server would have if it shared a board with all of these. */
     int neighboursWith(Collection<Load> company) {
       int count = shared.size();
       for (Load other : company) {
-        count += other == this || shared.containsKey(other) ? 0 : 1;
+        count += other.host == this || shared.containsKey(other.host) ? 0 : 1;
       }
       return count;
     }
@@ -73,14 +123,15 @@ final class LoadIndex {
    */
   static final class Cell {
     final int id;
-    private final Map<ServerId, Load> members = new TreeMap<>();
+    private final Map<ServerId, Host> members = new TreeMap<>();
+    private int lanes;
     private long replicas;
 
     private Cell(int id) {
       this.id = id;
     }
 
-    Collection<Load> members() {
+    Collection<Host> members() {
       return members.values();
     }
 
@@ -88,28 +139,49 @@ final class LoadIndex {
       return members.size();
     }
 
-    List<Load> inZone(String zone) {
+    List<Host> inZone(String zone) {
       return members().stream().filter(member -> member.zone.equals(zone)).toList();
     }
 
-    double weightPerServer() {
-      return members().stream().mapToLong(member -> member.weight).average().orElse(0);
+    Stream<Load> lanes() {
+      return members().stream().flatMap(member -> member.lanes.stream());
     }
 
-    double replicasPerServer() {
-      return (double) replicas / size();
+    double weightPerLane() {
+      return lanes().mapToLong(lane -> lane.weight).average().orElse(0);
+    }
+
+    double replicasPerLane() {
+      return (double) replicas / lanes;
+    }
+
+    private void add(Host host) {
+      members.put(host.id, host);
+      lanes += host.lanes.size();
+      replicas += host.replicas;
+    }
+
+    private void remove(Host host) {
+      members.remove(host.id);
+      lanes -= host.lanes.size();
+      replicas -= host.replicas;
     }
   }
 
-  private final Map<ServerId, Load> byServer = new HashMap<>();
+  private final Map<ServerId, Load> byLane = new HashMap<>();
+  private final Map<ServerId, Host> hosts = new HashMap<>();
   private final TreeMap<Integer, Cell> cells = new TreeMap<>();
   private final TreeSet<Cell> lightestFirst =
       new TreeSet<>(
-          Comparator.comparingDouble(Cell::replicasPerServer).thenComparingInt(cell -> cell.id));
+          Comparator.comparingDouble(Cell::replicasPerLane).thenComparingInt(cell -> cell.id));
   private int active;
 
-  Load of(ServerId server) {
-    return byServer.computeIfAbsent(server, Load::new);
+  Load of(ServerId lane) {
+    return byLane.computeIfAbsent(lane, id -> new Load(id, hostOf(id)));
+  }
+
+  Host hostOf(ServerId lane) {
+    return hosts.computeIfAbsent(lane.host(), Host::new);
   }
 
   List<Load> of(List<ServerId> servers) {
@@ -131,20 +203,21 @@ final class LoadIndex {
   }
 
   void update(FleetPosition position) {
-    Load load = of(position.id());
-    load.zone = position.server().zone();
-    load.isDown = position.isDown();
-    load.isFull = !position.hasRoom();
-    if (load.cell != null) {
-      change(load.cell, -load.replicas, cell -> cell.members.remove(load.id));
+    Host host = hostOf(position.id());
+    host.zone = position.server().zone();
+    host.isDown = position.isDown();
+    host.isFull = !position.hasRoom();
+    if (host.cell != null) {
+      change(host.cell, cell -> cell.remove(host));
       active--;
     }
-    load.cell =
+    host.lanes = of(position.lanes());
+    host.cell =
         position.cell() == FleetPosition.NONE
             ? null
             : cells.computeIfAbsent(position.cell(), Cell::new);
-    if (load.cell != null) {
-      change(load.cell, load.replicas, cell -> cell.members.put(load.id, load));
+    if (host.cell != null) {
+      change(host.cell, cell -> cell.add(host));
       active++;
     }
   }
@@ -154,28 +227,29 @@ final class LoadIndex {
     for (Load load : of(board.intended())) {
       load.replicas += sign;
       load.weight += (long) sign * board.weight();
-      load.bytes += (long) sign * board.bytes();
-      if (load.cell != null) {
-        change(load.cell, sign, unused -> {});
+      load.host.replicas += sign;
+      load.host.bytes += (long) sign * board.bytes();
+      if (load.host.cell != null) {
+        change(load.host.cell, cell -> cell.replicas += sign);
       }
     }
     of(board.intended().get(0)).preferredSequencerCount += sign;
-    board.newcomers().forEach(server -> of(server).arriving += sign);
-    board.leavers().forEach(server -> of(server).departing += sign);
+    board.newcomers().forEach(server -> hostOf(server).arriving += sign);
+    board.leavers().forEach(server -> hostOf(server).departing += sign);
     List<Load> involved = of(board.involved());
     for (Load one : involved) {
       for (Load other : involved) {
-        if (one != other) {
-          one.shared.merge(other, sign, (had, more) -> had + more == 0 ? null : had + more);
+        if (one.host != other.host) {
+          one.host.shared.merge(
+              other.host, sign, (had, more) -> had + more == 0 ? null : had + more);
         }
       }
     }
   }
 
   /** Modifies a cell, removing it from the sorted set while its sort key changes. */
-  private void change(Cell cell, int replicas, Consumer<Cell> edit) {
+  private void change(Cell cell, Consumer<Cell> edit) {
     lightestFirst.remove(cell);
-    cell.replicas += replicas;
     edit.accept(cell);
     if (cell.size() > 0) {
       lightestFirst.add(cell);

@@ -77,9 +77,11 @@ final class Placement {
    */
   Roster choose(BoardSettings settings, List<ServerId> down, boolean isBySize) {
     if (!settings.pinned().isEmpty()) {
-      return new Roster(settings.pinned());
+      var builder = new RosterBuilder(List.of(), List.of(), MAX_NEIGHBOURS);
+      settings.pinned().forEach(pin -> builder.add(builder.laneOn(loads.hostOf(pin))));
+      return new Roster(builder.servers());
     }
-    Predicate<Load> isUp = load -> load.canReceive() && !down.contains(load.id);
+    Predicate<Load> isUp = load -> load.canReceive() && !down.contains(load.host.id);
     List<Cell> cells = cellsFor(settings.affinity());
     RosterBuilder best = null;
     for (Cell cell : cells) {
@@ -112,8 +114,8 @@ final class Placement {
     Cell near = cellOf(affinity);
     boolean hasRoom =
         near != null
-            && near.replicasPerServer()
-                <= lightest().replicasPerServer() * AFFINITY_SHARE + AFFINITY_REPLICAS;
+            && near.replicasPerLane()
+                <= lightest().replicasPerLane() * AFFINITY_SHARE + AFFINITY_REPLICAS;
     return Stream.concat(
             Stream.ofNullable(hasRoom ? near : null),
             loads.lightestFirst().stream().limit(MAX_CELLS_TRIED))
@@ -122,7 +124,9 @@ final class Placement {
 
   @Nullable Cell cellOf(String affinity) {
     TreeMap<Integer, BoardEntry> boards = byAffinity.get(affinity);
-    return boards == null ? null : loads.of(boards.lastEntry().getValue().intended().get(0)).cell;
+    return boards == null
+        ? null
+        : loads.hostOf(boards.lastEntry().getValue().intended().get(0)).cell;
   }
 
   /**
@@ -130,8 +134,8 @@ final class Placement {
    * affinity.
    */
   boolean isOverloaded(Cell cell, BoardEntry board) {
-    double least = lightest().replicasPerServer();
-    return cell.replicasPerServer()
+    double least = lightest().replicasPerLane();
+    return cell.replicasPerLane()
         > (board.settings().affinity().isEmpty()
             ? least * 1.1 + 2
             : least * AFFINITY_SHARE + AFFINITY_REPLICAS + 2);

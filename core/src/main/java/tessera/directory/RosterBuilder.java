@@ -7,10 +7,17 @@ import java.util.List;
 import java.util.function.Predicate;
 import tessera.base.ServerId;
 import tessera.directory.LoadIndex.Cell;
+import tessera.directory.LoadIndex.Host;
 import tessera.directory.LoadIndex.Load;
 
-/** Builds a roster one server at a time, choosing first by zone and then by load. */
+/**
+ * Builds a roster one server at a time, choosing first by zone and then by load. Each host offers
+ * one lane and competes with that lane's load, so its share of the replicas follows its lanes.
+ */
 final class RosterBuilder {
+  /** An aligned lane may hold one replica more than its lightest sibling, or this fraction more. */
+  private static final int ALIGNMENT_DIVISOR = 16;
+
   private final List<Load> chosen;
 
   /**
@@ -50,16 +57,18 @@ final class RosterBuilder {
     Comparator<Load> fittest =
         Comparator.<Load>comparingInt(load -> inZoneOf(load))
             .thenComparing(load -> !hasRoomFor(load))
-            .thenComparing(load -> !participants.contains(load))
-            .thenComparingLong(load -> isBySize ? load.bytes : 0)
+            .thenComparing(load -> !load.host.hasOneOf(participants))
+            .thenComparingLong(load -> isBySize ? load.host.bytes : 0)
             .thenComparingInt(load -> load.replicas)
             .thenComparingInt(load -> load.preferredSequencerCount);
     while (size() < size) {
       Load best = null;
-      for (Load load : cell.members()) {
-        if (!chosen.contains(load)
-            && isEligible.test(load)
-            && (best == null || fittest.compare(load, best) < 0)) {
+      for (Host host : cell.members()) {
+        if (includes(host)) {
+          continue;
+        }
+        Load load = laneOn(host);
+        if (isEligible.test(load) && (best == null || fittest.compare(load, best) < 0)) {
           best = load;
         }
       }
@@ -69,6 +78,36 @@ final class RosterBuilder {
       add(best);
     }
     return this;
+  }
+
+  boolean includes(Host host) {
+    return host.hasOneOf(chosen);
+  }
+
+  /**
+   * Returns the lane on which this host would hold the board. A lane that has the board keeps it,
+   * since no roster may have two lanes of a host. Otherwise it is a light lane that is aligned with
+   * the chosen ones. A lane then has about as many neighbours as its host, and each of its
+   * datagrams and heartbeats serves many boards.
+   */
+  Load laneOn(Host host) {
+    for (Load load : participants) {
+      if (load.host == host && !load.isGone()) {
+        return load;
+      }
+    }
+    if (host.lanes.size() == 1) {
+      return host.lanes.get(0);
+    }
+    int least = host.lanes.stream().mapToInt(lane -> lane.replicas).min().orElseThrow();
+    return host.lanes.stream()
+        .filter(lane -> lane.replicas <= least + Math.max(1, least / ALIGNMENT_DIVISOR))
+        .min(
+            Comparator.<Load>comparingLong(
+                    lane -> -chosen.stream().filter(lane::isAlignedWith).count())
+                .thenComparingInt(lane -> lane.replicas)
+                .thenComparingLong(lane -> lane.weight))
+        .orElseThrow();
   }
 
   void add(Load load) {
@@ -84,8 +123,8 @@ final class RosterBuilder {
    */
   RosterBuilder trim(int size) {
     Comparator<Load> worst =
-        Comparator.<Load, Boolean>comparing(load -> load.isDown)
-            .thenComparing(load -> load.isFull)
+        Comparator.<Load, Boolean>comparing(Load::isDown)
+            .thenComparing(load -> load.host.isFull)
             .thenComparingInt(this::inZoneOf)
             .thenComparingInt(load -> load.replicas);
     while (size() > size) {
@@ -104,30 +143,31 @@ final class RosterBuilder {
 
   /** Whether no server gains a neighbour beyond the limit. */
   boolean isWithinLimit() {
-    return participants.stream().allMatch(load -> admits(load, load.neighboursWith(participants)));
+    return participants.stream().allMatch(load -> admits(load.host));
   }
 
   private boolean hasRoomFor(Load candidate) {
-    for (Load member : participants) {
-      boolean isNew = member != candidate && !member.shared.containsKey(candidate);
+    for (Load participant : participants) {
+      Host member = participant.host;
+      boolean isNew = member != candidate.host && !member.shared.containsKey(candidate.host);
       if (isNew
           && member.shared.size() + participants.size() > maxNeighbours
           && member.neighboursWith(participants) >= maxNeighbours) {
         return false;
       }
     }
-    return candidate.shared.size() + participants.size() <= maxNeighbours
-        || admits(candidate, candidate.neighboursWith(participants));
+    return candidate.host.shared.size() + participants.size() <= maxNeighbours
+        || admits(candidate.host);
   }
 
-  private boolean admits(Load load, int neighbours) {
-    return neighbours <= Math.max(maxNeighbours, load.shared.size());
+  private boolean admits(Host host) {
+    return host.neighboursWith(participants) <= Math.max(maxNeighbours, host.shared.size());
   }
 
   private int inZoneOf(Load load) {
     int count = 0;
     for (Load member : chosen) {
-      count += member.zone.equals(load.zone) ? 1 : 0;
+      count += member.host.zone.equals(load.host.zone) ? 1 : 0;
     }
     return count;
   }

@@ -1,6 +1,8 @@
 package tessera.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -9,13 +11,47 @@ import tessera.base.ServerId;
  * A server, as its latest start registered it.
  *
  * @param apps the users' apps that it has loaded, each with its version
+ * @param siblings the incarnations of its lanes from 1 on. It is left out for a server with one
+ *     lane, so that older data keeps its hash
  */
-public record ServerEntry(Member member, Address address, String zone, List<String> apps) {
+public record ServerEntry(
+    Member member,
+    Address address,
+    String zone,
+    List<String> apps,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> siblings) {
+  public ServerEntry {
+    siblings = siblings == null || siblings.isEmpty() ? null : List.copyOf(siblings);
+    if (siblings != null && siblings.size() >= ServerId.MAX_LANES) {
+      throw new IllegalArgumentException("a server has too many lanes");
+    }
+  }
+
+  public ServerEntry(Member member, Address address, String zone, List<String> apps) {
+    this(member, address, zone, apps, null);
+  }
+
   public ServerEntry(Member member, Address address, String zone) {
     this(member, address, zone, List.of());
   }
 
   public ServerId id() {
     return member.server();
+  }
+
+  public int laneCount() {
+    return siblings == null ? 1 : 1 + siblings.size();
+  }
+
+  public ServerEntry withSiblings(List<Long> incarnations) {
+    return new ServerEntry(member, address, zone, apps, incarnations);
+  }
+
+  /** Returns this entry as it stands for a lane from 1 on. One that is gone has no incarnation. */
+  ServerEntry ofLane(ServerId lane) {
+    long incarnation =
+        siblings != null && lane.lane() < laneCount() ? siblings.get(lane.lane() - 1) : 0;
+    return new ServerEntry(
+        new Member(lane, incarnation), address.withLane(lane.lane()), zone, apps, siblings);
   }
 }

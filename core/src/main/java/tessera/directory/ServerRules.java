@@ -1,5 +1,7 @@
 package tessera.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,20 +17,15 @@ record ServerRules(Directory directory, LoadIndex loads) {
 
   Optional<Rejection> register(DirectoryChange.Register register) {
     ServerEntry server = register.server();
+    if (server.id().lane() != 0) {
+      return ChangeRejection.NO_SUCH_SERVER.because("only lane 0 registers a server");
+    }
     FleetPosition old = directory.position(server.id());
     if (register.replaces() != (old == null ? 0 : old.server().member().incarnation())) {
       return ChangeRejection.STALE.because("another incarnation has registered since");
     }
     if (old != null) {
-      directory.put(
-          new FleetPosition(
-              server,
-              old.number(),
-              old.cell(),
-              old.duty(),
-              false,
-              old.isFull(),
-              old.removedMillis()));
+      directory.put(old.restartedAs(server));
     } else if (directory.positions().size() < MAX_SERVERS || forgetOneRemoved()) {
       cellAssignment()
           .join(
@@ -47,11 +44,12 @@ record ServerRules(Directory directory, LoadIndex loads) {
   Optional<Rejection> testify(DirectoryChange.Testify testify) {
     FleetPosition position = directory.position(testify.member().server());
     if (position == null
+        || position.isGone()
         || !position.server().member().equals(testify.member())
         || position.isDown() == testify.isDown()) {
       return ChangeRejection.STALE.because("that is known, or the server has restarted");
     }
-    directory.put(position.withDown(testify.isDown()));
+    directory.put(hostOf(position).withDown(testify.isDown()));
     return Optional.empty();
   }
 
@@ -59,15 +57,19 @@ record ServerRules(Directory directory, LoadIndex loads) {
     FleetPosition position = directory.position(report.member().server());
     if (position == null
         || !position.server().member().equals(report.member())
-        || position.hasRoom() == report.hasRoom()) {
+        || position.hasRoomOn(position.id().lane()) == report.hasRoom()) {
       return ChangeRejection.STALE.because("that is known, or the server has restarted");
     }
-    directory.put(position.withRoom(report.hasRoom()));
+    directory.put(hostOf(position).withRoom(position.id().lane(), report.hasRoom()));
     return Optional.empty();
   }
 
+  private FleetPosition hostOf(FleetPosition lane) {
+    return requireNonNull(directory.position(lane.id().host()));
+  }
+
   Optional<Rejection> assign(DirectoryChange.Assign assign) {
-    FleetPosition old = directory.position(assign.server());
+    FleetPosition old = directory.position(assign.server().host());
     if (old == null) {
       return excuseStranger(assign);
     }
@@ -88,7 +90,8 @@ record ServerRules(Directory directory, LoadIndex loads) {
               assign.duty(),
               old.isDown(),
               old.isFull(),
-              assign.duty() == FleetPosition.Duty.REMOVED ? assign.orderedMillis() : null);
+              assign.duty() == FleetPosition.Duty.REMOVED ? assign.orderedMillis() : null,
+              old.fullLanes());
       if (position.isActive()) {
         cellAssignment().join(position);
       } else {
@@ -113,14 +116,14 @@ record ServerRules(Directory directory, LoadIndex loads) {
    * server.
    */
   private Optional<Rejection> objectionToEmptying(DirectoryChange.Assign assign) {
-    ServerId leaver = assign.server();
+    ServerId leaver = assign.server().host();
     var liveServers = new LiveServers(directory, assign.down());
     List<ServerId> others =
         liveServers.available().stream()
-            .filter(id -> !id.equals(leaver) && !loads.of(id).isFull)
+            .filter(id -> !id.equals(leaver) && !loads.hostOf(id).isFull)
             .toList();
     for (BoardEntry board : directory.boards()) {
-      if (!board.involved().contains(leaver)) {
+      if (board.involved().stream().noneMatch(leaver::sameHost)) {
         // The board may be growing or moving off another server, and may need this one.
         if (board.replicas() >= loads.activeServers()) {
           return tooFewFor(board, leaver);
@@ -134,18 +137,20 @@ record ServerRules(Directory directory, LoadIndex loads) {
       // Other servers that are leaving this board need replacements too.
       long staying =
           loads.of(board.roster().servers()).stream()
-              .filter(load -> load.cell != null && !load.id.equals(leaver))
+              .filter(load -> load.cell() != null && !load.id.sameHost(leaver))
               .count();
       long free =
-          others.stream()
-              .filter(id -> board.roster().rankOf(id) < 0)
-              .limit(board.replicas())
-              .count();
+          others.stream().filter(id -> !holdsReplica(id, board)).limit(board.replicas()).count();
       if (staying + free < board.replicas()) {
         return tooFewFor(board, leaver);
       }
     }
     return Optional.empty();
+  }
+
+  private boolean holdsReplica(ServerId host, BoardEntry board) {
+    ServerId lane = board.roster().laneOn(host);
+    return lane != null && !loads.of(lane).isGone();
   }
 
   private static Optional<Rejection> tooFewFor(BoardEntry board, ServerId leaver) {

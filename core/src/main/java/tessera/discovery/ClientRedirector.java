@@ -54,7 +54,7 @@ final class ClientRedirector {
   }
 
   private boolean isHandingOver(FleetPosition server) {
-    return router.isSlowPeer(server.id())
+    return server.lanes().stream().anyMatch(router::isSlowPeer)
         || (server.duty() != FleetPosition.Duty.ACTIVE
             && mirror.directory().replicasOn(server.id()) > 0);
   }

@@ -21,7 +21,10 @@ import tessera.directory.FleetPosition;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
-/** Runs on a keeper, and streams excerpts of its mirror to the servers that subscribe to it. */
+/**
+ * Runs on a keeper, and streams excerpts of its mirror to the servers that subscribe to it. Lane 0
+ * of any server does the same for its siblings, from whatever mirror it has.
+ */
 public final class ExcerptPublisher implements DirectoryMirror.Listener {
   static final Event NOT_A_KEEPER =
       new Event.Stalled(DirectoryApp.NAME, "this server no longer keeps the whole directory");
@@ -37,12 +40,14 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
 
   private static final class Follower {
     final ExcerptFilter filter;
+    final boolean isSibling;
     final Consumer<Event> events;
 
     /** The {@code seq} that the subscriber has. It is never sent anything older. */
     long seq;
 
-    Follower(ExcerptFilter filter, long seq, Consumer<Event> events) {
+    Follower(ExcerptFilter filter, boolean isSibling, long seq, Consumer<Event> events) {
+      this.isSibling = isSibling;
       this.filter = filter;
       this.seq = seq;
       this.events = events;
@@ -72,20 +77,30 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
 
   /**
    * Subscribes a server. Events start after this call returns. Returns null if this mirror is
-   * empty, partial or suspect, or if this server feeds as many as it may.
+   * empty, partial or suspect, or if this server feeds as many as it may. A sibling has no other
+   * source, so it is accepted and waits.
    */
   public Service.@Nullable Watch follow(
       ServerId server, OptionalLong after, Consumer<Event> events) {
-    if (mirror.seq() == 0 || mirror.needsSnapshot() || !mirror.isWhole()) {
+    if (!server.sameHost(self) && !mayFeedAnother()) {
       return null;
     }
-    if (followers.size() >= MAX_FED_BY_MEMBER && mirror.directory().roster().contains(self)) {
-      return null;
-    }
-    var follower = new Follower(new ExcerptFilter(server, mirror), after.orElse(0), events);
+    var follower =
+        new Follower(
+            new ExcerptFilter(server, mirror), server.sameHost(self), after.orElse(0), events);
     followers.put(server, follower);
     news.setWithin(0);
     return () -> followers.remove(server, follower);
+  }
+
+  private boolean mayFeedAnother() {
+    return isUsable()
+        && mirror.isWhole()
+        && (followers.size() < MAX_FED_BY_MEMBER || !mirror.directory().roster().contains(self));
+  }
+
+  private boolean isUsable() {
+    return mirror.seq() > 0 && !mirror.needsSnapshot();
   }
 
   /** Adds groups to a server's excerpt. Returns false if that server is not subscribed here. */
@@ -115,6 +130,10 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
 
   @Override
   public void onAdvanced(Event event) {
+    if (!mirror.isWhole() && !DirectoryMirror.isStep(event)) {
+      // A sequel cannot say that this excerpt no longer follows an entry.
+      followers.values().forEach(follower -> follower.filter.startOver());
+    }
     if (!followers.isEmpty()) {
       news.setWithin(NEWS_NANOS);
       progress.setWithin(PROGRESS_NANOS);
@@ -123,9 +142,9 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
 
   private void feed(Predicate<Follower> isDue) {
     for (Follower follower : List.copyOf(followers.values())) {
-      if (!mirror.isWhole()) {
+      if (!mirror.isWhole() && !follower.isSibling) {
         follower.events.accept(NOT_A_KEEPER);
-      } else if (!mirror.needsSnapshot() && follower.seq <= mirror.seq() && isDue.test(follower)) {
+      } else if (isUsable() && follower.seq <= mirror.seq() && isDue.test(follower)) {
         follower.seq = mirror.seq();
         follower.events.accept(follower.filter.next());
       }

@@ -38,7 +38,8 @@ import tessera.runtime.Clock;
  * Chooses and watches the source of this server's mirror, which is its parent in the {@link
  * KeeperTree}. A root watches the directory's replicas, any other keeper watches its parent's
  * mirror, and a leaf gets an excerpt. A source that fails is avoided for a while, and the next one
- * is used. A server with an empty mirror first asks a seed where to go.
+ * is used. A server with an empty mirror first asks a seed where to go. A lane other than 0 only
+ * ever watches lane 0, so all lanes of a server follow one directory.
  */
 public final class MirrorSubscriber implements DirectoryMirror.Listener {
   /** How many other keepers are tried at a time, when the directory may have moved. */
@@ -412,6 +413,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     }
     if (clock.nanos() < pausedUntilNanos) {
       chooser.setWithin(pausedUntilNanos - clock.nanos());
+    } else if (self.lane() > 0) {
+      switchTo(excerptFrom(List.of(self.host())));
     } else if (mirror.seq() > 0 || mayFollowSeeds()) {
       chooseSource();
     } else if (introduced.isEmpty()) {
@@ -434,7 +437,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
    * may have begun before its server had a session or a cluster, and so before there was any doubt.
    */
   private boolean mayBeginWith(Event event) {
-    if (!(event instanceof Event.Snapshot snapshot) || boards.get(DirectoryApp.GROUP) != null) {
+    if (!(event instanceof Event.Snapshot snapshot)
+        || self.lane() > 0
+        || boards.get(DirectoryApp.GROUP) != null) {
       return true;
     }
     Directory copy = DirectoryMirror.wholeCopyIn(snapshot);
@@ -528,6 +533,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   private void avoid(Route source) {
     working = source.equals(working) ? null : working;
+    chooser.setWithin(RETRY_NANOS);
+    if (self.lane() > 0) {
+      return; // It has no other source.
+    }
     lastResortDelay.onFailure(clock.nanos());
     if (introduced.remove(source) && introduced.isEmpty()) {
       lastResortDelay.onAllKeepersFailed();
@@ -539,7 +548,6 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     boolean isMirror = !source.group().equals(DirectoryApp.GROUP) && mirror.seq() > 0;
     avoidedUntil.put(
         source, clock.nanos() + (isMirror ? AVOID_MIRROR_NANOS : AVOID_REPLICAS_NANOS));
-    chooser.setWithin(RETRY_NANOS);
   }
 
   private void stop() {

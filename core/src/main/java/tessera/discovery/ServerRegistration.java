@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Siblings;
 import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.Member;
@@ -25,12 +26,15 @@ import tessera.runtime.Clock;
 /**
  * Registers this server with the directory at each start, and lets the links look up addresses in
  * the mirror. It stops the server if another process has its name.
+ *
+ * <p>Lane 0 registers all lanes in one change, so placement never sees only some of them. The other
+ * lanes wait to be listed.
  */
 public final class ServerRegistration implements DirectoryMirror.Listener, NameRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
-  private final ServerEntry self;
+  private final Siblings<Member> lanes;
   private final ServerIdentity identity;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
@@ -39,6 +43,8 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private final Consumer<String> fatal;
   private final Clock.Timer poller;
   private final Clock clock;
+  private ServerEntry self;
+  private boolean hasAskedLanes;
   private @Nullable NameClaim claim;
   private boolean registering;
   private boolean joined;
@@ -48,6 +54,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   public ServerRegistration(
       ServerEntry self,
+      Siblings<Member> lanes,
       ServerIdentity identity,
       DatagramLinks links,
       DirectoryMirror mirror,
@@ -56,6 +63,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       Clock clock,
       Consumer<String> fatal) {
     this.self = self;
+    this.lanes = lanes;
     this.identity = identity;
     this.links = links;
     this.mirror = mirror;
@@ -73,11 +81,22 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     poller.setAfter(0);
   }
 
+  /** Lane 0 must learn the incarnations of all lanes before it registers them. */
+  private boolean knowsAllLanes() {
+    if (!hasAskedLanes) {
+      hasAskedLanes = true;
+      lanes.readAll(
+          Member::incarnation, all -> self = self.withSiblings(all.subList(1, all.size())));
+    }
+    return self.laneCount() == lanes.count();
+  }
+
   /**
    * Whether the mirror lists this incarnation, which proves that it is no older than this process.
    */
   public boolean hasJoined() {
-    return !mirror.isDisowned() && self.equals(recorded(self.id()));
+    ServerEntry recorded = recorded(self.id());
+    return !mirror.isDisowned() && recorded != null && recorded.member().equals(self.member());
   }
 
   long cluster() {
@@ -91,12 +110,12 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   @Override
   public void onPositionChanged(FleetPosition position) {
-    if (!position.id().equals(self.id())) {
-      links.lookUpAgain(position.id());
+    if (!position.id().sameHost(self.id())) {
+      position.lanes().forEach(links::lookUpAgain);
       return;
     }
     poller.setWithin(0);
-    if (hasJoined() && isRemoved()) {
+    if (isFirstLane() && hasJoined() && isRemoved()) {
       LOG.info("{} has been removed; stop it once it is empty, or undrain it", self.id());
     }
   }
@@ -212,9 +231,17 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     return position == null ? null : position.server();
   }
 
+  /** The record of this lane's own server may still be that of a machine which it has replaced. */
   private @Nullable Address addressOf(ServerId server) {
+    if (server.sameHost(self.id())) {
+      return server.equals(self.id()) ? null : self.address().withLane(server.lane());
+    }
     ServerEntry entry = recorded(server);
-    return entry == null || server.equals(self.id()) ? null : entry.address();
+    return entry == null ? null : entry.address();
+  }
+
+  private boolean isFirstLane() {
+    return self.id().lane() == 0;
   }
 
   private void poll() {
@@ -224,10 +251,10 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     }
     joinClusterOfSeeds();
     if (hasJoined()) {
-      if (!joined) {
-        joined = true;
+      if (!joined && isFirstLane()) {
         LOG.info("{} has joined cluster {}", self.id(), Long.toHexString(identity.cluster()));
       }
+      joined = true;
     } else if (joined && recorded != null) {
       // If this server registered again, the two would take the name from each other for ever.
       fatal.accept(
@@ -236,7 +263,8 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       fatal.accept(
           "another server named " + self.id() + " is running: stop it, or choose another name");
     } else {
-      if (mirror.directory().cluster() != 0 && !registering && mayReplace(recorded)) {
+      boolean isDue = isFirstLane() && knowsAllLanes() && !registering;
+      if (isDue && mirror.directory().cluster() != 0 && mayReplace(recorded)) {
         register(recorded);
       }
       poller.setWithin(POLL_NANOS);

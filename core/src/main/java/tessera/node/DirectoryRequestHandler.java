@@ -89,6 +89,8 @@ record DirectoryRequestHandler(
   void serve(Request request, long deadlineNanos, Consumer<Answer> answer) {
     if (request instanceof Command.Join join) {
       answer.accept(joinAdmission.answer(join));
+    } else if (request instanceof Command.Follow follow) {
+      answer.accept(follow(follow, deadlineNanos));
     } else if (!mirror.isWhole() || mirror.seq() == 0) {
       answer.accept(
           RoutingRefusals.catchingUp("the server that was asked lacks the whole directory"));
@@ -103,11 +105,6 @@ record DirectoryRequestHandler(
       } else {
         resolver.resolve(locate.board(), deadlineNanos, found, answer);
       }
-    } else if (request instanceof Command.Follow follow) {
-      answer.accept(
-          excerptPublisher.include(follow.holder(), follow.groups())
-              ? new Answer.Reached(mirror.seq())
-              : RoutingRefusals.catchingUp("that excerpt is not fed from here"));
     } else if (request instanceof Command.ListSites) {
       answer.accept(new Report.Sites(inspector.sites()));
     } else if (request instanceof Command.ListServers) {
@@ -117,6 +114,16 @@ record DirectoryRequestHandler(
     } else {
       submit(request, deadlineNanos, answer);
     }
+  }
+
+  /** An excerpt that feeds a sibling lane must first get the entries itself. */
+  private Answer follow(Command.Follow follow, long deadlineNanos) {
+    if (!excerptPublisher.include(follow.holder(), follow.groups())) {
+      return RoutingRefusals.catchingUp("that excerpt is not fed from here");
+    } else if (!mirror.isWhole()) {
+      directoryForwarder.follow(follow.holder().host(), follow.groups(), deadlineNanos);
+    }
+    return new Answer.Reached(mirror.seq());
   }
 
   /** The board is resolved again, because this server's mirror may not have the deletion yet. */

@@ -42,6 +42,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private final HistoryCopier historyCopier;
   private final Set<GroupId> lagging = new HashSet<>();
   private boolean hasCopiedHistory;
+  private int listedLanes = 1;
 
   Readiness(
       ServerId self,
@@ -84,7 +85,11 @@ final class Readiness implements DirectoryMirror.Listener {
   /** The replicas on the disk are opened after the mirror has been read from it. */
   @Override
   public void onPositionChanged(FleetPosition position) {
-    if (position.id().equals(self)) {
+    if (position.id().sameHost(self)) {
+      if (position.server().laneCount() != listedLanes) {
+        mirror.directory().boards().forEach(this::onBoardChanged);
+      }
+      listedLanes = position.server().laneCount();
       boards.all().forEach(replica -> review(replica.group().id()));
     }
   }
@@ -117,8 +122,25 @@ final class Readiness implements DirectoryMirror.Listener {
     }
   }
 
+  /**
+   * Whether the board has yet to replace a copy that was on a lane which this server no longer has.
+   * Between the two steps of that move, only its target shows it.
+   */
+  private boolean lacksCopyOfGoneLane(BoardEntry board) {
+    ServerId lane = board.roster().laneOn(self);
+    if (lane == null) {
+      return board.roster().size() < board.replicas()
+          && board.target().stream().anyMatch(self::sameHost)
+          && identity.isDiskNew();
+    }
+    FleetPosition position = mirror.directory().position(lane);
+    return position != null && position.isGone();
+  }
+
   private boolean isAwaited(BoardEntry board) {
-    if (board.isExposedWithout(self) && (identity.isDiskNew() || hasHeld(board.group()))) {
+    if (lacksCopyOfGoneLane(board)) {
+      return true;
+    } else if (board.isExposedWithout(self) && (identity.isDiskNew() || hasHeld(board.group()))) {
       return true;
     }
     boolean needsReplica =

@@ -80,7 +80,7 @@ public record ServerId(String name) implements Comparable<ServerId> {
     return name.substring(0, hostLength());
   }
 
-  /** Any name that does not end in the separator and a number from 1 to 99 is a host's. */
+  /** Any name that does not end in the separator and the number of a later lane is a host's. */
   private int hostLength() {
     int end = name.length();
     int number = end;
@@ -91,7 +91,8 @@ public record ServerId(String name) implements Comparable<ServerId> {
         number > 1
             && number < end
             && name.charAt(number - 1) == LANE_SEPARATOR
-            && name.charAt(number) != '0';
+            && name.charAt(number) != '0'
+            && Integer.parseInt(name, number, end, 10) < MAX_LANES;
     return suffixed ? number - 1 : end;
   }
 

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.function.Predicate;
+import tessera.base.ServerId;
 
 /**
  * Decides whether this server is <em>slow</em>: alive, but too far behind for others to wait for
@@ -87,15 +90,12 @@ final class SlownessDetector {
 
   /** Re-evaluates whether this server is slow. Returns true if that changed. */
   boolean judge(Collection<HeartbeatMonitor> neighbours, long nowNanos) {
-    int lagging = 0;
-    int complaints = 0;
-    for (HeartbeatMonitor neighbour : neighbours) {
-      lagging += neighbour.lag().isBuilding() ? 1 : 0;
-      complaints += neighbour.complains() ? 1 : 0;
-    }
-    mayComplain = lagging <= neighbours.size() / 2;
+    // One troubled machine must not outvote the others by the number of its lanes.
+    int hosts = countHosts(neighbours, unused -> true);
+    int complaints = countHosts(neighbours, HeartbeatMonitor::complains);
+    mayComplain = countHosts(neighbours, neighbour -> neighbour.lag().isBuilding()) <= hosts / 2;
     // Once its work has moved away, few neighbours may send it enough to notice a lag.
-    int enough = isSheddingWork(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
+    int enough = isSheddingWork(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, hosts / 4);
     if (complaints >= enough) {
       overloadedUntilNanos = nowNanos + OVERLOADED_NANOS;
       if (!isSheddingWork(nowNanos)) {
@@ -112,5 +112,16 @@ final class SlownessDetector {
     boolean wasSlow = isSlow;
     isSlow = isLeaving || nowNanos < Math.max(awakeNanos, sheddingUntilNanos);
     return isSlow != wasSlow;
+  }
+
+  private static int countHosts(
+      Collection<HeartbeatMonitor> neighbours, Predicate<HeartbeatMonitor> test) {
+    var hosts = new HashSet<ServerId>();
+    for (HeartbeatMonitor neighbour : neighbours) {
+      if (test.test(neighbour)) {
+        hosts.add(neighbour.server().host());
+      }
+    }
+    return hosts.size();
   }
 }

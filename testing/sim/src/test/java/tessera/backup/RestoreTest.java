@@ -212,7 +212,7 @@ class RestoreTest {
     }
 
     assertRestored(KEEP_SEQS);
-    fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.service().isReady()));
+    fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.isReady()));
   }
 
   /** A command that is killed as it sends its last request. */

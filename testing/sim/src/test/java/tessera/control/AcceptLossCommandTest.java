@@ -24,7 +24,7 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /** Tests how {@code accept-loss} has eras issued, and how it is repeated if one does not begin. */
 class AcceptLossCommandTest extends TwoSidesScenario {
@@ -246,7 +246,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     fleet.crash(E, F);
     fleet.network().heal();
     fleet.runFor(NOTICED);
-    SimulatedDisk.Image synced = fleet.server(D).disk().image();
+    SimulatedFolder.Image synced = fleet.server(D).image();
     fleet.server(D).stallDisk(true);
 
     Answer answer = ask(loss("north", E, F), A);

@@ -223,7 +223,7 @@ final class AdoptionTest extends TwoSidesScenario {
     fleet.runFor(AGES);
     order(adoption, A);
 
-    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    await(() -> fleet.servers().stream().allMatch(server -> server.isReady()));
     fleet.runFor(AGES);
     assertThat(fleet.serverIds()).allMatch(server -> idOf(server).generation() == 0);
     assertThat(add("after", D)).isInstanceOf(Answer.Confirmed.class);
@@ -325,7 +325,7 @@ final class AdoptionTest extends TwoSidesScenario {
   @Test
   void vouchEndsTheWaitForAMemberWhoseDiskIsFromBeforeTheRecovery() {
     beginWithNorth();
-    var image = fleet.server(C).disk().image();
+    var image = fleet.server(C).image();
     fleet.wipe(A, B);
     fleet.runFor(NOTICED);
     order(lossOf(A, B), G);
@@ -343,7 +343,7 @@ final class AdoptionTest extends TwoSidesScenario {
         .filter(server -> !server.equals(C))
         .forEach(server -> order(new Command.Vouch(server, DirectoryApp.NAME, true), G));
 
-    await(() -> idOf(C).equals(idOf(G)) && fleet.server(C).service().isReady());
+    await(() -> idOf(C).equals(idOf(G)) && fleet.server(C).isReady());
     assertNorthGoesOnWith("before", "after");
   }
 
@@ -377,7 +377,7 @@ final class AdoptionTest extends TwoSidesScenario {
   }
 
   private void assertOneClusterWith(String berth) {
-    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    await(() -> fleet.servers().stream().allMatch(server -> server.isReady()));
     assertThat(idOf(G).generation()).isPositive();
     assertThat(fleet.serverIds()).allMatch(server -> idOf(server).equals(idOf(G)));
     assertThat(add("after", A)).isInstanceOf(Answer.Confirmed.class);

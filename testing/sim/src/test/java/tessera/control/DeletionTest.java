@@ -199,7 +199,7 @@ class DeletionTest extends FleetScenario {
 
       fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
 
-      await(() -> fleet.server(D).service().isReady());
+      await(() -> fleet.server(D).isReady());
       await(() -> replicasOn(D) + replicasOn(E) + replicasOn(F) == 0);
       assertGoneOn(D);
     }

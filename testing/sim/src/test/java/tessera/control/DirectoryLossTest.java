@@ -144,7 +144,7 @@ class DirectoryLossTest extends FleetScenario {
     beginWithoutC(5, 5, keepers);
     fleet.restart(D);
     fleet.addServer();
-    await(() -> fleet.server(D).service().isReady() && fleet.server(F).service().isReady());
+    await(() -> fleet.server(D).isReady() && fleet.server(F).isReady());
     confirm(fleet.createBoard("rotterdam", D, E, F), F);
 
     goOnFromC();
@@ -274,7 +274,7 @@ class DirectoryLossTest extends FleetScenario {
     Stream.generate(fleet::addServer)
         .limit(3)
         .toList()
-        .forEach(server -> await(() -> server.service().isReady()));
+        .forEach(server -> await(() -> server.isReady()));
     confirm(fleet.createBoard("rotterdam", D, E, F), D);
     fleet.crash(D, E, F);
     goOnFromC();
@@ -299,7 +299,7 @@ class DirectoryLossTest extends FleetScenario {
     Stream.generate(fleet::addServer)
         .limit(3)
         .toList()
-        .forEach(server -> await(() -> server.service().isReady()));
+        .forEach(server -> await(() -> server.isReady()));
     confirm(fleet.createBoard("rotterdam", D, E, F), D);
     fleet.crash(D, E, F);
     fleet.wipeDirectoryExcept(C);
@@ -334,7 +334,7 @@ class DirectoryLossTest extends FleetScenario {
     Stream.generate(fleet::addServer)
         .limit(3)
         .toList()
-        .forEach(server -> await(() -> server.service().isReady()));
+        .forEach(server -> await(() -> server.isReady()));
     confirm(fleet.createBoard("rotterdam", D, E, F), D);
     fleet.crash(D, E, F);
     fleet.wipeDirectoryExcept(C);
@@ -414,7 +414,7 @@ class DirectoryLossTest extends FleetScenario {
     long seq = seqOf("first", D);
 
     acceptLossVia(D);
-    await(() -> fleet.server(C).service().isReady());
+    await(() -> fleet.server(C).isReady());
     removeVia(D, B);
     var second = fleet.createBoard("second", D, E, F);
 
@@ -565,7 +565,7 @@ class DirectoryLossTest extends FleetScenario {
     fleet.runFor(RECOVERY);
     assertThat(boardNames()).containsExactly("hamburg", "rotterdam");
     assertThat(seqOf("rotterdam", D)).isOne();
-    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    await(() -> fleet.servers().stream().allMatch(server -> server.isReady()));
     assertThat(seqOf("rotterdam", A)).isOne();
   }
 

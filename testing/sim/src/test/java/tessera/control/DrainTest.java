@@ -320,7 +320,7 @@ class DrainTest extends FleetScenario {
     assertNoEditFailed();
     assertThat(board.on(E).view().number()).isEqualTo(view);
     assertThat(replicasOn(D)).isZero();
-    assertThat(fleet.server(D).service().isReady()).isFalse();
+    assertThat(fleet.server(D).isReady()).isFalse();
     assertThat(fleet.server(A).listedServers()).noneMatch(server -> server.id().equals(D));
   }
 

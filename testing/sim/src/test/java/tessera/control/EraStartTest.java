@@ -24,7 +24,7 @@ import tessera.group.api.Decree;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /** Tests how an issued era begins, and what is left to go on from if it does not. */
 class EraStartTest extends NorthScenario {
@@ -125,8 +125,8 @@ class EraStartTest extends NorthScenario {
     issueWithoutWaiting(F, G, H);
     fleet.runFor(NOTICED);
     assertThat(List.of(D, E)).allMatch(id -> groupOn(id).roster().isDecreed());
-    SimulatedDisk.Image oldOfD = fleet.server(D).disk().image();
-    SimulatedDisk.Image oldOfE = fleet.server(E).disk().image();
+    SimulatedFolder.Image oldOfD = fleet.server(D).image();
+    SimulatedFolder.Image oldOfE = fleet.server(E).image();
     fleet.network().heal();
     fleet.network().partition(List.of(D, E));
     fleet.runFor(NOTICED);

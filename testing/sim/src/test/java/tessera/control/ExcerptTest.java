@@ -37,7 +37,7 @@ class ExcerptTest extends FleetScenario {
 
   private void beginWithSixKeepers(long seed) {
     begin(seed, 9, 6, G, H, I);
-    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
+    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).isReady()));
     fleet.restart(G, H, I);
     await(() -> fleet.servers().stream().mapToLong(one -> one.metric("excerpts_fed")).sum() == 3);
   }
@@ -78,7 +78,7 @@ class ExcerptTest extends FleetScenario {
   @Test
   void manyNewServersThatReachNoKeeperTurnToTheSeedsOnlyAfterAWhile() {
     begin(9, 6, 6);
-    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
+    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).isReady()));
 
     var newcomers = Stream.generate(fleet::addServer).limit(20).toList();
     for (ServerId keeper : List.of(D, E, F)) {
@@ -89,23 +89,23 @@ class ExcerptTest extends FleetScenario {
     assertThat(Stream.of(A, B, C).mapToLong(id -> fleet.server(id).metric("excerpts_fed")).sum())
         .isLessThanOrEqualTo(3 * 2);
 
-    await(() -> newcomers.stream().allMatch(server -> server.service().isReady()));
+    await(() -> newcomers.stream().allMatch(server -> server.isReady()));
   }
 
   @Test
   void aServerThatRestartsWithAnExcerptAndReachesNoKeeperIsReadyWithinFiveSeconds() {
     begin(9, 15, 15); // With fewer, a member of the directory would be among its parents.
-    await(() -> fleet.servers().stream().allMatch(server -> server.service().isReady()));
+    await(() -> fleet.servers().stream().allMatch(server -> server.isReady()));
     List<ServerId> keepers = List.copyOf(fleet.serverIds().subList(3, 15));
     var leaf = fleet.addServer();
-    await(() -> leaf.service().isReady());
+    await(() -> leaf.isReady());
     fleet.runFor(Duration.ofSeconds(1));
     keepers.forEach(keeper -> fleet.network().cut(leaf.id(), keeper));
 
     fleet.restart(leaf.id());
     fleet.runFor(Duration.ofSeconds(5));
 
-    assertThat(leaf.service().isReady()).isTrue();
+    assertThat(leaf.isReady()).isTrue();
   }
 
   @Test
@@ -167,7 +167,7 @@ class ExcerptTest extends FleetScenario {
     order(new Command.Delete("north"), I);
     fleet.restart(G);
 
-    await(() -> fleet.server(G).service().isReady() && replicasOn(G) == 0);
+    await(() -> fleet.server(G).isReady() && replicasOn(G) == 0);
     await(() -> events.contains(new Event.Ended("north")));
     assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Invalid.class);
   }
@@ -215,7 +215,7 @@ class ExcerptTest extends FleetScenario {
     confirm(board, G);
     fleet.runFor(Duration.ofSeconds(1));
     fleet.crash(I);
-    var oldDisk = fleet.server(H).disk().image();
+    var oldDisk = fleet.server(H).image();
     confirm(board, G);
     order(new Command.Delete("north"), G);
     await(() -> replicasOn(G) + replicasOn(H) == 0);
@@ -271,12 +271,12 @@ class ExcerptTest extends FleetScenario {
   @Test
   void aServerWhoseKeepersAreOutOfReachIsReadyWithinFiveSeconds() {
     begin(9, 7, 6, G);
-    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
+    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).isReady()));
     Stream.of(D, E, F).forEach(keeper -> fleet.network().cut(G, keeper));
 
     fleet.restart(G);
     fleet.runFor(Duration.ofSeconds(5));
 
-    assertThat(fleet.server(G).service().isReady()).isTrue();
+    assertThat(fleet.server(G).isReady()).isTrue();
   }
 }

@@ -138,7 +138,7 @@ class FenceTest extends TwoDirectoriesScenario {
 
     adopt(List.of(C), A);
 
-    assertThat(fleet.server(C).service().isReady()).isTrue();
+    assertThat(fleet.server(C).isReady()).isTrue();
     fleet.crash(A);
     fleet.runFor(NOTICED);
     assertThat(stateVia(C)).contains("working");

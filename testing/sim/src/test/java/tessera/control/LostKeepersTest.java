@@ -71,7 +71,7 @@ class LostKeepersTest extends FleetScenario {
   }
 
   private boolean allAreReady() {
-    return fleet.servers().stream().allMatch(server -> server.service().isReady());
+    return fleet.servers().stream().allMatch(server -> server.isReady());
   }
 
   /** A board that does not exist is never cached, and only the directory can say so. */

@@ -84,19 +84,19 @@ class MirrorTest extends FleetScenario {
 
     fleet.crash(A, B, C);
     fleet.restart(D, E, F, G);
-    await(() -> fleet.server(G).service().isReady());
+    await(() -> fleet.server(G).isReady());
     confirm(board, G);
 
     fleet.wipe(G);
     fleet.restart(C, G);
-    await(() -> fleet.server(G).service().isReady());
+    await(() -> fleet.server(G).isReady());
   }
 
   @Test
   void aFormerSeedWhoseOldDiskShowsTheDirectoryOnTheSeedsFindsItThroughThem() {
     begin(4, 6);
     fleet.runFor(Duration.ofSeconds(2));
-    var image = fleet.server(A).disk().image();
+    var image = fleet.server(A).image();
     Stream.of(A, B, C).forEach(seed -> order(new Command.Drain(seed), D));
     await(() -> replicasOn(A) + replicasOn(B) + replicasOn(C) == 0);
     fleet.runFor(Duration.ofSeconds(1));
@@ -104,7 +104,7 @@ class MirrorTest extends FleetScenario {
     fleet.server(A).restoreDisk(image);
     fleet.restart(A);
 
-    await(() -> fleet.server(A).service().isReady());
+    await(() -> fleet.server(A).isReady());
     assertThat(status(A).directory()).containsExactlyInAnyOrder(D, E, F);
   }
 
@@ -125,7 +125,7 @@ class MirrorTest extends FleetScenario {
     fleet.wipe(A, C);
     fleet.restart(A, C);
 
-    await(() -> Stream.of(A, B, C).allMatch(seed -> fleet.server(seed).service().isReady()));
+    await(() -> Stream.of(A, B, C).allMatch(seed -> fleet.server(seed).isReady()));
     assertThat(status(A).directory()).containsExactlyInAnyOrder(D, E, F);
   }
 
@@ -134,7 +134,7 @@ class MirrorTest extends FleetScenario {
     moveTheDirectoryOffTheSeeds();
     fleet.wipe(C);
     fleet.restart(C);
-    await(() -> fleet.server(C).service().isReady());
+    await(() -> fleet.server(C).isReady());
 
     fleet.wipe(A, B);
     fleet.restart(A, B);

@@ -122,7 +122,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
     fleet.requestInit();
     fleet.runUntil(() -> fleet.directory().isOn(A) && fleet.directory().on(A).seq() > 0);
     fleet.wipe(A);
-    fleet.runUntil(() -> Stream.of(B, D).allMatch(id -> fleet.server(id).service().isReady()));
+    fleet.runUntil(() -> Stream.of(B, D).allMatch(id -> fleet.server(id).isReady()));
     fleet.wipe(C);
     fleet.runFor(Duration.ofSeconds(3));
     assertThat(status(D).servers()).noneMatch(server -> server.name().equals(A));
@@ -154,7 +154,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
     fleet.requestInit();
     fleet.runUntil(() -> fleet.directory().isOn(A) && fleet.directory().on(A).seq() > 0);
     fleet.isolate(A);
-    fleet.runUntil(() -> Stream.of(B, D).allMatch(id -> fleet.server(id).service().isReady()));
+    fleet.runUntil(() -> Stream.of(B, D).allMatch(id -> fleet.server(id).isReady()));
     fleet.wipe(B, C);
     fleet.network().heal();
     fleet.runFor(Duration.ofSeconds(3));
@@ -396,7 +396,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
   private SimulatedBoard confirmAnEditThatOnlyDAndFHaveSynced() {
     begin(1, 7);
     fleet.settle();
-    var synced = fleet.server(E).disk().image();
+    var synced = fleet.server(E).image();
     fleet.server(E).stallDisk(true);
     var board = fleet.createBoard("north", D, E, F);
     confirm(board, D);

@@ -129,7 +129,7 @@ class QuorumLossSurveyTest extends FleetScenario {
     fleet.settle();
     cutFromA(B, C, D);
     var newcomer = fleet.addServer();
-    fleet.runUntil(() -> newcomer.service().isReady());
+    fleet.runUntil(() -> newcomer.isReady());
     fleet.runFor(NOTICED);
 
     assertTurnedDown(loss("north", B, C, D), A, NOT_POSSIBLE, "has a majority");

@@ -137,6 +137,6 @@ final class ReadinessTest extends FleetScenario {
   }
 
   private boolean isReady(ServerId server) {
-    return fleet.server(server).service().isReady();
+    return fleet.server(server).isReady();
   }
 }

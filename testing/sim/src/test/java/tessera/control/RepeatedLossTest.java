@@ -32,7 +32,7 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.ObservedReplica;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /**
  * Tests boards that have had more than one accepted loss, mostly mistaken. The era that was issued
@@ -183,7 +183,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.wipe(H);
     cutOff(D, E, G);
     goOnWith(F);
-    SimulatedDisk.Image alone = fleet.server(F).disk().image();
+    SimulatedFolder.Image alone = fleet.server(F).image();
     fleet.restart(H);
     DIRECTORY.forEach(server -> fleet.network().repair(server, F));
     DIRECTORY.forEach(server -> fleet.network().repair(server, H));

@@ -38,7 +38,7 @@ class ReturningServerTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     assertReunitedWith("before", "after");
-    assertThat(fleet.servers()).allMatch(server -> server.service().isReady());
+    assertThat(fleet.servers()).allMatch(server -> server.isReady());
     assertThat(status(A).keptCopies()).isEmpty();
   }
 
@@ -76,7 +76,7 @@ class ReturningServerTest extends TwoDirectoriesScenario {
     assertThat(isFenced(A)).isTrue();
     assertThat(effectsOfAdopting(A, false)).isEmpty();
     adopt(List.of(A), C);
-    assertThat(fleet.server(A).service().isReady()).isTrue();
+    assertThat(fleet.server(A).isReady()).isTrue();
   }
 
   @Test

@@ -205,7 +205,7 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
     adopt(List.of(D), A);
 
-    assertThat(fleet.server(D).service().isReady()).isTrue();
+    assertThat(fleet.server(D).isReady()).isTrue();
     assertThat(fleet.server(D).identity().cluster())
         .isEqualTo(fleet.server(A).identity().cluster());
   }

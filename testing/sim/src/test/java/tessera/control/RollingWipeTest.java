@@ -62,7 +62,7 @@ final class RollingWipeTest extends FleetScenario {
         fleet.runFor(ofMillis(random.nextInt(300)));
         fleet.restart(wiped);
       }
-      fleet.runUntil(() -> fleet.server(wiped).service().isReady());
+      fleet.runUntil(() -> fleet.server(wiped).isReady());
     }
 
     boards.forEach(board -> confirm(board, SimulatedFleet.A));

@@ -38,6 +38,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.OfflineLog;
 import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /**
  * Tests that no command immediately destroys the last copy of any data, and that data which is set
@@ -177,7 +178,7 @@ class SetAsideTest extends FleetScenario {
   @Test
   void aLostDiskThatIsPutBackIntoAServerThatHasRejoinedDoesNotBringBackTheLostOrder() {
     loseTwoWithEditsThatTheThirdLacks();
-    SimulatedDisk.Image found = fleet.server(D).disk().image();
+    SimulatedFolder.Image found = fleet.server(D).image();
     fleet.wipe(D, E);
     fleet.restart(D, E);
     await(() -> ask(new Command.Resize("north", 6), A) instanceof Report);

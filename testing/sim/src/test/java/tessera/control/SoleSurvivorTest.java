@@ -24,7 +24,7 @@ import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /**
  * Tests which copy speaks for a board after an accepted loss, when disks and servers come back. The
@@ -37,7 +37,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
   @Test
   void anOldDiskOfASoleSurvivorConfirmsNothingAndRejoins() {
     SimulatedBoard board = goOnFromF();
-    SimulatedDisk.Image alone = fleet.server(F).disk().image();
+    SimulatedFolder.Image alone = fleet.server(F).image();
     fleet.restart(D, E);
     awaitRoster(board, 3);
     confirm(board, A);
@@ -103,7 +103,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
       order(new Command.AcceptLoss(List.of(C), Command.ALL_BOARDS, true), A);
     }
     fleet.addServer();
-    await(() -> fleet.server(D).service().isReady());
+    await(() -> fleet.server(D).isReady());
     if (!story.endsWith("not removed")) {
       order(new Command.Remove(C), A);
     }
@@ -257,7 +257,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     ServerId chosen = isCChosen ? C : A;
     adopt(allBut(chosen), chosen);
     assertReunitedWith("before", isCChosen ? "east" : "west");
-    assertThat(fleet.servers()).allMatch(server -> server.service().isReady());
+    assertThat(fleet.servers()).allMatch(server -> server.isReady());
   }
 
   @ParameterizedTest

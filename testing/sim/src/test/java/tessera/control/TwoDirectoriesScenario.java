@@ -62,7 +62,7 @@ abstract class TwoDirectoriesScenario extends TwoSidesScenario {
       assertThat(List.of(ask(read, via), add("refused " + ++probes, via)))
           .as("the answers of %s", via)
           .allMatch(it -> it instanceof Answer.Refused no && no.message().contains("is fenced"));
-      assertThat(fleet.server(via).service().isReady()).isFalse();
+      assertThat(fleet.server(via).isReady()).isFalse();
       assertThat(fleet.server(via).metric("set_aside_lost_copies")).isZero();
     }
   }

@@ -38,9 +38,9 @@ final class UninformedSurvivorTest extends FleetScenario {
     fleet.requestInit();
     fleet.runUntil(() -> fleet.directory().hasView(A, B, C));
     fleet.crash(C);
-    await(() -> Stream.of(A, B).allMatch(id -> fleet.server(id).service().isReady()));
+    await(() -> Stream.of(A, B).allMatch(id -> fleet.server(id).isReady()));
     fleet.restart(D, E, F);
-    await(() -> Stream.of(D, E, F).allMatch(id -> fleet.server(id).service().isReady()));
+    await(() -> Stream.of(D, E, F).allMatch(id -> fleet.server(id).isReady()));
     confirm(fleet.createBoard("rotterdam", D, E, F), D);
     fleet.runFor(Duration.ofSeconds(1));
     fleet.wipe(A, B);

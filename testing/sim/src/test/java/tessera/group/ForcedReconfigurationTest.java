@@ -14,7 +14,7 @@ import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.sim.fleet.Submission;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /** Tests what happens when an operator has declared servers lost and one of them is still alive. */
 final class ForcedReconfigurationTest extends GroupScenario {
@@ -58,7 +58,7 @@ final class ForcedReconfigurationTest extends GroupScenario {
     network.partition(List.of(F));
     confirmManyVia(D, 3);
     fleet.runFor(ofSeconds(1));
-    SimulatedDisk.Image withLostOrder = fleet.server(E).disk().image();
+    SimulatedFolder.Image withLostOrder = fleet.server(E).image();
     fleet.wipe(D, E);
     network.heal();
     fleet.restart(E);

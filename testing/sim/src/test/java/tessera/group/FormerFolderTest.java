@@ -13,7 +13,7 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 
 /** A server's former folder is an old copy once the server has run on another. */
 final class FormerFolderTest {
@@ -22,8 +22,8 @@ final class FormerFolderTest {
     SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(6));
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     fleet.runFor(ofSeconds(1));
-    SimulatedDisk.Image formerOfD = startOnEmptyFolder(fleet, board, D);
-    SimulatedDisk.Image formerOfE = startOnEmptyFolder(fleet, board, E);
+    SimulatedFolder.Image formerOfD = startOnEmptyFolder(fleet, board, D);
+    SimulatedFolder.Image formerOfE = startOnEmptyFolder(fleet, board, E);
     fleet.crash(F);
     fleet.runUntil(fleet.planner("ines").via(D).submit(board)::isConfirmed);
 
@@ -34,16 +34,16 @@ final class FormerFolderTest {
     fleet.runFor(ofSeconds(10));
 
     assertThat(rival.isConfirmed()).isFalse();
-    assertThat(List.of(D, E, F)).noneMatch(server -> fleet.server(server).service().isReady());
+    assertThat(List.of(D, E, F)).noneMatch(server -> fleet.server(server).isReady());
   }
 
-  private static SimulatedDisk.Image startOnEmptyFolder(
+  private static SimulatedFolder.Image startOnEmptyFolder(
       SimulatedFleet fleet, SimulatedBoard board, ServerId server) {
     fleet.crash(server);
-    SimulatedDisk.Image former = fleet.server(server).disk().image();
+    SimulatedFolder.Image former = fleet.server(server).image();
     fleet.wipe(server);
     fleet.restart(server);
-    fleet.runUntil(() -> fleet.server(server).service().isReady() && board.hasView(D, E, F));
+    fleet.runUntil(() -> fleet.server(server).isReady() && board.hasView(D, E, F));
     fleet.runFor(ofSeconds(1));
     return former;
   }

@@ -129,7 +129,7 @@ final class FullDiskAndASecondFaultTest extends GroupScenario {
   private void beginWithOneToSpare() {
     begin(THREE.withSmallSettings());
     SimulatedServer spare = fleet.addServer();
-    fleet.runUntil(() -> spare.service().isReady());
+    fleet.runUntil(() -> spare.isReady());
   }
 
   /** Makes a state that a full disk has no room for. */

@@ -41,7 +41,7 @@ final class HistoryCopyTest extends GroupScenario {
     refillSlowly(F);
     network.partition(List.of(F));
     fleet.runFor(ofMinutes(1));
-    assertThat(fleet.server(F).service().isReady()).isFalse();
+    assertThat(fleet.server(F).isReady()).isFalse();
 
     recover();
     fleet.runFor(ofSeconds(20));
@@ -82,7 +82,7 @@ final class HistoryCopyTest extends GroupScenario {
     fleet.restart(F);
     awaitSnapshot(F);
 
-    fleet.runUntil(() -> fleet.server(F).service().isReady());
+    fleet.runUntil(() -> fleet.server(F).isReady());
 
     assertHasAllHistory(F);
   }
@@ -110,7 +110,7 @@ final class HistoryCopyTest extends GroupScenario {
   void aServerLeavesOnlyOnceTheNewcomerHasTheHistory() {
     beginWithAHistory();
     SimulatedServer newcomer = fleet.addServer();
-    fleet.runUntil(() -> newcomer.service().isReady());
+    fleet.runUntil(() -> newcomer.isReady());
     network.narrow(G, NARROW_BYTES_PER_SECOND);
 
     fleet.order(new Command.Drain(D), A, 1);
@@ -124,7 +124,7 @@ final class HistoryCopyTest extends GroupScenario {
   void aServerThatIsGoneIsRemovedThoughTheNewcomerIsStillCopying() {
     beginWithAHistory();
     SimulatedServer newcomer = fleet.addServer();
-    fleet.runUntil(() -> newcomer.service().isReady());
+    fleet.runUntil(() -> newcomer.isReady());
     fleet.crash(D);
     fleet.runFor(ofSeconds(20));
     network.narrow(G, NARROW_BYTES_PER_SECOND);
@@ -176,7 +176,7 @@ final class HistoryCopyTest extends GroupScenario {
     Stream.generate(fleet::addServer)
         .limit(3)
         .toList()
-        .forEach(server -> fleet.runUntil(() -> server.service().isReady()));
+        .forEach(server -> fleet.runUntil(() -> server.isReady()));
     SimulatedBoard decider = fleet.createBoard("east", G, H, I);
     Submission move =
         fleet.planner("omar").via(G).withAttempts(1).submit(decider.part(), board.part());

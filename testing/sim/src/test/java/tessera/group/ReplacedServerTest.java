@@ -25,7 +25,7 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.Group;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /** A server is started again on another machine, while its first process is only frozen. */
@@ -62,7 +62,7 @@ class ReplacedServerTest extends GroupScenario {
     SimulatedServer first = fleet.server(H).replace(false);
     network.confine(first, List.of(G));
     fleet.restart(H);
-    fleet.runUntil(() -> fleet.server(H).service().isReady());
+    fleet.runUntil(() -> fleet.server(H).isReady());
     confirmVia(H);
 
     network.heal();
@@ -89,7 +89,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyIfASuccessorHasGoneBackToADiskFromBeforeItsReplacement() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(E).disk().image();
+    SimulatedFolder.Image before = fleet.server(E).image();
     SimulatedServer firstE = replace(E, false);
     fleet.server(E).restoreDisk(before);
     restart(E);
@@ -105,7 +105,7 @@ class ReplacedServerTest extends GroupScenario {
   void oneFirstProcessMakesNoMajorityWithAnOldDisk() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     SimulatedServer first = replace(F, false);
     restartAloneFrom(D, before);
 
@@ -119,7 +119,7 @@ class ReplacedServerTest extends GroupScenario {
   void twoFirstProcessesMakeNoQuorumWithAnOldDisk() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     SimulatedServer firstE = replace(E, false);
     SimulatedServer firstF = replace(F, false);
     restartAloneFrom(D, before);
@@ -134,7 +134,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyIfTheSecondFrozeDuringTheAdmissionOfTheFirstSuccessor() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     SimulatedServer firstE = freeze(E, false);
     fleet.runUntil(() -> board.hasView(D, F));
     fleet.restart(E);
@@ -153,7 +153,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyIfTheSecondCrashedThenAndRestartedWhileItWasCutOff() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     SimulatedServer firstE = freeze(E, false);
     fleet.runUntil(() -> board.hasView(D, F));
     fleet.restart(E);
@@ -170,7 +170,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyIfTheFirstHadRestartedWhileItWasCutOff() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     SimulatedServer firstE = restartCutOffAndReplace(E);
     SimulatedServer firstF = replace(F, false);
     restartAloneFrom(D, before);
@@ -185,7 +185,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyIfTheSecondHadRestartedWhileItWasCutOff() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     SimulatedServer firstE = replace(E, false);
     SimulatedServer firstF = restartCutOffAndReplace(F);
     restartAloneFrom(D, before);
@@ -200,7 +200,7 @@ class ReplacedServerTest extends GroupScenario {
     begin(THREE);
     confirmVia(D);
     SimulatedServer firstE = restartCutOffAndReplace(E);
-    SimulatedDisk.Image between = fleet.server(D).disk().image();
+    SimulatedFolder.Image between = fleet.server(D).image();
     SimulatedServer firstF = restartCutOffAndReplace(F);
     restartAloneFrom(D, between);
 
@@ -214,7 +214,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyIfTheFirstHadRestartedAndRegisteredBeforeTheDirectoryWentDown() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     List.of(D, F).forEach(other -> network.cut(E, other));
     fleet.restart(E);
     fleet.runFor(AGES);
@@ -240,7 +240,7 @@ class ReplacedServerTest extends GroupScenario {
     begin(THREE);
     confirmVia(D);
     SimulatedServer firstE = restartCutOffAndReplace(E);
-    SimulatedDisk.Image between = fleet.server(D).disk().image();
+    SimulatedFolder.Image between = fleet.server(D).image();
     SimulatedServer firstF = restartCutOffAndReplace(F);
     restartAloneFrom(D, between);
     network.heal();
@@ -255,7 +255,7 @@ class ReplacedServerTest extends GroupScenario {
   void norDoTheyInTheDirectoryIfTheFirstHadRestartedWhileItWasCutOff() {
     begin(THREE);
     SimulatedServer firstB = restartCutOffAndReplace(B);
-    SimulatedDisk.Image between = fleet.server(A).disk().image();
+    SimulatedFolder.Image between = fleet.server(A).image();
     SimulatedServer firstC = replace(C, false);
     restartAloneFrom(A, between);
 
@@ -335,7 +335,7 @@ class ReplacedServerTest extends GroupScenario {
   void twoFirstProcessesThatHeedNoticesMakeNoQuorumWithAnOldDisk() {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(D).disk().image();
+    SimulatedFolder.Image before = fleet.server(D).image();
     var firsts = new ArrayList<SimulatedServer>();
     for (ServerId server : List.of(E, F)) {
       SimulatedServer first = fleet.server(server).replace(false);
@@ -588,7 +588,7 @@ class ReplacedServerTest extends GroupScenario {
 
     fleet.resume(C);
 
-    fleet.runUntil(() -> fleet.server(C).service().isReady() && fleet.directory().hasView(A, B, C));
+    fleet.runUntil(() -> fleet.server(C).isReady() && fleet.directory().hasView(A, B, C));
   }
 
   @Test
@@ -745,7 +745,7 @@ class ReplacedServerTest extends GroupScenario {
   private void goBackToBeforeAWipe(ServerId wiped) {
     begin(THREE);
     confirmVia(D);
-    SimulatedDisk.Image before = fleet.server(wiped).disk().image();
+    SimulatedFolder.Image before = fleet.server(wiped).image();
     fleet.wipe(wiped);
     restart(wiped);
 
@@ -766,7 +766,7 @@ class ReplacedServerTest extends GroupScenario {
   private SimulatedServer beginWithGInPlaceOfFrozenD() {
     begin(THREE);
     SimulatedServer spare = fleet.addServer();
-    fleet.runUntil(() -> spare.service().isReady());
+    fleet.runUntil(() -> spare.isReady());
     confirmVia(D);
     SimulatedServer first = freeze(D, false);
     fleet.ask(new Command.Drain(D), A);
@@ -791,7 +791,7 @@ class ReplacedServerTest extends GroupScenario {
 
   private void restart(ServerId server) {
     fleet.restart(server);
-    fleet.runUntil(() -> fleet.server(server).service().isReady());
+    fleet.runUntil(() -> fleet.server(server).isReady());
     confirmVia(server);
     fleet.runFor(ofSeconds(2));
   }
@@ -804,7 +804,7 @@ class ReplacedServerTest extends GroupScenario {
     fleet.runFor(ofSeconds(2));
   }
 
-  private void restartAloneFrom(ServerId server, SimulatedDisk.Image image) {
+  private void restartAloneFrom(ServerId server, SimulatedFolder.Image image) {
     network.partition(List.of(server));
     fleet.server(server).restoreDisk(image);
     fleet.restart(server);

@@ -89,7 +89,7 @@ final class RestartTest extends GroupScenario {
   @Test
   void anOldDiskCannotHideAnEdit() {
     begin(THREE);
-    var before = fleet.server(E).disk().image();
+    var before = fleet.server(E).image();
     var edit = confirmWithout(F);
 
     fleet.crash(D);
@@ -272,7 +272,7 @@ final class RestartTest extends GroupScenario {
   /** Flips land anywhere, so it tries until one has cost some of the edits, and nothing else. */
   private void restartWithABitFlippedAmongItsEdits(ServerId member) {
     SimulatedServer server = fleet.server(member);
-    var sound = server.disk().image();
+    var sound = server.image();
     server.start();
     // A member that logs in batches may replay far fewer edits than the board has, even undamaged.
     long soundSeq = board.on(member).seq();

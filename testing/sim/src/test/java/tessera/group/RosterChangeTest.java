@@ -49,7 +49,7 @@ final class RosterChangeTest extends GroupScenario {
   void beginWithOneToSpare() {
     begin(THREE);
     SimulatedServer spare = fleet.addServer();
-    fleet.runUntil(() -> spare.service().isReady());
+    fleet.runUntil(() -> spare.isReady());
   }
 
   @Test

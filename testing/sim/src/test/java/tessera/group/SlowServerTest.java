@@ -138,7 +138,7 @@ final class SlowServerTest extends GroupScenario {
     network.heal();
     assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Refused.class);
 
-    fleet.runUntil(() -> fleet.server(D).service().isReady());
+    fleet.runUntil(() -> fleet.server(D).isReady());
 
     assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
   }

@@ -29,7 +29,7 @@ class ClusterFoundingTest {
     fleet.runFor(Duration.ofSeconds(20));
 
     assertThat(fleet.directory().replicas()).isEmpty();
-    assertThat(fleet.server(A).service().isReady()).isFalse();
+    assertThat(fleet.server(A).isReady()).isFalse();
   }
 
   @ParameterizedTest

@@ -94,7 +94,7 @@ final class RollingRestartTest {
         fleet.runUntil(() -> !server.isUp() && !open.contains(server.id()));
         fleet.runFor(ofMillis(random.nextLong(100, 1_500)));
         server.start();
-        fleet.runUntil(() -> server.service().isReady());
+        fleet.runUntil(() -> server.isReady());
         open.add(server.id());
       }
       isOver = true;

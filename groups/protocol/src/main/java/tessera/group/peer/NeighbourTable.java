@@ -18,8 +18,8 @@ import tessera.liveness.Liveness;
  */
 public final class NeighbourTable {
   /**
-   * When more neighbours than this are away together, the cause is probably a partition or the loss
-   * of a zone, and none of them is evicted from views. A silent follower costs the majority little,
+   * When more hosts than this are away together, the cause is probably a partition or the loss of a
+   * zone, and none of them is evicted from views. A silent follower costs the majority little,
    * whereas evicting a zone and admitting it again costs two view changes in nearly every group. If
    * the servers never return, they leave the views when they leave the rosters.
    */
@@ -103,10 +103,12 @@ public final class NeighbourTable {
   }
 
   private long countAway() {
-    return byServer.keySet().stream()
-        .map(liveness::verdict)
-        .filter(each -> each == Liveness.Verdict.SUSPECTED || each == Liveness.Verdict.GONE)
-        .count();
+    return byServer.keySet().stream().filter(this::isAway).map(ServerId::host).distinct().count();
+  }
+
+  private boolean isAway(ServerId server) {
+    Liveness.Verdict verdict = liveness.verdict(server);
+    return verdict == Liveness.Verdict.SUSPECTED || verdict == Liveness.Verdict.GONE;
   }
 
   /** The state of one server. It is cached here because every step of every replica reads it. */

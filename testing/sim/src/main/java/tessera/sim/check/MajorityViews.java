@@ -25,6 +25,12 @@ final class MajorityViews implements Observer {
   private final Map<GroupId, TreeMap<Long, Roster>> chains = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> numberByPosition = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> epochByPosition = new HashMap<>();
+  private final Set<ServerId> goneLanes = new HashSet<>();
+
+  @Override
+  public void onLaneGone(ServerId lane) {
+    goneLanes.add(lane);
+  }
 
   @Override
   public void onOpened(ReplicaId copy) {
@@ -49,8 +55,12 @@ final class MajorityViews implements Observer {
         "%s delivered %s",
         copy,
         view);
+    // A lane that its host no longer has takes no copy with it.
+    boolean dropsGoneLane =
+        former.servers().stream()
+            .anyMatch(lane -> goneLanes.contains(lane) && !view.roster().contains(lane));
     require(
-        view.roster().size() >= Math.min(LEAST_ROSTER, former.size()),
+        dropsGoneLane || view.roster().size() >= Math.min(LEAST_ROSTER, former.size()),
         "only a decree leaves a board with fewer than three copies",
         "%s delivered %s",
         copy,

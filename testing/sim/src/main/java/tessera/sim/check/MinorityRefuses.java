@@ -143,6 +143,6 @@ final class MinorityRefuses implements Observer {
   }
 
   private boolean areOnOneSide(ServerId one, ServerId other) {
-    return side.contains(one) == side.contains(other);
+    return side.contains(one.host()) == side.contains(other.host());
   }
 }

@@ -119,11 +119,14 @@ public interface Observer {
   /** The operator has been told that the board is gone. */
   default void onDeleted(String board) {}
 
-  // What happens to servers.
+  // What happens to servers. Pauses and clocks are reported for a host, all else for each lane.
 
   default void onStarted(ServerId server, int incarnation) {}
 
   default void onCrashed(ServerId server) {}
+
+  /** The server is starting without a lane that it once had. */
+  default void onLaneGone(ServerId lane) {}
 
   /** The process that has just been reported as crashed runs on, on a machine that was replaced. */
   default void onReplaced(ServerId server, int incarnation) {}

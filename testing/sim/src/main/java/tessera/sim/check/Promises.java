@@ -18,6 +18,7 @@ public final class Promises {
         new WrongStatesLose(),
         new NoDuplicates(),
         new ViewSynchrony(),
+        new OneLanePerHost(),
         new MajorityViews(),
         new InstalledRosters(reference),
         new FoundedOnce(),

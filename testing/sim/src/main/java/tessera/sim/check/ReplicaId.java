@@ -13,6 +13,6 @@ import tessera.group.api.Roster;
 public record ReplicaId(ServerId server, int incarnation, GroupId group, Roster roster) {
   @Override
   public String toString() {
-    return "g" + group.number() + "@" + server + "." + incarnation;
+    return "g" + group.number() + "@" + server.name() + "." + incarnation;
   }
 }

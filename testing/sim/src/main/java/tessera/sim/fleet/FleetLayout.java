@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
@@ -21,9 +22,19 @@ import tessera.sim.world.ObservedApp;
  * @param small whether segments, checkpoints and budgets are so small that a few edits exhaust them
  * @param fleet the fleet settings, whose default timeouts are so long that a roster changes only on
  *     an operator's command
+ * @param lanes how many lanes each server has. The list repeats if there are more servers
  */
 public record FleetLayout(
-    int servers, int seeds, boolean small, boolean smallLog, FleetSettings fleet) {
+    int servers,
+    int seeds,
+    boolean small,
+    boolean smallLog,
+    FleetSettings fleet,
+    List<Integer> lanes) {
+  /** The property {@code tessera.lanes}, such as "3" or "3,1,2", runs any scenario with lanes. */
+  private static final List<Integer> USUAL_LANES =
+      Stream.of(System.getProperty("tessera.lanes", "1").split(",")).map(Integer::valueOf).toList();
+
   private static final long YEAR_NANOS = Duration.ofDays(365).toNanos();
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
   private static final int PORT = 7400;
@@ -31,7 +42,7 @@ public record FleetLayout(
   private static final int SEGMENT_BYTES = 128 << 10;
 
   public FleetLayout(int servers, int seeds, boolean small, FleetSettings fleet) {
-    this(servers, seeds, small, small, fleet);
+    this(servers, seeds, small, small, fleet, USUAL_LANES);
   }
 
   public FleetLayout(int servers, int seeds, boolean small) {
@@ -43,23 +54,31 @@ public record FleetLayout(
   }
 
   public FleetLayout withSeeds(int count) {
-    return new FleetLayout(servers, count, small, smallLog, fleet);
+    return new FleetLayout(servers, count, small, smallLog, fleet, lanes);
   }
 
   // Small settings let a few edits reach checkpoints, reclaiming and the budgets. They are off
   // because they are not the production ones. Turn them on in a scenario about those limits. The
   // gain was not measured. No journal entry covers it, and no other document does.
   public FleetLayout withSmallSettings() {
-    return new FleetLayout(servers, seeds, true, fleet);
+    return new FleetLayout(servers, seeds, true, true, fleet, lanes);
   }
 
   /** Lets donors keep thousands of entries, whatever the groups' settings are. */
   public FleetLayout withOrdinaryLog() {
-    return new FleetLayout(servers, seeds, small, false, fleet);
+    return new FleetLayout(servers, seeds, small, false, fleet, lanes);
   }
 
   public FleetLayout with(FleetSettings settings) {
-    return new FleetLayout(servers, seeds, small, smallLog, settings);
+    return new FleetLayout(servers, seeds, small, smallLog, settings, lanes);
+  }
+
+  public FleetLayout withLanes(Integer... counts) {
+    return new FleetLayout(servers, seeds, small, smallLog, fleet, List.of(counts));
+  }
+
+  int lanesOf(int index) {
+    return lanes.get(index % lanes.size());
   }
 
   static ServerId name(int index) {

@@ -133,8 +133,13 @@ public final class SimulatedBoard {
     return group.get();
   }
 
-  /** Empty until it has a {@link #group}. */
+  /** The hosts of its replicas. Empty until it has a {@link #group}. */
   public List<ServerId> roster() {
+    return lanes().stream().map(ServerId::host).toList();
+  }
+
+  /** Its roster as the group knows it, with the lane on each host. */
+  public List<ServerId> lanes() {
     return roster.get();
   }
 
@@ -176,6 +181,7 @@ public final class SimulatedBoard {
                     && on(server).view().equals(on(members[0]).view())
                     && on(server).view().members().stream()
                         .map(Member::server)
+                        .map(ServerId::host)
                         .collect(Collectors.toSet())
                         .equals(expected));
   }
@@ -186,13 +192,14 @@ public final class SimulatedBoard {
         .map(ObservedReplica::group)
         .filter(replica -> replica.status() == Group.Status.MEMBER)
         .max(Comparator.comparingLong(replica -> replica.view().number()))
-        .map(Group::sequencer);
+        .map(Group::sequencer)
+        .map(ServerId::host);
   }
 
   public boolean hasSequencer(ServerId server) {
     return sequencer().equals(Optional.of(server))
         && isOn(server)
-        && server.equals(on(server).replica().group().sequencer());
+        && on(server).replica().copy().server().equals(on(server).replica().group().sequencer());
   }
 
   /** Makes each replica apply the safe edits that it has deferred, as any request to it would. */

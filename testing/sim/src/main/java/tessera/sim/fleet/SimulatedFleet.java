@@ -27,6 +27,7 @@ import tessera.sim.check.ReferenceHistory;
 import tessera.sim.world.NetworkConditions;
 import tessera.sim.world.RarePath;
 import tessera.sim.world.ScenarioSeed;
+import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedServer;
 import tessera.sim.world.World;
@@ -109,11 +110,14 @@ public final class SimulatedFleet {
     (isChecked ? Promises.checkers(reference, world::nanos) : List.of(reference))
         .forEach(world::observe);
     for (int index = 0; index < layout.servers(); index++) {
-      servers.put(
-          FleetLayout.name(index), new SimulatedServer(world, layout.config(index), network));
+      servers.put(FleetLayout.name(index), newServer(index));
     }
     servers.values().forEach(SimulatedServer::start);
     directory = SimulatedBoard.directory(this, seeds());
+  }
+
+  private SimulatedServer newServer(int index) {
+    return new SimulatedServer(world, layout.config(index), layout.lanesOf(index), network);
   }
 
   // The parts.
@@ -126,8 +130,9 @@ public final class SimulatedFleet {
     return network;
   }
 
+  /** Returns the machine of a server, or of any of its lanes. */
   public SimulatedServer server(ServerId id) {
-    return requireNonNull(servers.get(id), "no such server");
+    return requireNonNull(servers.get(id.host()), "no such server");
   }
 
   public List<SimulatedServer> servers() {
@@ -191,10 +196,7 @@ public final class SimulatedFleet {
   /** Runs {@code init}, and waits until every running server is ready. */
   public void foundCluster() {
     runUntil(requestInit()::isCreated);
-    runUntil(
-        () ->
-            servers().stream()
-                .allMatch(server -> !server.isRunning() || server.service().isReady()));
+    runUntil(() -> servers().stream().allMatch(server -> !server.isRunning() || server.isReady()));
   }
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
@@ -238,7 +240,7 @@ public final class SimulatedFleet {
 
   /** Starts one more server, which joins through the seeds. */
   public SimulatedServer addServer() {
-    var server = new SimulatedServer(world, layout.config(servers.size()), network);
+    SimulatedServer server = newServer(servers.size());
     servers.put(server.id(), server);
     server.start();
     return server;
@@ -342,8 +344,10 @@ public final class SimulatedFleet {
     network.heal();
     for (SimulatedServer server : servers.values()) {
       server.stallDisk(false);
-      server.disk().setFull(false);
-      server.disk().slowDown(0);
+      for (SimulatedDisk disk : server.folder().disks()) {
+        disk.setFull(false);
+        disk.slowDown(0);
+      }
       server.resume();
       server.start();
     }

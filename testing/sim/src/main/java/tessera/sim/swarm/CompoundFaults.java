@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /** Multi-step faults, in patterns that quorum protocols are known to handle incorrectly. */
@@ -23,7 +23,7 @@ final class CompoundFaults {
     others.remove(victim.id());
     List<ServerId> leftOutFirst = List.copyOf(others.subList(0, others.size() / 2));
     List<ServerId> leftOutSecond = List.copyOf(others.subList(others.size() / 2, others.size()));
-    SimulatedDisk.Image before = victim.disk().image();
+    SimulatedFolder.Image before = victim.image();
     context.network().partition(leftOutFirst);
     context.workload.burst();
     context.later(

@@ -25,6 +25,8 @@ import tessera.sim.check.ReplicaId;
  * it is superseded. A bad disk counts until a later process on its server has durably completed a
  * flush. In a former roster it counts until it learns again that the roster is superseded.
  *
+ * <p>The lanes of a host share one disk. A fault of one lane's files counts as one of all.
+ *
  * <p>A newcomer's empty disk does not count as lost, although no quorum counts it either.
  *
  * <p>Wherever the directory is, one seed server keeps its disk, because an empty server trusts only
@@ -57,6 +59,10 @@ final class DiskAssumption implements Observer {
 
     DiskState disk(ServerId server) {
       return disks.getOrDefault(server, new DiskState());
+    }
+
+    Stream<DiskState> disksOn(ServerId host) {
+      return disks.keySet().stream().filter(host::sameHost).map(this::disk);
     }
 
     /** Returns the installed roster, unless it is over, and those that may follow it. */
@@ -92,19 +98,19 @@ final class DiskAssumption implements Observer {
     boolean bears(ServerId victim, boolean old) {
       boolean isSecondOld =
           old
-              && disks.containsKey(victim)
+              && disksOn(victim).findAny().isPresent()
               && disks.entrySet().stream()
-                  .anyMatch(other -> !other.getKey().equals(victim) && other.getValue().isOld);
+                  .anyMatch(other -> !other.getKey().sameHost(victim) && other.getValue().isOld);
       return !isSecondOld
           && rosters.stream()
-              .filter(roster -> roster.contains(victim))
+              .filter(roster -> roster.laneOn(victim) != null)
               .allMatch(roster -> bears(victim, roster));
     }
 
     private boolean bears(ServerId victim, Roster roster) {
       List<DiskState> others =
           roster.servers().stream()
-              .filter(server -> !server.equals(victim))
+              .filter(server -> !server.sameHost(victim))
               .map(this::disk)
               .toList();
       long bad = 1 + others.stream().filter(other -> other.isBadIn(roster)).count();
@@ -282,10 +288,10 @@ final class DiskAssumption implements Observer {
 
   /** The same for one group, in which a disk may be good although it is still old in another. */
   boolean allowsVouching(GroupId group, ServerId server) {
-    if (!history(group).disk(server).isOld) {
+    if (!isOld(history(group), server)) {
       neverOld.add(server);
     }
-    return !history(group).disk(server).isOld;
+    return !isOld(history(group), server);
   }
 
   /** Whether every server of the group's installed roster has a good disk, and has taken part. */
@@ -328,7 +334,7 @@ final class DiskAssumption implements Observer {
   }
 
   boolean isSpoiled(GroupId group, ServerId server) {
-    return history(group).disk(server).isSpoiled;
+    return history(group).disksOn(server).anyMatch(disk -> disk.isSpoiled);
   }
 
   boolean leavesASeed(List<ServerId> victims) {
@@ -359,27 +365,32 @@ final class DiskAssumption implements Observer {
     soundSeeds.remove(victim);
     spoiledInIncarnation.put(victim, incarnations.getOrDefault(victim, 1));
     for (RosterHistory history : histories.values()) {
-      DiskState disk = history.disk(victim);
-      disk.isSpoiled = true;
-      disk.isOld = isOld.test(disk) || (disk.isOld && held.contains(victim));
-      disk.epoch = 0;
+      for (DiskState disk : history.disksOn(victim).toList()) {
+        disk.isSpoiled = true;
+        disk.isOld = isOld.test(disk) || (disk.isOld && held.contains(victim));
+        disk.epoch = 0;
+      }
       history.wasHalfEmpty |=
           history.rosters.stream()
               .anyMatch(
                   roster ->
                       (roster.epoch() > 0 || held.contains(victim))
-                          && roster.contains(victim)
+                          && roster.laneOn(victim) != null
                           && history.isHalfEmpty(roster));
     }
   }
 
   private boolean isOld(ServerId server) {
-    return histories.values().stream().anyMatch(history -> history.disk(server).isOld);
+    return histories.values().stream().anyMatch(history -> isOld(history, server));
+  }
+
+  private static boolean isOld(RosterHistory history, ServerId host) {
+    return history.disksOn(host).anyMatch(disk -> disk.isOld);
   }
 
   private boolean isTrusted(ReplicaId copy) {
-    return !held.contains(copy.server())
-        && copy.incarnation() > spoiledInIncarnation.getOrDefault(copy.server(), 0);
+    return !held.contains(copy.server().host())
+        && copy.incarnation() > spoiledInIncarnation.getOrDefault(copy.server().host(), 0);
   }
 
   private DiskState stakeOf(ReplicaId copy) {

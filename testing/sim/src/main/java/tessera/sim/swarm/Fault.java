@@ -57,7 +57,11 @@ enum Fault {
   SLOW_DISK(SlowFaults::slowDisk),
   HALF_INSTALLED_ROSTER(HalfInstalledRosterFault::inject),
   REPLACEMENT(Replacements::replace),
-  WAKING(Replacements::wake);
+  WAKING(Replacements::wake),
+  MORE_LANES(LaneFaults::addLanes),
+  RESIZED_MACHINE(LaneFaults::resizeMachine),
+  WIPED_LANE(LaneFaults::wipeLane),
+  OLD_LANE(LaneFaults::ageLane);
 
   /** The operator's commands, weighted towards those that change a roster. */
   static final List<Fault> ORDERS =
@@ -88,6 +92,9 @@ enum Fault {
 
   /** The faults that are added to a seed to make its transfers and syncs take long. */
   static final List<Fault> SLOW = List.of(DISTANT_SERVERS, NARROW_LINK, SLOW_DISK);
+
+  /** The faults that are added to a seed whose servers have several lanes. */
+  static final List<Fault> OF_LANES = List.of(MORE_LANES, RESIZED_MACHINE, WIPED_LANE, OLD_LANE);
 
   /** The faults that are added to a seed to corrupt a replica of some of its boards. */
   static final List<Fault> TAMPERING = List.of(TAMPER, CORRUPT_DONOR);

@@ -15,7 +15,7 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedServer;
 
@@ -45,9 +45,9 @@ final class FaultContext {
   int lossesUnderWay;
 
   /** Images of the lost disks that held edits which the survivors lack. */
-  final Map<ServerId, SimulatedDisk.Image> lostDisks = new HashMap<>();
+  final Map<ServerId, SimulatedFolder.Image> lostDisks = new HashMap<>();
 
-  private final Map<ServerId, List<SimulatedDisk.Image>> images = new HashMap<>();
+  private final Map<ServerId, List<SimulatedFolder.Image>> images = new HashMap<>();
   private final FaultTrigger lookout;
   private long truceEndNanos;
   private int era;
@@ -177,15 +177,15 @@ final class FaultContext {
 
   /** Saves an image of the disk, and discards an earlier image if there are many. */
   void keepImage(SimulatedServer server) {
-    List<SimulatedDisk.Image> kept =
+    List<SimulatedFolder.Image> kept =
         images.computeIfAbsent(server.id(), unused -> new ArrayList<>());
     if (kept.size() == IMAGES_KEPT) {
       kept.remove(random.between(0, IMAGES_KEPT - 1));
     }
-    kept.add(server.disk().image());
+    kept.add(server.image());
   }
 
-  Optional<SimulatedDisk.Image> oldImage(SimulatedServer server) {
+  Optional<SimulatedFolder.Image> oldImage(SimulatedServer server) {
     return Optional.ofNullable(images.get(server.id())).map(random::pick);
   }
 

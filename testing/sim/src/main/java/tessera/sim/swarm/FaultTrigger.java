@@ -141,7 +141,7 @@ final class FaultTrigger implements Observer {
     boolean recovering = !fleet.server(server).isUp() && point != TriggerPoint.REPLICA_OPENED;
     if (point == awaited && !recovering && toLetPass-- == 0) {
       awaited = null;
-      onTriggered.accept(server);
+      onTriggered.accept(server.host());
     }
   }
 

@@ -4,7 +4,7 @@ import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.util.List;
 import tessera.base.ServerId;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /**
@@ -30,7 +30,7 @@ final class ForgottenAckFault {
     List<ServerId> ignorant = roster.subList(majority, roster.size());
     List<SimulatedServer> forgetful =
         roster.subList(1, majority).stream().map(context.fleet::server).toList();
-    SimulatedDisk.Image before = forgetful.get(0).disk().image();
+    SimulatedFolder.Image before = forgetful.get(0).image();
     context.network().partition(ignorant);
     context.workload.burst();
     context.later(

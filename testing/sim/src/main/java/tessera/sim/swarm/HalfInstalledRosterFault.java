@@ -10,7 +10,7 @@ import java.util.Map;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /**
@@ -25,7 +25,7 @@ final class HalfInstalledRosterFault {
   private final FaultContext context;
   private final RandomChoices random;
   private final SimulatedBoard board;
-  private final Map<ServerId, SimulatedDisk.Image> before = new HashMap<>();
+  private final Map<ServerId, SimulatedFolder.Image> before = new HashMap<>();
 
   private HalfInstalledRosterFault(FaultContext context, SimulatedBoard board) {
     this.context = context;
@@ -36,10 +36,7 @@ final class HalfInstalledRosterFault {
   static void inject(FaultContext context, SimulatedServer victim) {
     var schism = new HalfInstalledRosterFault(context, context.boardOf(victim));
     context.runExclusively(DURATION_NANOS);
-    context
-        .fleet
-        .servers()
-        .forEach(server -> schism.before.put(server.id(), server.disk().image()));
+    context.fleet.servers().forEach(server -> schism.before.put(server.id(), server.image()));
     OperatorActions.resize(context, schism.board);
     if (context.random.oneIn(3)) {
       context.upon(TriggerPoint.ROSTER_PROPOSED, schism::installUnheard);
@@ -115,7 +112,7 @@ final class HalfInstalledRosterFault {
 
   private void act() {
     SimulatedServer victim = random.pick(context.fleet.servers());
-    SimulatedDisk.Image image = before.get(victim.id());
+    SimulatedFolder.Image image = before.get(victim.id());
     int fate = random.between(0, 4);
     if (fate == 0 && image != null && context.disks.allowsAgeing(victim.id())) {
       victim.restoreDisk(image);

@@ -127,7 +127,7 @@ final class LivenessCheck {
             .anyMatch(
                 other ->
                     board.replicas().stream()
-                        .filter(replica -> hubs.contains(replica.copy().server()))
+                        .filter(replica -> hubs.contains(replica.copy().server().host()))
                         .anyMatch(replica -> replica.doubts().contains(other.name())));
   }
 }

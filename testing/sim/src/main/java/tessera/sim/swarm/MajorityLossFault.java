@@ -80,7 +80,7 @@ final class MajorityLossFault {
             .max(Comparator.comparingLong(replica -> replica.roster().epoch()))
             .ifPresent(
                 stuck ->
-                    new MajorityLossFault(context, stuck.waitingFor())
+                    new MajorityLossFault(context, ServerId.hostsOf(stuck.waitingFor()))
                         .acceptLoss(board, board.epoch()));
       }
     }
@@ -114,7 +114,7 @@ final class MajorityLossFault {
               && context.groups().stream().map(SimulatedBoard::epoch).toList().equals(epochs)
               && context.groups().stream().allMatch(this::isSound)
               && hasSurvivorWithAll(context.fleet.directory())) {
-            lost.forEach(id -> context.lostDisks.put(id, context.fleet.server(id).disk().image()));
+            lost.forEach(id -> context.lostDisks.put(id, context.fleet.server(id).image()));
             loseDisks();
             context.later(
                 context.random.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(context, lost));
@@ -186,7 +186,8 @@ final class MajorityLossFault {
     long furthest = board.replicas().stream().mapToLong(ObservedReplica::position).max().orElse(0);
     return board.replicas().stream()
         .anyMatch(
-            replica -> !lost.contains(replica.copy().server()) && replica.position() == furthest);
+            replica ->
+                !lost.contains(replica.copy().server().host()) && replica.position() == furthest);
   }
 
   /**
@@ -240,11 +241,11 @@ final class MajorityLossFault {
   private void vouchIfSoleAndRestarted(SimulatedBoard board) {
     for (ObservedReplica replica : board.replicas()) {
       Roster roster = replica.group().roster();
-      ServerId server = replica.copy().server();
-      if (roster.servers().equals(List.of(server))
+      ServerId server = replica.copy().server().host();
+      if (roster.servers().equals(List.of(replica.copy().server()))
           && replica.group().status() == Group.Status.CATCHING_UP
           && (roster.epoch() > board.epoch()
-              || roster.servers().equals(board.roster())
+              || roster.servers().equals(board.lanes())
               || (isUnawareOfGrowth(board) && context.disks.allowsVouching(server)))) {
         context.fleet.order(new Command.Vouch(server, nameOf(board), true), server, 1);
       }

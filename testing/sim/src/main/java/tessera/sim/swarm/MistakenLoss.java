@@ -73,7 +73,7 @@ final class MistakenLoss {
     // Earlier faults may have left the board, or the relaying server, really unhealthy.
     if (!board.isCaughtUp()
         || !board.roster().containsAll(named)
-        || !context.fleet.servers().stream().allMatch(server -> server.service().isReady())) {
+        || !context.fleet.servers().stream().allMatch(server -> server.isReady())) {
       return;
     }
     String name = board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();

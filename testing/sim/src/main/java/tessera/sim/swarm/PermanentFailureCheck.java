@@ -94,7 +94,9 @@ final class PermanentFailureCheck {
         status);
     for (Report.Entry entry : ((Report.Boards) fleet.ask(new Command.ListBoards(), via)).boards()) {
       require(
-          !entry.roster().contains(dead) || entry.pinned() || able < entry.size(),
+          entry.roster().stream().noneMatch(dead::sameHost)
+              || entry.pinned()
+              || able < entry.size(),
           REPAIR,
           "%s is still in %s: %s",
           dead,

@@ -163,7 +163,7 @@ final class RecoveringOperator {
       }
     } else if (away.isEmpty()) {
       fleet.serverIds().stream()
-          .filter(id -> !fleet.server(id).service().isReady())
+          .filter(id -> !fleet.server(id).isReady())
           .forEach(id -> order(new Command.Undrain(id), via));
     }
   }
@@ -223,7 +223,7 @@ final class RecoveringOperator {
               status.unadopted());
       if (!findings.stream().allMatch(List::isEmpty)) {
         return Optional.of(server.id() + " reports " + findings);
-      } else if (status.boards() < fleet.boards().size() || !server.service().isReady()) {
+      } else if (status.boards() < fleet.boards().size() || !server.isReady()) {
         return Optional.of(server.id() + " is not ready, or lists " + status.boards() + " boards");
       }
     }

@@ -67,7 +67,7 @@ final class Replacements {
     boolean copiesDisk = context.random.oneIn(5);
     if (!victim.isUp()
         || victim.isTerminating()
-        || victim.disk().isDamaged()
+        || victim.folder().isDamaged()
         || context.isFounding()
         || asleep.size() >= MOST_ASLEEP
         || context.disks.isHeld(victim.id())

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import tessera.base.ServerId;
 import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /** Faults of processes, clocks and disks. */
@@ -41,7 +42,7 @@ final class ServerFaults {
    */
   static void tearEveryWrite(FaultContext context, SimulatedServer victim) {
     for (SimulatedServer server : context.fleet.servers()) {
-      server.disk().garbleEveryTornWrite();
+      server.folder().disks().forEach(SimulatedDisk::garbleEveryTornWrite);
       server.stallDisk(true);
     }
     context.workload.burst();
@@ -141,7 +142,8 @@ final class ServerFaults {
     if (context.isFounding() || !context.random.oneIn(3)) {
       victim.crash();
     }
-    if (inLastWrite ? victim.disk().flipBitInLastWrite() : victim.disk().flipBit()) {
+    SimulatedDisk disk = victim.folder().disk(LaneFaults.anyLane(context, victim));
+    if (inLastWrite ? disk.flipBitInLastWrite() : disk.flipBit()) {
       context
           .fleet
           .world()
@@ -151,7 +153,7 @@ final class ServerFaults {
   }
 
   static void bringBackOldDisk(FaultContext context, SimulatedServer victim) {
-    Optional<SimulatedDisk.Image> image = context.oldImage(victim);
+    Optional<SimulatedFolder.Image> image = context.oldImage(victim);
     if (image.isPresent() && context.disks.allowsAgeing(victim.id())) {
       victim.restoreDisk(image.get());
     }

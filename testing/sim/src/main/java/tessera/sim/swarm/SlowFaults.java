@@ -30,7 +30,10 @@ final class SlowFaults {
   }
 
   static void slowDisk(FaultContext context, SimulatedServer victim) {
-    victim.disk().slowDown(context.random.scaled(1 * MILLIS, 50 * MILLIS));
-    context.later(OUTAGES * context.outage(), () -> victim.disk().slowDown(0));
+    long extraNanos = context.random.scaled(1 * MILLIS, 50 * MILLIS);
+    victim.folder().disks().forEach(disk -> disk.slowDown(extraNanos));
+    context.later(
+        OUTAGES * context.outage(),
+        () -> victim.folder().disks().forEach(disk -> disk.slowDown(0)));
   }
 }

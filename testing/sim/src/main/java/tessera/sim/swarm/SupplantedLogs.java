@@ -55,6 +55,7 @@ final class SupplantedLogs {
         : replicas.stream()
             .filter(replica -> 2 * replica.waitingFor().size() < replica.roster().size())
             .flatMap(replica -> replica.supplanted().stream())
+            .map(ServerId::host)
             .findFirst();
   }
 

@@ -6,6 +6,7 @@ import static tessera.sim.world.EventQueue.SECONDS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.control.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.world.NetworkConditions;
@@ -205,8 +206,27 @@ record Swarm(
     if (all.size() > 1) {
       all.addAll(Fault.SLOW);
     }
+    return with(layout, all);
+  }
+
+  /** Returns the same swarm on servers with one to three lanes. */
+  Swarm withLanes(RandomChoices random) {
+    var all = new ArrayList<>(faults);
+    if (all.size() > 1) {
+      all.addAll(random.some(random.between(0, 3), Fault.OF_LANES));
+    }
+    return with(layout.withLanes(lanes(random)), all);
+  }
+
+  static Integer[] lanes(RandomChoices random) {
+    return Stream.generate(() -> random.pick(List.of(1, 2, 2, 3, 3)))
+        .limit(random.pick(List.of(1, 3, 4, 5)))
+        .toArray(Integer[]::new);
+  }
+
+  private Swarm with(FleetLayout fleet, List<Fault> all) {
     return new Swarm(
-        layout,
+        fleet,
         replicas,
         roughStart,
         lateBoards,

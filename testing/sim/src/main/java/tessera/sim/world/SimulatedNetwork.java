@@ -19,7 +19,8 @@ import tessera.sim.check.Violation;
 
 /**
  * Carries datagrams between servers. Each direction between two servers is a separate wire with its
- * own faults. Cutting a wire also drops the datagrams in flight on it.
+ * own faults. Cutting a wire also drops the datagrams in flight on it. The lanes of a server share
+ * its wires, and reach each other in memory.
  */
 public final class SimulatedNetwork {
   private static final long LEAST_LATENCY_NANOS = 50 * MICROS;
@@ -30,10 +31,16 @@ public final class SimulatedNetwork {
   /** A held wire drops datagrams beyond this many, as a switch's buffer would. */
   private static final int MAX_HELD = 256;
 
+  private record Datagram(int fromLane, int toLane, byte[] bytes) {
+    Datagram with(byte[] other) {
+      return new Datagram(fromLane, toLane, other);
+    }
+  }
+
   private static final class Wire {
     final SimulatedServer from;
     final SimulatedServer to;
-    final List<byte[]> held = new ArrayList<>();
+    final List<Datagram> held = new ArrayList<>();
     boolean cut;
     boolean holding;
     long delayNanos;
@@ -206,8 +213,10 @@ public final class SimulatedNetwork {
 
   /** Returns the interface through which a process sends from this address. */
   Network at(Address from) {
-    return (to, datagram) ->
-        send(requireNonNull(byEnds.get(List.of(machineAt(from), machineAt(to)))), datagram);
+    return (to, bytes) -> {
+      Wire wire = requireNonNull(byEnds.get(List.of(machineAt(from), machineAt(to))));
+      send(wire, new Datagram(from.lane(), to.lane(), bytes));
+    };
   }
 
   private void addWire(SimulatedServer from, SimulatedServer to) {
@@ -216,23 +225,28 @@ public final class SimulatedNetwork {
     byEnds.put(List.of(from, to), wire);
   }
 
-  private void send(Wire wire, byte[] datagram) {
-    if (datagram.length > Network.MAX_DATAGRAM_BYTES) {
+  private void send(Wire wire, Datagram datagram) {
+    if (datagram.bytes().length > Network.MAX_DATAGRAM_BYTES) {
       throw new Violation(
-          "datagrams fit the MTU", wire.from.id() + " sent " + datagram.length + " bytes");
+          "datagrams fit the MTU", wire.from.id() + " sent " + datagram.bytes().length + " bytes");
     }
-    world.trace().mix(datagram);
+    world.trace().mix(datagram.bytes());
+    if (wire.from.equals(wire.to) && datagram.fromLane() != datagram.toLane()) {
+      world.after(SimulatedProcess.HANDOVER_NANOS, () -> deliver(wire, datagram));
+      return;
+    }
     if (happens(conditions.duplication())) {
-      carry(wire, datagram.clone());
+      carry(wire, datagram.with(datagram.bytes().clone()));
     }
     carry(wire, datagram);
   }
 
-  private void carry(Wire wire, byte[] datagram) {
+  private void carry(Wire wire, Datagram datagram) {
     if (wire.cut || happens(conditions.loss())) {
       return;
     }
-    byte[] arriving = happens(conditions.garbling()) ? garble(datagram) : datagram;
+    Datagram arriving =
+        happens(conditions.garbling()) ? datagram.with(garble(datagram.bytes())) : datagram;
     long latencyNanos = LEAST_LATENCY_NANOS + random.nextLong(JITTER_NANOS) + wire.delayNanos;
     // Jitter alone keeps the order, as on a real path.
     wire.lastArrivalNanos = Math.max(wire.lastArrivalNanos, world.nanos() + latencyNanos);
@@ -252,16 +266,21 @@ public final class SimulatedNetwork {
     return datagram;
   }
 
-  private void arrive(Wire wire, byte[] datagram) {
+  private void arrive(Wire wire, Datagram datagram) {
     if (wire.cut
-        || (wire.policer != null && !wire.policer.admits(datagram.length, world.nanos()))) {
+        || (wire.policer != null && !wire.policer.admits(datagram.bytes().length, world.nanos()))) {
       return;
     }
     if (!wire.holding) {
-      wire.to.onDatagram(wire.from.address(), datagram);
+      deliver(wire, datagram);
     } else if (wire.held.size() < MAX_HELD) {
       wire.held.add(datagram);
     }
+  }
+
+  private static void deliver(Wire wire, Datagram datagram) {
+    Address from = wire.from.address().withLane(datagram.fromLane());
+    wire.to.onDatagram(from, datagram.toLane(), datagram.bytes());
   }
 
   private void repair(Wire wire) {
@@ -284,7 +303,7 @@ public final class SimulatedNetwork {
 
   /** Once a replaced machine is off, its address leads to its successor, as a seed's name would. */
   private SimulatedServer machineAt(Address address) {
-    SimulatedServer machine = requireNonNull(byAddress.get(address));
+    SimulatedServer machine = requireNonNull(byAddress.get(address.withLane(0)));
     return machine.isReplaced() && !machine.isUp() ? wire(machine.id(), machine.id()).to : machine;
   }
 

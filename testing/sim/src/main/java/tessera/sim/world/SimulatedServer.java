@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
 import tessera.base.Address;
@@ -31,8 +33,9 @@ import tessera.sim.check.HonestErrors;
 import tessera.sim.check.Observer;
 
 /**
- * One simulated machine, which has a disk, a wall clock and at most one process at a time. If it is
- * {@link #replace replaced}, this object stands for the new machine, and another for the old one.
+ * One simulated machine, which has a data folder, a wall clock and at most one process at a time.
+ * If it is {@link #replace replaced}, this object stands for the new machine, and another for the
+ * old one. A fault strikes all of its lanes, unless it names one.
  */
 public final class SimulatedServer {
   private static final long SUPERVISOR_NANOS = 500 * MILLIS;
@@ -44,7 +47,7 @@ public final class SimulatedServer {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Long> countsOfPastProcesses = new TreeMap<>();
   private NodeConfig config;
-  private SimulatedDisk disk;
+  private SimulatedFolder folder;
   private @Nullable SimulatedProcess process;
   private @Nullable SimulatedShutdown stop;
   private int incarnations;
@@ -57,10 +60,10 @@ public final class SimulatedServer {
 
   @SuppressWarnings(
       "NullAway") // The network stores the reference, and does not use it until a datagram is sent.
-  public SimulatedServer(World world, NodeConfig config, SimulatedNetwork network) {
+  public SimulatedServer(World world, NodeConfig config, int lanes, SimulatedNetwork network) {
     this.world = world;
     this.config = config;
-    this.disk = new SimulatedDisk(world.newRandom(), world::after, config.log());
+    this.folder = new SimulatedFolder(world, config.log(), lanes);
     this.network = network;
     this.isReplaced = false;
     network.connect(this);
@@ -69,7 +72,7 @@ public final class SimulatedServer {
   private SimulatedServer(SimulatedServer replaced) {
     this.world = replaced.world;
     this.config = replaced.config;
-    this.disk = replaced.disk;
+    this.folder = replaced.folder;
     this.network = replaced.network;
     this.process = replaced.process;
     this.clockOffsetMillis = replaced.clockOffsetMillis;
@@ -85,28 +88,30 @@ public final class SimulatedServer {
    */
   public SimulatedServer replace(boolean copiesDisk) {
     var former = new SimulatedServer(this);
-    requireNonNull(process, "the server is down").leaveBehindOn(former);
+    requireNonNull(process, "the server is down")
+        .lanes()
+        .forEach(lane -> lane.leaveBehindOn(former));
     formerMachines.add(former);
     world.fault("replace " + id() + (copiesDisk ? " by a copy" : " by an empty machine"));
     stallDisk(false);
     process = null;
-    disk = new SimulatedDisk(world.newRandom(), world::after, config.log());
+    folder = new SimulatedFolder(world, config.log(), folder.mostLanes());
     if (copiesDisk) {
-      disk.restore(former.disk.image());
+      folder.restore(former.image());
     }
-    config = movedTo(new Address(address().host(), address().port() + 1));
+    config = configOf(id(), new Address(address().host(), address().port() + 1));
     network.connect(former);
     network.onMoved(this);
-    world.tell(observer -> observer.onCrashed(id()));
-    world.tell(observer -> observer.onReplaced(id(), incarnations));
-    world.tell(observer -> observer.onDiskSpoiled(id()));
+    tellOfLanes(Observer::onCrashed);
+    tellOfLanes((observer, lane) -> observer.onReplaced(lane, incarnations));
+    tellOfLanes(Observer::onDiskSpoiled);
     List.copyOf(connections).forEach(Connection::onServerCrashed);
     return former;
   }
 
-  private NodeConfig movedTo(Address address) {
+  private NodeConfig configOf(ServerId lane, Address address) {
     return new NodeConfig(
-        config.name(),
+        lane,
         address,
         config.zone(),
         config.seeds(),
@@ -125,7 +130,9 @@ public final class SimulatedServer {
 
   /** Keeps peers' hellos from stopping the process, so that only the quorum rules restrain it. */
   public void ignoreNotices() {
-    node().stack().links().useRegistry(name -> NameRegistry.Holder.UNKNOWN);
+    lanes()
+        .forEach(
+            lane -> lane.node().stack().links().useRegistry(name -> NameRegistry.Holder.UNKNOWN));
   }
 
   /** Returns why a process last stopped itself, having found another with its name. */
@@ -139,8 +146,8 @@ public final class SimulatedServer {
   }
 
   /** The process exits. Unless the machine was replaced, a supervisor starts another. */
-  void onNameLost(SimulatedProcess loser, String why) {
-    if (loser.equals(process)) {
+  void onNameLost(SimulatedLane loser, String why) {
+    if (lanes().contains(loser)) {
       lastWords = why;
       crash();
       awaitsSupervisor = !isReplaced;
@@ -169,7 +176,7 @@ public final class SimulatedServer {
 
   /** Makes the running process measure this much time for each entry that it delivers. */
   public void setDeliveryNanos(long nanos) {
-    measure(node().stack().clock(), nanos);
+    lanes().forEach(lane -> measure(lane.node().stack().clock(), nanos));
   }
 
   /** Works like {@link #setDeliveryNanos}, for later processes, from their start. */
@@ -188,8 +195,22 @@ public final class SimulatedServer {
     clock.setStopwatch(() -> stopwatch.addAndGet(deliveryNanos));
   }
 
+  /** The disk of lane 0. */
   public SimulatedDisk disk() {
-    return disk;
+    return folder.disk(0);
+  }
+
+  public SimulatedFolder folder() {
+    return folder;
+  }
+
+  public SimulatedFolder.Image image() {
+    return folder.image();
+  }
+
+  /** Whether the server is up, and all of its lanes are ready. */
+  public boolean isReady() {
+    return isUp() && lanes().stream().allMatch(lane -> lane.node().service().isReady());
   }
 
   public boolean isUp() {
@@ -206,17 +227,26 @@ public final class SimulatedServer {
     if (process == null) {
       incarnations++;
       hasHadRival = formerMachines.stream().anyMatch(SimulatedServer::isUp);
-      if (disk.isDamaged()) {
-        world.tell(observer -> observer.onDiskSpoiled(id()));
-        world.tell(observer -> observer.onDiskDamaged(id()));
-      }
-      world.fault("start " + id());
-      world.tell(observer -> observer.onStarted(id(), incarnations));
+      tellOfLanes(this::tellDamage);
+      world.fault(
+          "start " + id() + (folder.lanes() > 1 ? " with " + folder.lanes() + " lanes" : ""));
+      tellOfLanes((observer, lane) -> observer.onStarted(lane, incarnations));
+      List<NodeConfig> configs =
+          IntStream.range(0, folder.lanes())
+              .mapToObj(lane -> configOf(id().withLane(lane), address().withLane(lane)))
+              .toList();
       TraceLogging.during(
-          () ->
-              process =
-                  new SimulatedProcess(world, this, incarnations, config, network.at(address())),
+          () -> process = new SimulatedProcess(world, this, incarnations, configs, network),
           line -> world.trace().note(() -> id() + " logs " + line));
+    }
+  }
+
+  private void tellDamage(Observer observer, ServerId lane) {
+    if (lane.lane() >= folder.lanes()) {
+      observer.onLaneGone(lane);
+    } else if (folder.disk(lane.lane()).isDamaged()) {
+      observer.onDiskSpoiled(lane);
+      observer.onDiskDamaged(lane);
     }
   }
 
@@ -227,12 +257,12 @@ public final class SimulatedServer {
       return;
     }
     world.fault("crash " + label());
-    addCounts(process, countsOfPastProcesses);
-    process.end();
+    lanes().forEach(lane -> addCounts(lane, countsOfPastProcesses));
+    lanes().forEach(SimulatedLane::end);
     process = null;
     stop = null;
-    disk.crash();
-    tell(observer -> observer.onCrashed(id()));
+    folder.disks().forEach(SimulatedDisk::crash);
+    tellOfLanes(Observer::onCrashed);
     List.copyOf(connections).forEach(Connection::onServerCrashed);
   }
 
@@ -254,7 +284,7 @@ public final class SimulatedServer {
             onExit.run();
           }
         };
-    stop = new SimulatedShutdown(world, leaving, connections, exit);
+    stop = new SimulatedShutdown(world, leaving.first(), connections, exit);
     stop.begin(noticeNanos);
   }
 
@@ -266,7 +296,7 @@ public final class SimulatedServer {
   public void pause() {
     if (process != null && !process.isPaused()) {
       world.fault("pause " + label());
-      process.pause();
+      lanes().forEach(SimulatedLane::pause);
       tell(observer -> observer.onPaused(id()));
     }
   }
@@ -276,7 +306,7 @@ public final class SimulatedServer {
     if (process != null && !process.isPaused()) {
       pause();
       world.fault("stop the monotonic clock of " + id());
-      process.stopClock();
+      lanes().forEach(SimulatedLane::stopClock);
     }
   }
 
@@ -284,7 +314,7 @@ public final class SimulatedServer {
     if (process != null && process.isPaused()) {
       world.fault("resume " + label());
       tell(observer -> observer.onResumed(id()));
-      process.resume();
+      lanes().forEach(SimulatedLane::resume);
     }
   }
 
@@ -292,29 +322,54 @@ public final class SimulatedServer {
     if (stalled != diskStalled) {
       world.fault((stalled ? "stall" : "free") + " the disk of " + id());
       diskStalled = stalled;
-      disk.stall(stalled);
+      folder.disks().forEach(disk -> disk.stall(stalled));
     }
   }
 
   public void fillDisk(boolean full) {
     world.fault((full ? "fill" : "make room on") + " the disk of " + id());
-    disk.setFull(full);
+    folder.disks().forEach(disk -> disk.setFull(full));
   }
 
   /** Crashes it, and empties its disk. */
   public void wipe() {
-    crash();
-    world.fault("wipe " + id());
-    disk.wipe();
-    world.tell(observer -> observer.onDiskSpoiled(id()));
+    wipe(folder.lanes());
   }
 
-  /** Crashes it, and puts back what its disk held earlier. */
-  public void restoreDisk(SimulatedDisk.Image image) {
+  /** Like {@link #wipe()}, for a server that comes back with that many lanes. */
+  public void wipe(int lanes) {
+    crash();
+    world.fault("wipe " + id());
+    folder.wipe(lanes);
+    tellOfLanes(Observer::onDiskSpoiled);
+  }
+
+  /** Crashes it, and puts back what its folder held earlier. */
+  public void restoreDisk(SimulatedFolder.Image image) {
     crash();
     world.fault("give " + id() + " an old disk");
-    disk.restore(image);
-    world.tell(observer -> observer.onDiskSpoiled(id()));
+    folder.restore(image);
+    tellOfLanes(Observer::onDiskSpoiled);
+  }
+
+  /** Crashes it, and puts back what lane 0 held earlier. */
+  public void restoreDisk(SimulatedDisk.Image image) {
+    restoreLane(0, image);
+  }
+
+  public void restoreLane(int lane, SimulatedDisk.Image image) {
+    spoilLane(lane, "an old", disk -> disk.restore(image));
+  }
+
+  public void wipeLane(int lane) {
+    spoilLane(lane, "an empty", SimulatedDisk::wipe);
+  }
+
+  private void spoilLane(int lane, String kind, Consumer<SimulatedDisk> fault) {
+    crash();
+    world.fault("give lane " + lane + " of " + id() + " " + kind + " disk");
+    fault.accept(folder.disk(lane));
+    world.tell(observer -> observer.onDiskSpoiled(id().withLane(lane)));
   }
 
   public long wallMillis() {
@@ -334,9 +389,7 @@ public final class SimulatedServer {
   /** Advances the monotonic clocks of its processes. */
   public void lapse(long nanos) {
     formerMachines.forEach(former -> former.lapse(nanos));
-    if (process != null) {
-      process.lapse(nanos);
-    }
+    lanes().forEach(lane -> lane.lapse(nanos));
   }
 
   /**
@@ -349,12 +402,12 @@ public final class SimulatedServer {
   }
 
   public Optional<ObservedReplica> replica(GroupId group) {
-    return Optional.ofNullable(process).map(current -> current.replica(group));
+    return Optional.ofNullable(process).flatMap(current -> current.replica(group));
   }
 
   /** Returns its replicas of all groups, wanted or not. There are none while it is down. */
   public List<ObservedReplica> replicas() {
-    return process == null ? List.of() : process.replicas();
+    return lanes().stream().flatMap(lane -> lane.replicas().stream()).toList();
   }
 
   /** For looking inside a server that is up. Requests go through {@link #connect}. */
@@ -377,17 +430,10 @@ public final class SimulatedServer {
   }
 
   /**
-   * Returns a metric of the current process, or 0 if it is down or has not registered that metric.
+   * Returns a metric, summed over the lanes, or 0 if it is down or has not registered that metric.
    */
   public long metric(String name) {
-    if (process != null) {
-      for (Metrics.Metric metric : process.node().metrics().all()) {
-        if (metric.name().equals(name)) {
-          return metric.value().getAsLong();
-        }
-      }
-    }
-    return 0;
+    return lanes().stream().mapToLong(lane -> lane.metric(name)).sum();
   }
 
   /**
@@ -395,21 +441,23 @@ public final class SimulatedServer {
    * every event.
    */
   public long count(RarePath path) {
-    return process == null ? 0 : process.node().metrics().counter(path.counter(), "").value();
+    long count = 0;
+    for (SimulatedLane lane : lanes()) {
+      count += lane.count(path);
+    }
+    return count;
   }
 
   /** Adds every counter, summed over all of the server's processes, to the totals. */
   public void addCountsTo(Map<String, Long> totals) {
     formerMachines.forEach(former -> former.addCountsTo(totals));
     countsOfPastProcesses.forEach((name, count) -> totals.merge(name, count, Long::sum));
-    if (process != null) {
-      addCounts(process, totals);
-    }
+    lanes().forEach(lane -> addCounts(lane, totals));
   }
 
-  void onDatagram(Address from, byte[] datagram) {
-    if (process != null) {
-      process.onDatagram(from, datagram);
+  void onDatagram(Address from, int lane, byte[] datagram) {
+    if (lane < lanes().size()) {
+      lanes().get(lane).onDatagram(from, datagram);
     }
   }
 
@@ -442,12 +490,28 @@ public final class SimulatedServer {
     }
   }
 
-  private Node node() {
-    return requireNonNull(process, "the server is down").node();
+  private void tellOfLanes(BiConsumer<Observer, ServerId> event) {
+    for (int number = 0; number < folder.mostLanes(); number++) {
+      ServerId lane = id().withLane(number);
+      tell(observer -> event.accept(observer, lane));
+    }
   }
 
-  private static void addCounts(SimulatedProcess process, Map<String, Long> totals) {
-    for (Metrics.Metric metric : process.node().metrics().all()) {
+  private List<SimulatedLane> lanes() {
+    return process == null ? List.of() : process.lanes();
+  }
+
+  private Node node() {
+    return node(0);
+  }
+
+  /** For looking inside one lane of a server that is up. */
+  public Node node(int lane) {
+    return requireNonNull(process, "the server is down").lanes().get(lane).node();
+  }
+
+  private static void addCounts(SimulatedLane lane, Map<String, Long> totals) {
+    for (Metrics.Metric metric : lane.node().metrics().all()) {
       if (metric.name().endsWith("_total")) {
         totals.merge(metric.name(), metric.value().getAsLong(), Long::sum);
       }
@@ -456,6 +520,10 @@ public final class SimulatedServer {
 
   /** Runs the action in a turn of the running server, as an operator's command would be. */
   public void inNextTurn(Runnable action) {
-    requireNonNull(process).post(action);
+    inNextTurn(0, action);
+  }
+
+  public void inNextTurn(int lane, Runnable action) {
+    lanes().get(lane).post(action);
   }
 }

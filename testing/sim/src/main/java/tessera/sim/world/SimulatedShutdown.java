@@ -12,7 +12,7 @@ import java.util.Set;
  * connections, answers the requests in progress, closes its watches, and exits when no group needs
  * it.
  *
- * <p>Each step runs in a turn of the process, so a pause delays it and a crash cancels it.
+ * <p>Each step runs in a turn of lane 0, so a pause delays it and a crash cancels it.
  */
 final class SimulatedShutdown {
   /** How long the gateway waits for the requests under way. */
@@ -21,23 +21,22 @@ final class SimulatedShutdown {
   private static final long POLL_NANOS = 5 * MILLIS;
 
   private final World world;
-  private final SimulatedProcess process;
+  private final SimulatedLane lane;
   private final Set<Connection> connections;
   private final Runnable exit;
   private boolean isListening = true;
 
-  SimulatedShutdown(
-      World world, SimulatedProcess process, Set<Connection> connections, Runnable exit) {
+  SimulatedShutdown(World world, SimulatedLane lane, Set<Connection> connections, Runnable exit) {
     this.world = world;
-    this.process = process;
+    this.lane = lane;
     this.connections = connections;
     this.exit = exit;
   }
 
   void begin(long noticeNanos) {
-    process.post(
+    lane.post(
         () -> {
-          process.node().gracefulShutdown().begin();
+          lane.node().gracefulShutdown().begin();
           after(noticeNanos, this::stopListening);
         });
   }
@@ -56,8 +55,8 @@ final class SimulatedShutdown {
       after(POLL_NANOS, () -> drain(deadlineNanos));
       return;
     }
-    process.emit(this::closeWatches);
-    process.node().gracefulShutdown().finish(() -> world.after(0, exit));
+    lane.emit(this::closeWatches);
+    lane.node().gracefulShutdown().finish(() -> world.after(0, exit));
   }
 
   private void closeWatches() {
@@ -66,6 +65,6 @@ final class SimulatedShutdown {
   }
 
   private void after(long delayNanos, Runnable step) {
-    world.after(delayNanos, () -> process.post(step));
+    world.after(delayNanos, () -> lane.post(step));
   }
 }

@@ -61,7 +61,7 @@ final class SimulatedFleetTest {
 
   @Test
   void anOldDiskComesBackWithoutWhatFollowedItsImage() {
-    var image = fleet.server(C).disk().image();
+    var image = fleet.server(C).image();
     var booking = fleet.planner("ines").submit(board, book("aurora", "B1", 0, 10));
     fleet.settle();
 

@@ -1,0 +1,81 @@
+package tessera.sim.swarm;
+
+import java.time.Duration;
+import java.util.List;
+import tessera.group.api.Group;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.ObservedReplica;
+import tessera.sim.world.SimulatedServer;
+
+/** Faults that change a server's lanes, or that strike only one lane's part of its folder. */
+final class LaneFaults {
+  static final int MOST_LANES = 3;
+
+  /** Long enough for every server to have started, and for a view change that can succeed. */
+  private static final Duration GRACE = Duration.ofSeconds(4);
+
+  private LaneFaults() {}
+
+  /** Restarts the victim on more cores. */
+  static void addLanes(FaultContext context, SimulatedServer victim) {
+    ServerFaults.restartQuickly(context, victim);
+    victim.folder().growTo(context.random.between(2, MOST_LANES));
+  }
+
+  /** Gives the victim an empty machine, which may be smaller or larger. */
+  static void resizeMachine(FaultContext context, SimulatedServer victim) {
+    if (context.disks.allowsLosing(victim.id())) {
+      victim.wipe(context.random.between(1, MOST_LANES));
+    }
+    ServerFaults.crash(context, victim);
+  }
+
+  static void wipeLane(FaultContext context, SimulatedServer victim) {
+    if (context.disks.allowsDamaging(victim.id())) {
+      victim.wipeLane(anyLane(context, victim));
+    }
+    ServerFaults.crash(context, victim);
+  }
+
+  /** A copy of a running server's folder catches its lanes at different times. */
+  static void ageLane(FaultContext context, SimulatedServer victim) {
+    int lane = anyLane(context, victim);
+    context
+        .oldImage(victim)
+        .filter(image -> lane < image.lanes().size() && context.disks.allowsAgeing(victim.id()))
+        .ifPresent(image -> victim.restoreLane(lane, image.lanes().get(lane)));
+    ServerFaults.crash(context, victim);
+  }
+
+  static int anyLane(FaultContext context, SimulatedServer server) {
+    int lanes = server.folder().lanes();
+    return lanes == 1 ? 0 : context.random.between(0, lanes - 1);
+  }
+
+  /**
+   * Plays the operator once all faults have ended. A lane that is gone is like a server that never
+   * returns, so its board may wait if another member has restarted before the repair. The remedy is
+   * to start the server with its former number of lanes. Any other board must repair itself.
+   */
+  static void attend(FaultContext context) {
+    List<SimulatedServer> shrunk =
+        context.fleet.servers().stream().filter(server -> server.folder().hasShrunk()).toList();
+    if (!shrunk.isEmpty()) {
+      context.fleet.runFor(GRACE);
+    }
+    for (SimulatedServer server : shrunk) {
+      if (context.groups().stream().anyMatch(board -> waitsForGoneLane(board, server))) {
+        server.folder().growTo(server.folder().mostLanes());
+        context.fleet.restart(server.id());
+      }
+    }
+  }
+
+  private static boolean waitsForGoneLane(SimulatedBoard board, SimulatedServer server) {
+    List<Group> replicas = board.replicas().stream().map(ObservedReplica::group).toList();
+    return replicas.stream().noneMatch(replica -> replica.status() == Group.Status.MEMBER)
+        && replicas.stream()
+            .flatMap(replica -> replica.waitingFor().stream())
+            .anyMatch(lane -> lane.sameHost(server.id()) && lane.lane() >= server.folder().lanes());
+  }
+}
