@@ -21,11 +21,15 @@ final class Board {
   /** Edits that are under way, or whose outcome will never be known. */
   int unsettled;
 
+  /** Whether it has a busy board's rate at present. */
+  boolean busy;
+
   /** Whether the workload's fault should leave it alone. */
   boolean bystander;
 
   Board(BoardPlan plan, Operations operations, OrderChecker.Listener judge) {
     this.plan = plan;
+    this.busy = plan.busy();
     this.model = new BoardModel(plan.calls(), operations);
     this.orderChecker = new OrderChecker(plan.id(), judge);
   }

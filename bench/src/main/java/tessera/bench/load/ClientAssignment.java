@@ -23,7 +23,8 @@ import tessera.client.Session;
  * have the same sequencer, so that it needs only one connection, and servers get planners in
  * proportion to their edit rates. Without it, planners are assigned with no regard to placement,
  * and the client library alone chooses their servers. A <em>stray</em> planner is pinned to one
- * server, and edits boards that have any replica there.
+ * server. With {@code groupBySequencer} it edits boards that have a replica there, and otherwise
+ * any.
  */
 final class ClientAssignment {
   /** One session, a board with which to test its connection, and the boards that it watches. */
@@ -42,10 +43,22 @@ final class ClientAssignment {
   List<Planner> assign(
       List<Board> boards, int connections, Function<Board, List<String>> rosterOf) {
     double strayShare = workload.number("strayPercent") / 100;
-    Function<Board, List<String>> groupOf =
-        workload.count("groupBySequencer") > 0
-            ? rosterOf.andThen(all -> all.subList(0, 1))
-            : board -> List.of("");
+    if (workload.count("groupBySequencer") > 0) {
+      return assign(boards, connections, strayShare, rosterOf);
+    }
+    List<Planner> planners = assign(boards, connections, 0, board -> List.of(""));
+    for (Planner planner : sample(planners, (int) Math.round(strayShare * planners.size()))) {
+      planner.session().stayWith(any(rosterOf.apply(any(boards))));
+    }
+    return planners;
+  }
+
+  private List<Planner> assign(
+      List<Board> boards,
+      int connections,
+      double strayShare,
+      Function<Board, List<String>> rosterOf) {
+    Function<Board, List<String>> groupOf = rosterOf.andThen(all -> all.subList(0, 1));
     Map<String, List<Planner>> followers =
         createPlanners(boards, connections * (1 - strayShare), groupOf);
     Map<String, List<Planner>> strays =

@@ -64,6 +64,7 @@ final class Driver {
   private final RandomGenerator random = new SplittableRandom();
   private final RateSchedule pace;
   private final boolean pipelined;
+  private final int shiftSeconds;
 
   /** This driver's share of a closed loop's edits in flight. An open loop has no such limit. */
   private final int window;
@@ -87,6 +88,7 @@ final class Driver {
     this.pace = pace;
     this.window = window;
     this.pipelined = workload.count("pipelined") > 0;
+    this.shiftSeconds = workload.count("shiftEvery");
     this.loop = loop;
     this.recorder = recorder;
     this.boards =
@@ -102,6 +104,9 @@ final class Driver {
     dueNanos = joinedNanos;
     drawNextDue();
     offering = true;
+    if (shiftSeconds > 0) {
+      loop.scheduleAtFixedRate(mix::shiftRates, shiftSeconds, shiftSeconds, SECONDS);
+    }
     offerWhatIsDue();
   }
 
@@ -114,8 +119,7 @@ final class Driver {
   void stop() {
     long nowNanos = System.nanoTime();
     while (offering && dueNanos - endNanos < 0 && dueNanos - nowNanos < 0) {
-      recorder.onDue(
-          mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, false, dueNanos, nowNanos);
+      recorder.onDue(mix.nextBoard().busy ? Kind.BUSY : Kind.QUIET, false, dueNanos, nowNanos);
       recorder.onGivenUp("late", dueNanos);
       drawNextDue();
     }
@@ -188,7 +192,7 @@ final class Driver {
   private void offer(long due, long nowNanos) {
     Board board = mix.nextBoard();
     List<OperationMix.Part> parts = mix.nextEdit(board);
-    Kind kind = parts.size() > 1 ? Kind.MOVES : board.plan.busy() ? Kind.BUSY : Kind.QUIET;
+    Kind kind = parts.size() > 1 ? Kind.MOVES : board.busy ? Kind.BUSY : Kind.QUIET;
     recorder.onDue(kind, onBystanders(parts), due, nowNanos);
     if (underWay < MAX_UNDER_WAY) {
       new InFlightEdit(kind, due, parts).send();

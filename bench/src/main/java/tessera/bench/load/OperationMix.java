@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -16,7 +17,11 @@ final class OperationMix {
   /** One board's part of an edit. */
   record Part(Board board, Change change) {}
 
+  private final List<Board> planned;
+
+  /** Each board has the rate of the one that has its position in {@link #planned}. */
   private final List<Board> boards;
+
   private final double[] cumulativeRates;
   private final Map<String, List<Board>> byPort;
   private final List<String> ports;
@@ -29,7 +34,8 @@ final class OperationMix {
   private int lastCall;
 
   OperationMix(List<Board> boards, Workload workload, RandomGenerator random) {
-    this.boards = boards;
+    this.planned = boards;
+    this.boards = new ArrayList<>(boards);
     this.cumulativeRates = boards.stream().mapToDouble(board -> board.plan.rate()).toArray();
     Arrays.parallelPrefix(cumulativeRates, Double::sum);
     this.byPort = boards.stream().collect(Collectors.groupingBy(board -> board.plan.port()));
@@ -45,6 +51,14 @@ final class OperationMix {
   /** The gap until the next edit is due, in a Poisson process. */
   double nextGapNanos() {
     return random.nextExponential() * 1e9 / cumulativeRates[boards.size() - 1];
+  }
+
+  /** Deals the rates out to the boards afresh, so that other boards are the hot ones. */
+  void shiftRates() {
+    Collections.shuffle(boards);
+    for (int i = 0; i < boards.size(); i++) {
+      boards.get(i).busy = planned.get(i).plan.busy();
+    }
   }
 
   Board nextBoard() {
