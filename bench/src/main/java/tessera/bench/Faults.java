@@ -56,7 +56,7 @@ final class Faults {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
       String server =
           switch (harm) {
-            case LOSE, ROLL, SURGE -> "all";
+            case LOSE, ROLL, SURGE, MOVES -> "all";
             case ADD, DRAIN -> ONE_PER_ZONE;
             default -> victims.get(0);
           };
@@ -129,7 +129,7 @@ final class Faults {
     String name = fault.server();
     double share = workload.number("faultPercent") / 100;
     return switch (fault.harm()) {
-      case NONE, CROWD, SURGE -> () -> {}; // These are part of the load.
+      case NONE, CROWD, SURGE, MOVES -> () -> {}; // These are part of the load.
       case KILL, WIPE -> {
         cluster.kill(name);
         if (fault.harm() == FaultKind.WIPE) {

@@ -118,12 +118,14 @@ final class Run {
     List<Layout> shares = share(layout, pace);
     List<Layout> crowd = workload.faultKind() == FaultKind.CROWD ? crowd() : List.of();
     List<Layout> greedy = workload.faultKind() == FaultKind.SURGE ? greedy() : List.of();
+    List<Layout> movers = workload.faultKind() == FaultKind.MOVES ? movers() : List.of();
     var surge = new Surge(workload, layout.rate());
-    int threads = shares.size() + crowd.size() + greedy.size();
+    int threads = shares.size() + crowd.size() + greedy.size() + movers.size();
     try (var load = new Load(workload, seeds, token, threads, log);
         var scraper = new MetricsScraper(admin, ownServers(), log)) {
       load.add(shares, pace);
       load.add(crowd, RateSchedule.ofCrowd(workload));
+      load.addMovers(movers, RateSchedule.duringFault(workload));
       if (cluster != null && !greedy.isEmpty()) {
         load.addGreedy(greedy, surge.pace(), cluster.tokenOf("greedy"));
         for (int i = 1; i < MODEST_SUBJECTS; i++) {
@@ -197,6 +199,13 @@ final class Run {
         .split(workload.count("surgeThreads"));
   }
 
+  /** Returns separate boards for a surge of moves, with the same distribution as the others. */
+  private List<Layout> movers() {
+    double scale = options.scale * workload.number("movesSurgeTimes");
+    Layout movers = Layout.draw(workload, name + "-movers", options.size, scale, servers.size());
+    return share(movers.split(options.parts).get(options.part - 1), RateSchedule.duringFault(workload));
+  }
+
   private String crowdedServer() {
     return options.victim != null ? options.victim : "s" + servers.size();
   }
@@ -215,7 +224,7 @@ final class Run {
             .map(sequencerOf)
             .distinct()
             .toList();
-    if (workload.faultKind() == FaultKind.SURGE) {
+    if (workload.faultKind() == FaultKind.SURGE || workload.faultKind() == FaultKind.MOVES) {
       load.markBystanders(Set.copyOf(layout.boards())::contains);
       return Faults.plan(options, workload, victims);
     }

@@ -16,6 +16,7 @@ public enum FaultKind {
   LOSE("losing datagrams"),
   CROWD("crowded"),
   SURGE("overloaded"),
+  MOVES("in a surge of moves"),
   ADD("added"),
   DRAIN("drained"),
   ROLL("restarted in turn");
@@ -32,6 +33,7 @@ public enum FaultKind {
         && this != LOSE
         && this != CROWD
         && this != SURGE
+        && this != MOVES
         && this != ADD
         && this != DRAIN
         && this != ROLL;
