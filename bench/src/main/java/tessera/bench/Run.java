@@ -203,7 +203,8 @@ final class Run {
   private List<Layout> movers() {
     double scale = options.scale * workload.number("movesSurgeTimes");
     Layout movers = Layout.draw(workload, name + "-movers", options.size, scale, servers.size());
-    return share(movers.split(options.parts).get(options.part - 1), RateSchedule.duringFault(workload));
+    return share(
+        movers.split(options.parts).get(options.part - 1), RateSchedule.duringFault(workload));
   }
 
   private String crowdedServer() {

@@ -102,7 +102,9 @@ final class DeliveryMemory {
       long least = imported.request() instanceof BackupRequest.Open ? 1 : 0;
       return Math.max(least, withMargin(initializer.growthBy(imported.request())));
     }
-    return room() > AMPLE_BYTES ? 0 : withMargin(growthBy(BoardMessage.read(bytes)));
+    return room() > AMPLE_BYTES
+        ? 0
+        : withMargin(growthBy(BoardMessage.read(bytes).withoutCarriedSteps()));
   }
 
   long forSnapshot(Decoder snapshot) {

@@ -165,11 +165,18 @@ final class RequestForwarder {
         int rank = Math.max(0, route.roster().rankOf(coordinator));
         candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
         run();
-      } else if (isLocalUntried && !(needsOrdering() && isShedding())) {
+      } else if (isLocalUntried && !(needsOrdering() && isShedding()) && !isForOtherSequencer()) {
         serveLocally();
       } else {
         run();
       }
+    }
+
+    /** A release waits to share another message's log entry, and a follower sends few of those. */
+    private boolean isForOtherSequencer() {
+      return request instanceof MultiBoardStep.Release
+          && local != null
+          && !local.replica().group().isSequencer();
     }
 
     /** A frozen replica is on no roster, but may have the only copy of confirmed edits. */

@@ -165,7 +165,11 @@ public final class Load implements AutoCloseable {
 
   /** Adds boards whose every edit is a move to another port, made by the usual subjects. */
   public void addMovers(List<Layout> shares, RateSchedule pace) {
-    add(shares, pace, modest, workload.with("movesPercent", "100").with("movesToAnotherPortPercent", "100"));
+    add(
+        shares,
+        pace,
+        modest,
+        workload.with("movesPercent", "100").with("movesToAnotherPortPercent", "100"));
   }
 
   /** Takes one share for each thread. */

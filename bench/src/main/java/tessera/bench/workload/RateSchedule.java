@@ -48,6 +48,7 @@ public record RateSchedule(IntToDoubleFunction factorAt, double highestFactor, i
     int from = workload.count("warmup") + workload.count("faultAt");
     int to = from + workload.count("faultFor");
     int end = workload.count("warmup") + workload.count("seconds");
-    return new RateSchedule(second -> second < from || (second >= to && second < end) ? 0 : 1, 1, 0);
+    return new RateSchedule(
+        second -> second < from || (second >= to && second < end) ? 0 : 1, 1, 0);
   }
 }

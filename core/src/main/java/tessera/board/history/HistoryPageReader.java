@@ -116,7 +116,9 @@ public final class HistoryPageReader {
     inFlight--;
     HistoryRecord record = records.get(index);
     EditPart part =
-        message == null ? null : EditPart.in(BoardMessage.read(message), record.position());
+        message == null
+            ? null
+            : EditPart.in(BoardMessage.read(message).withoutCarriedSteps(), record.position());
     if (part != null) {
       events.set(index, record.toEvent(board, after + 1 + index, part));
     } else {

@@ -24,7 +24,8 @@ public sealed interface BoardMessage {
     SEAL,
     IMPORT,
     FORGET,
-    REBASE;
+    REBASE,
+    CARRIER;
 
     private static final Kind[] ALL = values();
   }
@@ -43,9 +44,22 @@ public sealed interface BoardMessage {
     return this;
   }
 
+  /** See {@link Carrier}. */
+  default BoardMessage withoutCarriedSteps() {
+    return this;
+  }
+
   static BoardMessage read(byte[] bytes) {
     var in = new Decoder(bytes);
-    return switch (in.choice(Kind.ALL)) {
+    Kind kind = in.choice(Kind.ALL);
+    return kind == Kind.CARRIER
+        ? new Carrier(in.list(Carrier::readStep), read(in.choice(Kind.ALL), in))
+        : read(kind, in);
+  }
+
+  private static BoardMessage read(Kind kind, Decoder in) {
+    return switch (kind) {
+      case CARRIER -> throw new MalformedException("a carrier within a carrier");
       case CREATE ->
           new Create(in.string(), in.string(), in.bytes(), in.remaining() > 0 ? in.number() : 0);
       case SEAL -> new Seal();
@@ -267,6 +281,38 @@ public sealed interface BoardMessage {
         timestamps.write(out);
       }
       return out.toBytes();
+    }
+  }
+
+  /**
+   * A message that shares its log entry with steps for which nobody is waiting. They take effect
+   * first, and the answer is that of the message.
+   */
+  record Carrier(List<Asked> steps, BoardMessage message) implements BoardMessage {
+    private static Asked readStep(Decoder in) {
+      return new Asked(MultiBoardStep.read(in), Timestamps.read(in));
+    }
+
+    private static void writeStep(Asked asked, Encoder out) {
+      asked.step().write(out);
+      asked.timestamps().write(out);
+    }
+
+    @Override
+    public Timestamps timestamps() {
+      return message.timestamps();
+    }
+
+    @Override
+    public BoardMessage withoutCarriedSteps() {
+      return message;
+    }
+
+    @Override
+    public byte[] toBytes() {
+      byte[] own = message.toBytes();
+      var out = new Encoder(own.length + 160 * steps.size()).choice(Kind.CARRIER);
+      return out.list(steps, Carrier::writeStep).raw(own, 0, own.length).toBytes();
     }
   }
 

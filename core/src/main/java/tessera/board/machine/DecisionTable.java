@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -28,7 +31,7 @@ public final class DecisionTable {
   private final BoardContent content;
   private final TimestampQueue timestampQueue;
   private final DedupTable dedupTable;
-  private final TreeMap<EditId, CommitRecord> open = new TreeMap<>();
+  private final Map<EditId, CommitRecord> open = new LinkedHashMap<>();
   private long digest;
 
   DecisionTable(BoardContent content, TimestampQueue timestampQueue, DedupTable dedupTable) {
@@ -133,7 +136,7 @@ public final class DecisionTable {
       if (objection == null) {
         return commit(decide, voted.timestamp());
       }
-      timestampQueue.release(voted.timestamp());
+      timestampQueue.release(voted.timestamp(), edit.id());
     } else if (edit.isTentative() && timestampQueue.mayBeHeldInVain(own)) {
       return Answer.Verdict.WAIT;
     } else {
@@ -179,7 +182,7 @@ public final class DecisionTable {
     CommitRecord commitRecord = requireNonNull(find(own.part().id()));
     if (timestampQueue.isFromBeforeJump(own)) {
       remove(commitRecord);
-      timestampQueue.release(own.vote());
+      timestampQueue.release(own.vote(), commitRecord.id());
     } else {
       timestampQueue.commit(own.vote(), commitRecord.timestamp(), commitRecord.eras());
     }
@@ -195,7 +198,9 @@ public final class DecisionTable {
   }
 
   void write(Encoder out) {
-    out.list(open.values(), CommitRecord::write);
+    List<CommitRecord> byId =
+        all().stream().sorted(Comparator.comparing(CommitRecord::id)).toList();
+    out.list(byId, CommitRecord::write);
   }
 
   void read(Decoder in, long format) {

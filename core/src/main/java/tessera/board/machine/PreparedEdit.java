@@ -46,9 +46,13 @@ public final class PreparedEdit {
           .thenComparing(prepared -> prepared.part.id())
           .thenComparingLong(prepared -> prepared.vote);
 
+  /** These are not empty, since that marks a fence. */
+  private static final byte[] NO_OPERATIONS = {'[', ']'};
+
   private final long vote;
-  private final EditPart part;
   private final @Nullable Decider decider;
+  private EditPart part;
+  private long partDigest;
   private @Nullable Hold hold;
 
   /**
@@ -70,6 +74,7 @@ public final class PreparedEdit {
       @Nullable Hold hold) {
     this.vote = vote;
     this.part = part;
+    this.partDigest = digestOf(part);
     this.decider = decider;
     this.eras = eras;
     this.hold = hold;
@@ -145,10 +150,22 @@ public final class PreparedEdit {
   }
 
   long digest() {
-    return Digests.of(
-            vote, timestamp, Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong())
-        + Digests.of(eras())
-        + fingerprint();
+    return Digests.of(vote, timestamp, partDigest) + Digests.of(eras()) + fingerprint();
+  }
+
+  private static long digestOf(EditPart part) {
+    return Digests.streamOf(part.id()).putBytes(part.opsJson()).getAsLong();
+  }
+
+  /**
+   * Frees the operations of a part that is applied. Up to disk format 10 they stayed, and counted
+   * in the hash.
+   */
+  void dropOperations() {
+    if (isCounted()) {
+      part = new EditPart(part.id(), NO_OPERATIONS, part.with(), part.position());
+      partDigest = digestOf(part);
+    }
   }
 
   void commit(long finalTimestamp, @Nullable Eras ofAllBoards) {

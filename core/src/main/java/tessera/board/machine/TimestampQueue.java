@@ -2,7 +2,7 @@ package tessera.board.machine;
 
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,8 +42,12 @@ public final class TimestampQueue {
 
   private final BoardContent content;
   private final Consumer<PreparedEdit> onTurn;
+
+  /** All entries, in the order of their votes. Most are applied, and only await their release. */
+  private final Map<EditId, PreparedEdit> byId = new LinkedHashMap<>();
+
+  // These two have only the entries that are not applied yet.
   private final TreeMap<Long, PreparedEdit> byVote = new TreeMap<>();
-  private final Map<EditId, PreparedEdit> byId = new HashMap<>();
   private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
   private long clock;
   private long clockAtJump;
@@ -69,11 +73,16 @@ public final class TimestampQueue {
   }
 
   public boolean isEmpty() {
-    return byVote.isEmpty();
+    return byId.isEmpty();
+  }
+
+  /** Whether some entry has yet to be applied or dropped. */
+  public boolean hasWaiting() {
+    return !waiting.isEmpty();
   }
 
   public int size() {
-    return byVote.size();
+    return byId.size();
   }
 
   /** Returns the size of the open entries' operations. */
@@ -93,13 +102,26 @@ public final class TimestampQueue {
 
   /** Oldest first. */
   public Collection<PreparedEdit> all() {
-    return byVote.values();
+    return byId.values();
   }
 
   /** Returns the entry with this vote, unless it is another edit's. An old log gives no id. */
   public @Nullable PreparedEdit find(long vote, @Nullable EditId id) {
-    PreparedEdit prepared = byVote.get(vote);
-    return prepared != null && (id == null || id.equals(prepared.part().id())) ? prepared : null;
+    PreparedEdit prepared =
+        id != null
+            ? byId.get(id)
+            : all().stream().filter(each -> each.vote() == vote).findFirst().orElse(null);
+    return prepared != null && prepared.vote() == vote ? prepared : null;
+  }
+
+  /** Whether the release frees no hold, no operations, and no place that is needed soon. */
+  public boolean canWaitFor(MultiBoardStep.Release release) {
+    PreparedEdit prepared = find(release.vote(), release.id());
+    return prepared != null
+        && prepared.seq() != 0
+        && prepared.isCounted()
+        && !isSealed
+        && size() < MAX_OPEN / 2;
   }
 
   boolean contains(EditId id) {
@@ -119,7 +141,7 @@ public final class TimestampQueue {
   }
 
   void renumber(Renumbering renumbering) {
-    byVote.values().forEach(prepared -> prepared.renumber(renumbering));
+    all().forEach(prepared -> prepared.renumber(renumbering));
   }
 
   boolean isCommitted(EditId id) {
@@ -129,7 +151,7 @@ public final class TimestampQueue {
 
   /** The edits that hold something here, oldest first. */
   public Stream<PreparedEdit> pending() {
-    return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
+    return byVote.values().stream().filter(prepared -> !prepared.isFence());
   }
 
   void onJump() {
@@ -195,7 +217,7 @@ public final class TimestampQueue {
     if (isSealed) {
       return BoardRefusals.aborted(content.name(), "board " + content.name() + " is being deleted");
     }
-    if (byVote.size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
+    if (size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
       return BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
     }
     HoldAttempt attempt = content.hold(part);
@@ -212,7 +234,7 @@ public final class TimestampQueue {
     if (isSealed) {
       return BoardRefusals.sealed();
     }
-    return byVote.size() >= MAX_OPEN
+    return size() >= MAX_OPEN
         ? BoardRefusals.overloaded("too many multi-board edits and reads are under way")
         : vote(new PreparedEdit(++clock, PreparedEdit.fencePart(id), null, null, null));
   }
@@ -238,10 +260,9 @@ public final class TimestampQueue {
    * Drops an entry that is undecided or already applied. One that is committed but not yet applied
    * cannot be dropped.
    */
-  void release(long vote) {
-    PreparedEdit prepared = byVote.get(vote);
+  void release(long vote, @Nullable EditId id) {
+    PreparedEdit prepared = find(vote, id);
     if (prepared != null && (!prepared.isCommitted() || prepared.seq() != 0)) {
-      waiting.remove(prepared);
       prepared.releaseFrom(content);
       forget(prepared);
       applyInTurn();
@@ -249,7 +270,7 @@ public final class TimestampQueue {
   }
 
   void write(Encoder out) {
-    out.number(clock).flag(isSealed).list(byVote.values(), PreparedEdit::write);
+    out.number(clock).flag(isSealed).list(all(), PreparedEdit::write);
     out.number(clockAtJump);
   }
 
@@ -285,11 +306,10 @@ public final class TimestampQueue {
   }
 
   private void add(PreparedEdit prepared) {
-    byVote.put(prepared.vote(), prepared);
     byId.put(prepared.part().id(), prepared);
-    entriesDigest += prepared.digest();
-    openBytes += prepared.part().opsJson().length;
+    count(prepared, 1);
     if (prepared.seq() == 0) {
+      byVote.put(prepared.vote(), prepared);
       waiting.add(prepared);
     }
   }
@@ -317,19 +337,32 @@ public final class TimestampQueue {
       if (!prepared.applyTo(content, isSealed)) {
         return;
       }
-      waiting.remove(prepared);
       // Any other entry stays, to resend its seq until the decider has recorded it.
       if (prepared.decider() == null) {
         forget(prepared);
+      } else {
+        withdraw(prepared);
+        prepared.dropOperations();
+        count(prepared, 1);
       }
       onTurn.accept(prepared);
     }
   }
 
   private void forget(PreparedEdit prepared) {
-    byVote.remove(prepared.vote());
     byId.remove(prepared.part().id());
-    entriesDigest -= prepared.digest();
-    openBytes -= prepared.part().opsJson().length;
+    withdraw(prepared);
+  }
+
+  private void withdraw(PreparedEdit prepared) {
+    if (byVote.remove(prepared.vote()) != null) {
+      waiting.remove(prepared);
+    }
+    count(prepared, -1);
+  }
+
+  private void count(PreparedEdit prepared, int sign) {
+    entriesDigest += sign * prepared.digest();
+    openBytes += sign * prepared.part().opsJson().length;
   }
 }

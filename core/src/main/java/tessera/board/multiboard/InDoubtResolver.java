@@ -43,27 +43,32 @@ public final class InDoubtResolver {
 
   /**
    * An applied edit blocks nothing, and waits only for the decider to record its {@code seq}. Its
-   * coordinator therefore gets much longer to see to that.
+   * coordinator therefore gets one or two of these periods to see to that, in which nothing ticks.
    */
-  private static final int RECEIPT_TICKS = 25;
+  private static final long RECEIPT_PERIOD_NANOS = MILLISECONDS.toNanos(2_500);
 
   private final ServerId self;
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
   private final BoardCounters counters;
   private final Clock.Timer timer;
+  private final Clock.Timer receiptTimer;
 
   /**
    * The logical clock at each recent tick. Votes only increase, so this gives the age of every
    * prepared edit.
    */
-  private final long[] clockTicksAgo = new long[RECEIPT_TICKS + 1];
+  private final long[] clockTicksAgo = new long[DOUBT_TICKS + 1];
 
   /** There is one for each decider that has reminders due or under way. */
   private final Map<String, ReminderSchedule> schedules = new HashMap<>();
 
   private final Set<Long> finishing = new TreeSet<>();
   private boolean isInDoubt;
+
+  // The logical clock at the last two ends of a period for receipts.
+  private long clockOnePeriodAgo;
+  private long clockTwoPeriodsAgo;
 
   public InDoubtResolver(
       ServerId self,
@@ -76,6 +81,7 @@ public final class InDoubtResolver {
     this.participant = participant;
     this.counters = counters;
     this.timer = clock.timer(this::tick);
+    this.receiptTimer = clock.timer(this::endReceiptPeriod);
   }
 
   public boolean isInDoubt() {
@@ -99,7 +105,14 @@ public final class InDoubtResolver {
   /** Is called when a prepared edit may have been added or removed. */
   public void onPreparedEditsChanged() {
     setInDoubt(isInDoubt && hasEditInDoubt());
-    if (!board.machine().timestampQueue().isEmpty()) {
+    TimestampQueue timestampQueue = board.machine().timestampQueue();
+    if (timestampQueue.isEmpty()) {
+      receiptTimer.cancel();
+    } else {
+      receiptTimer.setWithin(RECEIPT_PERIOD_NANOS);
+    }
+    if (timestampQueue.hasWaiting()
+        || (!timestampQueue.isEmpty() && isReceiptDue(timestampQueue.all().iterator().next()))) {
       timer.setWithin(TICK_NANOS);
     } else if (timer.isSet()) {
       timer.cancel();
@@ -108,7 +121,18 @@ public final class InDoubtResolver {
     }
   }
 
+  private void endReceiptPeriod() {
+    clockTwoPeriodsAgo = clockOnePeriodAgo;
+    clockOnePeriodAgo = board.machine().timestampQueue().clock();
+    onPreparedEditsChanged();
+  }
+
+  private boolean isReceiptDue(PreparedEdit applied) {
+    return applied.vote() <= clockTwoPeriodsAgo;
+  }
+
   public void close() {
+    receiptTimer.cancel();
     timer.cancel();
     setInDoubt(false);
   }
@@ -122,7 +146,7 @@ public final class InDoubtResolver {
 
   private void tick() {
     TimestampQueue timestampQueue = board.machine().timestampQueue();
-    System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, RECEIPT_TICKS);
+    System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, DOUBT_TICKS);
     clockTicksAgo[0] = timestampQueue.clock();
     if (!isInDoubt && hasEditInDoubt()) {
       setInDoubt(true);
@@ -189,7 +213,7 @@ public final class InDoubtResolver {
   }
 
   private boolean needsReminder(PreparedEdit prepared) {
-    return !prepared.isCommitted() || (prepared.seq() != 0 && isOlder(prepared, RECEIPT_TICKS));
+    return !prepared.isCommitted() || (prepared.seq() != 0 && isReceiptDue(prepared));
   }
 
   private MultiBoardStep.Remind reminderOf(PreparedEdit prepared, PreparedEdit.Decider decider) {

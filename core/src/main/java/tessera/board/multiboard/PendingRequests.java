@@ -3,13 +3,16 @@ package tessera.board.multiboard;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
 import tessera.group.api.Group;
+import tessera.runtime.Clock;
 
 /**
  * Tracks the messages that this replica has multicast on behalf of a request, until each is
@@ -26,15 +29,24 @@ public final class PendingRequests {
    * @param again whether it was multicast before, under a ticket that is no longer valid
    */
   private record InFlight(
-      long ticket, BoardMessage message, Consumer<Answer> answer, boolean again) {}
+      long ticket,
+      BoardMessage message,
+      Consumer<Answer> answer,
+      boolean again,
+      List<LazySteps.Step> carried) {}
 
   private final Group group;
+  private final Clock clock;
 
   /** The queue is in ticket order, which is also the order of delivery. */
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(1);
 
-  public PendingRequests(Group group) {
+  /** It does not exist until this replica has a part in a multi-board edit. */
+  private @Nullable LazySteps lazySteps;
+
+  public PendingRequests(Group group, Clock clock) {
     this.group = group;
+    this.clock = clock;
   }
 
   public boolean hasRoom() {
@@ -47,6 +59,24 @@ public final class PendingRequests {
 
   public void multicast(BoardMessage message, Consumer<Answer> answer) {
     multicast(message, answer, false);
+  }
+
+  /** See {@link LazySteps}. */
+  void multicastLazily(BoardMessage.Asked step, Runnable onDelivered) {
+    if (lazySteps == null) {
+      lazySteps = new LazySteps(clock, this::multicastOverdue);
+    }
+    lazySteps.add(step, onDelivered);
+  }
+
+  private void multicastOverdue(LazySteps.Step step) {
+    multicast(
+        step.asked(),
+        given -> {
+          if (!(given instanceof Answer.Unknown)) {
+            step.onDelivered().run();
+          }
+        });
   }
 
   public void onDelivered(long ticket, Answer answer) {
@@ -62,6 +92,9 @@ public final class PendingRequests {
         waiting.again() && (answer instanceof Answer.Invalid || answer instanceof Answer.Refused);
 
     waiting.answer().accept(inDoubt ? new Answer.Unknown("its outcome is forgotten") : answer);
+    for (int i = 0; i < waiting.carried().size(); i++) {
+      waiting.carried().get(i).onDelivered().run();
+    }
   }
 
   /**
@@ -88,11 +121,21 @@ public final class PendingRequests {
    * messages.
    */
   public void abandon(String why) {
+    if (lazySteps != null) {
+      lazySteps.clear();
+    }
     takeAll().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
   }
 
   private void multicast(BoardMessage message, Consumer<Answer> answer, boolean again) {
-    inFlight.add(new InFlight(group.multicast(message.toBytes()), message, answer, again));
+    List<LazySteps.Step> carried = lazySteps == null ? List.of() : lazySteps.take();
+    BoardMessage entry = message;
+    if (!carried.isEmpty()) {
+      var steps = new ArrayList<BoardMessage.Asked>(carried.size());
+      carried.forEach(step -> steps.add(step.asked()));
+      entry = new BoardMessage.Carrier(steps, message);
+    }
+    inFlight.add(new InFlight(group.multicast(entry.toBytes()), message, answer, again, carried));
   }
 
   /** An answer's callback may multicast again, so the queue is emptied before any is given. */

@@ -50,6 +50,9 @@ public final class BoardMessageTarget implements Target {
                 "n", new EditId("s", "d", 1), 9, List.of("m", "n"), 2, equip("d"))),
         new BoardMessage.Asked(new MultiBoardStep.Fence("n", new EditId("s", "e", 1))),
         new BoardMessage.Decide(edit(5, "g"), List.of(new Vote("m", 4)), null, 0, eras),
+        new BoardMessage.Carrier(
+            List.of(new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras))),
+            edit(6, "h")),
         new BoardMessage.Seal());
   }
 
