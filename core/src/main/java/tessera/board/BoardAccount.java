@@ -117,7 +117,10 @@ final class BoardAccount {
 
   private void addOutcomes(String subject, long bytes) {
     long before = outcomeBytesBySubject.getOrDefault(subject, 0L);
-    BoardMemory.addTo(outcomeBytesBySubject, subject, bytes);
+    if (bytes != 0) {
+      outcomeBytesBySubject.merge(
+          subject, bytes, (old, more) -> old + more == 0 ? null : old + more);
+    }
     memory.addOutcomes(subject, before, bytes);
   }
 

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.HeapShare;
+import tessera.api.ServerHeap;
 import tessera.app.App;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -41,7 +43,8 @@ public final class BoardTable {
       Log log,
       Liveness liveness,
       StepSender stepSender,
-      long heapBytes,
+      ServerHeap heap,
+      Runnable tellLanesOfHeap,
       Clock clock,
       Metrics metrics) {
     this.statusCounts = new ReplicaStatusCounts(metrics);
@@ -54,9 +57,10 @@ public final class BoardTable {
             new MajorityClock(liveness, clock),
             stepSender,
             BoardCounters.in(metrics),
-            new BoardMemory(heapBytes, liveness, clock, metrics, this::forgetOldOutcomes),
-            new HistoryBudget(heapBytes),
-            new SnapshotPacer(heapBytes, clock));
+            new BoardMemory(
+                heap, liveness, clock, metrics, this::forgetOldOutcomes, tellLanesOfHeap),
+            new HistoryBudget(heap),
+            new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), clock));
   }
 
   /**
@@ -75,6 +79,11 @@ public final class BoardTable {
    */
   public long roomForCopies() {
     return resources.memory().freeHeapBytes() / 2;
+  }
+
+  /** Takes note that the boards of some lane have grown or shrunk. */
+  public void onHeapChanged() {
+    resources.memory().onHeapChanged();
   }
 
   /** Creates the board for a group replica that has just been opened. */

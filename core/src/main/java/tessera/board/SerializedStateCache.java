@@ -33,8 +33,8 @@ final class SerializedStateCache {
   private long lastCheckNanos;
   private @Nullable Shown small;
 
-  SerializedStateCache(long heapBytes) {
-    this.maxBytes = heapBytes / 32;
+  SerializedStateCache(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
   boolean has(BoardContent content) {

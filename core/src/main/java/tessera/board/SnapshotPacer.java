@@ -39,8 +39,8 @@ final class SnapshotPacer {
   private long paidUntilNanos = -BURST_NANOS;
   private long lastCostNanos;
 
-  SnapshotPacer(long heapBytes, Clock clock) {
-    this.cache = new SerializedStateCache(heapBytes);
+  SnapshotPacer(long cacheBytes, Clock clock) {
+    this.cache = new SerializedStateCache(cacheBytes);
     this.clock = clock;
     this.timer = clock.timer(this::onTurn);
   }

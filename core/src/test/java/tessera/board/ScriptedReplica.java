@@ -16,6 +16,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.api.ServerHeap;
 import tessera.app.App;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -132,7 +133,8 @@ final class ScriptedReplica implements Group {
             notes,
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
-            heapBytes,
+            new ServerHeap(heapBytes),
+            () -> boards.onHeapChanged(),
             clock,
             metrics);
     board = boards.open(this);

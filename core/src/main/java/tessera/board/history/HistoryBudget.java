@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import tessera.api.HeapShare;
+import tessera.api.ServerHeap;
 
 /**
  * Bounds the memory that readers of history take on one server, whether they are requests or
@@ -37,9 +39,11 @@ public final class HistoryBudget {
   private long backlogBytes;
   private boolean isStarting;
 
-  public HistoryBudget(long heapBytes) {
-    this.maxPages = Math.max(2, Math.min(heapBytes / 16 / PAGE_BYTES, MAX_PAGES));
-    this.maxBacklogBytes = heapBytes / 32;
+  public HistoryBudget(ServerHeap heap) {
+    this.maxPages =
+        Math.max(
+            2, Math.min(heap.limitOfEachLane(HeapShare.HISTORY_PAGES) / PAGE_BYTES, MAX_PAGES));
+    this.maxBacklogBytes = heap.limitOfEachLane(HeapShare.WATCHER_BACKLOGS);
   }
 
   boolean isCrowded(EditHistory history) {

@@ -22,6 +22,7 @@ import tessera.api.Event;
 import tessera.api.Presence;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.ServerHeap;
 import tessera.api.Service;
 import tessera.app.StateHash;
 import tessera.base.Address;
@@ -83,6 +84,7 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
             1,
             securityConfig,
             this,
+            new ServerHeap(Runtime.getRuntime().maxMemory()),
             page);
     answerWith(new Answer.Confirmed(Map.of("north", 1L)));
   }

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ public final class ConnectionMemoryBudget {
   private static final long GUARANTEED_BYTES = 64 << 10;
 
   private final long maxBytesEach;
-  private final long maxBytesInAll;
+  private final LongSupplier limit;
   private final IntSupplier connections;
 
   private final LongAdder total = new LongAdder();
@@ -26,10 +27,10 @@ public final class ConnectionMemoryBudget {
   /** For each subject, how many of its closed connections still hold something. */
   private final Map<String, Integer> abandoned = new ConcurrentHashMap<>();
 
-  ConnectionMemoryBudget(long maxBytesEach, long maxBytesInAll, IntSupplier connections) {
+  ConnectionMemoryBudget(long maxBytesEach, LongSupplier limit, IntSupplier connections) {
     this.connections = connections;
     this.maxBytesEach = maxBytesEach;
-    this.maxBytesInAll = maxBytesInAll;
+    this.limit = limit;
   }
 
   public long usedBytes() {
@@ -41,15 +42,16 @@ public final class ConnectionMemoryBudget {
    * above the half that requests without a token can fill.
    */
   boolean hasRoomFor(long bytes) {
-    return isGuaranteed(bytes) || total.sum() < maxBytesInAll / 4 * 3;
+    return isGuaranteed(bytes) || total.sum() < limit.getAsLong() / 4 * 3;
   }
 
   boolean isTight() {
-    return total.sum() >= maxBytesInAll / 2;
+    return total.sum() >= limit.getAsLong() / 2;
   }
 
   private boolean isGuaranteed(long bytes) {
-    long reserve = Math.min(maxBytesInAll, 2 * maxBytesInAll - total.sum());
+    long inAll = limit.getAsLong();
+    long reserve = Math.min(inAll, 2 * inAll - total.sum());
     return bytes < GUARANTEED_BYTES && bytes * Math.max(1, connections.getAsInt()) < reserve;
   }
 
@@ -67,7 +69,7 @@ public final class ConnectionMemoryBudget {
      * pass.
      */
     public boolean hasRoomFor(long bytes) {
-      return isUnder(bytes, maxBytesEach, maxBytesInAll);
+      return isUnder(bytes, maxBytesEach, limit.getAsLong());
     }
 
     /**
@@ -84,7 +86,7 @@ public final class ConnectionMemoryBudget {
     }
 
     public boolean isHalfEmpty(long bytes) {
-      return isUnder(bytes, maxBytesEach / 2, maxBytesInAll / 2);
+      return isUnder(bytes, maxBytesEach / 2, limit.getAsLong() / 2);
     }
 
     private boolean isUnder(long wanted, long each, long inAll) {

@@ -8,6 +8,9 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import tessera.api.HeapShare;
+import tessera.api.ServerHeap;
 import tessera.base.Metrics;
 
 /** The limits and counts that all of a gateway's connections share. */
@@ -36,24 +39,23 @@ public final class GatewayResources {
   public final AtomicInteger connections = new AtomicInteger();
 
   /** Requests that the service has yet to answer. Without room, new ones are refused. */
-  public final ConnectionMemoryBudget inFlight =
-      new ConnectionMemoryBudget(32 << 20, Math.min(512 << 20, HEAP_BYTES / 8), connections::get);
+  public final ConnectionMemoryBudget inFlight;
 
   /**
    * The same for {@code /readyz} and {@code /metrics}, which must work when that budget is spent.
    */
-  public final ConnectionMemoryBudget probes =
-      new ConnectionMemoryBudget(32 << 20, HEAP_BYTES / 64, connections::get);
+  public final ConnectionMemoryBudget probes;
 
   /** Answers and events that clients have yet to read. Without room, a connection is closed. */
-  public final ConnectionMemoryBudget unsent =
-      new ConnectionMemoryBudget(64 << 20, Math.min(1 << 30, HEAP_BYTES / 4), connections::get);
+  public final ConnectionMemoryBudget unsent;
 
   /** Watches, presence and long tokens, by estimates. Without room, new ones are refused. */
-  public final ConnectionMemoryBudget watches =
-      new ConnectionMemoryBudget(2L * MAX_WATCHES * WATCH_BYTES, HEAP_BYTES / 16, connections::get);
+  public final ConnectionMemoryBudget watches;
 
-  /** The limit on partly received requests. Beyond it, the slowest sender is closed. */
+  /**
+   * The limit on partly received requests, which are outside the heap. Beyond it, the slowest
+   * sender is closed.
+   */
   public final long maxArrivingBytesPerLoop;
 
   public final LongAdder arrivingBytes = new LongAdder();
@@ -66,14 +68,22 @@ public final class GatewayResources {
   final StateDigester digester = new StateDigester();
 
   public GatewayResources(int loops) {
-    this(loops, false);
+    this(loops, false, new ServerHeap(HEAP_BYTES));
   }
 
   /** The keys and buffers of TLS are reckoned to double the memory of a connection. */
-  public GatewayResources(int loops, boolean hasTls) {
+  public GatewayResources(int loops, boolean hasTls, ServerHeap heap) {
+    inFlight = budget(32 << 20, () -> Math.min(512 << 20, heap.limitOf(HeapShare.REQUESTS)));
+    probes = budget(32 << 20, () -> heap.limitOf(HeapShare.PROBES));
+    unsent = budget(64 << 20, () -> Math.min(1 << 30, heap.limitOf(HeapShare.UNSENT)));
+    watches = budget(2L * MAX_WATCHES * WATCH_BYTES, () -> heap.limitOf(HeapShare.WATCHES));
     long bytesEach = hasTls ? 2 * CONNECTION_BYTES : CONNECTION_BYTES;
     maxConnections = Math.min(Math.min(65_536, HEAP_BYTES / bytesEach), filesForClients());
     maxArrivingBytesPerLoop = Math.max(2L * MAX_FRAME_BYTES, HEAP_BYTES / 8 / loops);
+  }
+
+  private ConnectionMemoryBudget budget(long maxBytesEach, LongSupplier limit) {
+    return new ConnectionMemoryBudget(maxBytesEach, limit, connections::get);
   }
 
   private static long filesForClients() {

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.BatchingPolicy;
+import tessera.api.ServerHeap;
 import tessera.api.StallDetector;
 import tessera.base.Address;
 import tessera.base.Metrics;
@@ -77,7 +78,12 @@ final class SimulatedLane {
   private boolean ended;
 
   SimulatedLane(
-      World world, SimulatedServer server, int number, NodeConfig config, Network network) {
+      World world,
+      SimulatedServer server,
+      int number,
+      NodeConfig config,
+      ServerHeap heap,
+      Network network) {
     this.world = world;
     this.server = server;
     this.id = config.name();
@@ -95,7 +101,7 @@ final class SimulatedLane {
             server.wallMillis(),
             this::onFatal);
     server.onStarting(stack.clock());
-    this.node = new Node(config, stack, this::observe);
+    this.node = new Node(config, stack, heap, this::observe);
     // With small settings, every second server has a slow processor, and so batches its datagrams.
     boolean isSlow =
         config.groups().equals(GroupSettings.small()) && config.name().name().charAt(0) % 2 == 0;

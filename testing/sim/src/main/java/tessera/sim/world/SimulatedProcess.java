@@ -4,10 +4,12 @@ import static tessera.sim.world.EventQueue.MICROS;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import tessera.api.ServerHeap;
 import tessera.group.api.GroupId;
 import tessera.node.Lanes;
 import tessera.node.Node;
@@ -28,8 +30,10 @@ final class SimulatedProcess implements Lanes {
       List<NodeConfig> configs,
       SimulatedNetwork network) {
     this.world = world;
+    var heap = new ServerHeap(configs.get(0).heapBytes(), configs.size(), new HashMap<>());
     for (NodeConfig config : configs) {
-      lanes.add(new SimulatedLane(world, server, number, config, network.at(config.advertised())));
+      lanes.add(
+          new SimulatedLane(world, server, number, config, heap, network.at(config.advertised())));
     }
     lanes.forEach(lane -> lane.node().useLanes(this));
   }

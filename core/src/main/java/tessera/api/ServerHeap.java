@@ -1,0 +1,120 @@
+package tessera.api;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Divides the heap of one process by its {@link HeapShare}s, and keeps the counts that its lanes
+ * have in common. The boards' shares are pools for all lanes, since a fixed part for each would not
+ * hold the largest board.
+ *
+ * <p>This is the only object that lanes share. Any thread may use it if its table allows that.
+ */
+public final class ServerHeap {
+  /** A lane publishes a count once it has changed by this fraction of the heap. */
+  private static final int STEPS = 1 << 16;
+
+  /** Clients keep this much of their shares even if the boards have overrun theirs. */
+  private static final double LEAST_FOR_CLIENTS = 0.25;
+
+  private final long bytes;
+  private final int lanes;
+  private final Map<Object, Long> totals;
+  private final long elasticBytes;
+  private final long bytesForBoardsAndClients;
+
+  /**
+   * Creates the account of a heap that is still empty.
+   *
+   * @param totals an empty table, which must merge atomically if the lanes are threads
+   */
+  public ServerHeap(long bytes, int lanes, Map<Object, Long> totals) {
+    this.bytes = bytes;
+    this.lanes = lanes;
+    this.totals = totals;
+    this.elasticBytes = sumOfShares(bytes, true);
+    this.bytesForBoardsAndClients =
+        bytes
+            - sumOfShares(bytes, false)
+            + HeapShare.STATES.of(bytes)
+            + HeapShare.OUTCOMES.of(bytes);
+  }
+
+  /** Creates the account for one lane, and for one thread. */
+  public ServerHeap(long bytes) {
+    this(bytes, 1, new HashMap<>());
+  }
+
+  private static long sumOfShares(long bytes, boolean elastic) {
+    return Stream.of(HeapShare.values())
+        .filter(share -> share.isElastic() == elastic)
+        .mapToLong(share -> share.of(bytes))
+        .sum();
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public int lanes() {
+    return lanes;
+  }
+
+  /** Returns what the whole server may now take for a purpose. */
+  public long limitOf(HeapShare share) {
+    if (!share.isElastic()) {
+      return share.of(bytes);
+    }
+    long left =
+        bytesForBoardsAndClients - published(HeapShare.STATES) - published(HeapShare.OUTCOMES);
+    double scale = Math.min(1, Math.max(LEAST_FOR_CLIENTS, (double) left / elasticBytes));
+    return (long) (scale * share.of(bytes));
+  }
+
+  /** Returns one lane's part of a share that is not pooled. */
+  public long limitOfEachLane(HeapShare share) {
+    return limitOf(share) / lanes;
+  }
+
+  /** Returns the calling lane's part of the count with this key, which starts at zero. */
+  public Count count(Object key) {
+    return new Count(key);
+  }
+
+  private long published(Object key) {
+    return totals.getOrDefault(key, 0L);
+  }
+
+  /**
+   * One lane's part of a sum of bytes over all lanes. It is published in steps, so that the lanes
+   * do not contend for it at each edit. The sum is thus off by less than a step for each other
+   * lane.
+   */
+  public final class Count {
+    private final Object key;
+    private long own;
+    private long unpublished;
+
+    private Count(Object key) {
+      this.key = key;
+    }
+
+    public void add(long change) {
+      own += change;
+      unpublished += change;
+      if (unpublished != 0 && (own == 0 || Math.abs(unpublished) > bytes / STEPS)) {
+        totals.merge(key, unpublished, (old, more) -> old + more == 0 ? null : old + more);
+        unpublished = 0;
+      }
+    }
+
+    public long own() {
+      return own;
+    }
+
+    public long total() {
+      return lanes == 1 ? own : published(key) + unpublished;
+    }
+  }
+}
