@@ -26,27 +26,26 @@ final class AppliedParts {
 
   /** Returns the part's {@code seq}, or {@link MultiBoardStep#NO_SEQ} if it is not remembered. */
   long seqOf(EditId id) {
-    EditOutcome outcome = dedupTable.find(nameOf(id));
+    EditOutcome outcome = dedupTable.find(ClientName.ofParts(id), id.n());
     return outcome == null ? MultiBoardStep.NO_SEQ : outcome.seq();
   }
 
   /** Returns whether the part that has this name is a different edit's. */
   boolean knowsOtherEdit(EditId id, long fingerprint) {
-    EditOutcome outcome = dedupTable.find(nameOf(id));
+    EditOutcome outcome = dedupTable.find(ClientName.ofParts(id), id.n());
     return outcome != null && outcome.isOfOtherEdit(fingerprint);
   }
 
   boolean isSettled(EditId id) {
-    return dedupTable.isSettled(nameOf(id));
+    return dedupTable.isSettled(ClientName.ofParts(id), id.n());
   }
 
   void remember(PreparedEdit applied, long settled, Timestamps timestamps) {
-    EditId name = nameOf(applied.part().id());
+    EditId id = applied.part().id();
     dedupTable.advance(timestamps);
-    if (dedupTable.find(name) == null && !dedupTable.isSettled(name)) {
+    if (dedupTable.find(ClientName.ofParts(id), id.n()) == null && !isSettled(id)) {
       PreparedEdit.Decider decider = requireNonNull(applied.decider());
-      dedupTable.remember(
-          name,
+      dedupTable.remember(ClientName.ofParts(id), id.n(),
           decider.atMillis(),
           settled,
           EditOutcome.appliedAt(applied.seq(), decider.fingerprint()));
@@ -64,12 +63,5 @@ final class AppliedParts {
         : null;
   }
 
-  /** Returns the subject whose memory a name in the table takes. */
-  static String subjectIn(String name) {
-    return name.startsWith("\0") ? name.substring(1) : name;
-  }
-
-  private static EditId nameOf(EditId id) {
-    return new EditId("\0" + id.subject(), id.client(), id.n());
-  }
+  
 }

@@ -20,17 +20,21 @@ final class ClientIndex {
 
   /** The name breaks ties, since a queue that was built from a snapshot has another layout. */
   private static final Comparator<Queued> OLDEST_FIRST =
-      Comparator.comparingLong(Queued::tick).thenComparing(queued -> queued.client().name());
+      Comparator.comparingLong(Queued::tick).thenComparing(queued -> queued.client().name().text());
 
-  private final Map<String, ClientOutcomes> byName = new LinkedHashMap<>();
+  private final Map<ClientName, ClientOutcomes> byName = new LinkedHashMap<>();
   private final PriorityQueue<Queued> byAge = new PriorityQueue<>(1, OLDEST_FIRST);
 
   /** No client's latest outcome is older than this. */
   private long oldestTick = Long.MAX_VALUE;
 
   @Nullable ClientOutcomes find(EditId id) {
-    return byName.get(ClientOutcomes.nameIn(id));
-  }
+return find(ClientName.of(id));
+}
+
+@Nullable ClientOutcomes find(ClientName name) {
+ return byName.get(name);
+}
 
   void add(ClientOutcomes client) {
     byName.put(client.name(), client);

@@ -64,8 +64,12 @@ public final class DedupTable {
   private ObjLongConsumer<String> observer = (subject, grownBytes) -> {};
 
   @Nullable EditOutcome find(EditId id) {
-    ClientOutcomes client = clients.find(id);
-    return client == null ? null : client.find(id.n());
+    return find(ClientName.of(id), id.n());
+  }
+
+  @Nullable EditOutcome find(ClientName name, long n) {
+    ClientOutcomes client = clients.find(name);
+    return client == null ? null : client.find(n);
   }
 
   /**
@@ -96,7 +100,7 @@ public final class DedupTable {
       }
     }
     if (!isFormat6()) {
-      long key = Tombstone.keyOf(ClientOutcomes.nameIn(id));
+      long key = Tombstone.keyOf(ClientName.of(id).text());
       forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
       forgottenEdits.compact(timestamps);
     }
@@ -124,8 +128,12 @@ public final class DedupTable {
   }
 
   public boolean isSettled(EditId id) {
-    ClientOutcomes client = clients.find(id);
-    return client != null && id.n() <= client.settled();
+    return isSettled(ClientName.of(id), id.n());
+  }
+
+  boolean isSettled(ClientName name, long n) {
+    ClientOutcomes client = clients.find(name);
+    return client != null && n <= client.settled();
   }
 
   public boolean willHaveExpired(BoardMessage.Edit edit) {
@@ -326,15 +334,19 @@ public final class DedupTable {
   }
 
   void remember(EditId id, long atMillis, long settled, EditOutcome outcome) {
-    ClientOutcomes known = clients.find(id);
-    ClientOutcomes client = known != null ? known : new ClientOutcomes(ClientOutcomes.nameIn(id));
+    remember(ClientName.of(id), id.n(), atMillis, settled, outcome);
+  }
+
+  void remember(ClientName name, long n, long atMillis, long settled, EditOutcome outcome) {
+    ClientOutcomes known = clients.find(name);
+    ClientOutcomes client = known != null ? known : new ClientOutcomes(name);
 
     long bytesBefore = known == null ? 0 : known.bytes();
     outcomes -= client.size();
     digest -= known == null ? 0 : known.digest();
-    client.add(id.n(), outcome, atMillis, tick);
+    client.add(n, outcome, atMillis, tick);
     if (isFormat6()) {
-      client.keepUntil(id.n(), ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
+      client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
     }
     client.trim(settled, horizonTick());
     digest += client.digest();
@@ -351,13 +363,13 @@ public final class DedupTable {
     List<Tombstone> tombstones = forgottenEdits.tombstones();
     for (ClientOutcomes client : clients.all()) {
       recent.add(
-          new DedupWatermarks.Client(client.name(), client.highest(), client.latestAtMillis()));
+          new DedupWatermarks.Client(client.name().text(), client.highest(), client.latestAtMillis()));
       tombstones.addAll(client.tombstones());
     }
     for (CommitRecord edit : open) {
       recent.add(
           new DedupWatermarks.Client(
-              ClientOutcomes.nameIn(edit.id()), edit.id().n(), edit.atMillis()));
+              ClientName.of(edit.id()).text(), edit.id().n(), edit.atMillis()));
     }
     return WatermarkBudget.fit(new DedupWatermarks(format6FloorMillis, recent, tombstones));
   }

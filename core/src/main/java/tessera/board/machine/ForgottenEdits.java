@@ -47,7 +47,7 @@ public final class ForgottenEdits {
   boolean coversByName(EditId id, long atMillis) {
     int first = firstEndingAfter(atMillis - 1);
     if (first < named.size()) {
-      long client = Tombstone.keyOf(ClientOutcomes.nameIn(id));
+      long client = Tombstone.keyOf(ClientName.of(id).text());
       for (Tombstone tombstone : named.subList(first, named.size())) {
         if (tombstone.client() == client && id.n() <= tombstone.n()) {
           return true;
