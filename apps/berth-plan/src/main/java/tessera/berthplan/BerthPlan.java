@@ -49,7 +49,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
     prefetch();
-    return apply(Parser.ops(opsJson), seq);
+    return apply(Parser.recent().take(opsJson), seq);
   }
 
   Optional<Rejection> apply(List<Op> ops, long seq) {
@@ -201,7 +201,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
    */
   @Override
   public long growthBound(byte[] opsJson, long bytesBefore) {
-    for (Op op : Parser.ops(opsJson)) {
+    for (Op op : Parser.recent().get(opsJson)) {
       if (!(op instanceof Op.Cancel || (op instanceof Op.Amend amend && !amend.set().hasText()))) {
         return 3L * opsJson.length;
       }

@@ -31,13 +31,13 @@ public final class BerthPlanApp implements App {
 
   @Override
   public void validate(byte[] opsJson) {
-    Parser.ops(opsJson);
+    Parser.recent().get(opsJson);
   }
 
   @Override
   public long latestVersionNamedIn(byte[] opsJson) {
     long latest = 0;
-    for (Op op : Parser.ops(opsJson)) {
+    for (Op op : Parser.recent().get(opsJson)) {
       latest = Math.max(latest, op.ifVersion().orElse(0));
     }
     return latest;

@@ -1,5 +1,6 @@
 package tessera.berthplan;
 
+import tessera.app.ParseCache;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.berthplan.Op.Fields.ABSENT;
 
@@ -55,7 +56,14 @@ final class Parser {
           .extendedBy(JsonKeyword.IF_CRANES)
           .extendedBy(JsonKeyword.IF_TIME_ZONE);
 
+  /** An operation's objects take at most a few times its text. */
+  private static final ThreadLocal<ParseCache<List<Op>>> RECENT = ThreadLocal.withInitial(() -> new ParseCache<>(Parser::ops, ops -> true));
+
   private Parser() {}
+
+static ParseCache<List<Op>> recent() {
+return RECENT.get();
+}
 
   static List<Op> ops(byte[] json) {
     return JsonInput.read(json, "ops", Parser::ops);

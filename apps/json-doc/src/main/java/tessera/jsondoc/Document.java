@@ -38,7 +38,7 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
-    var draft = new Draft(root, Parser.patch(opsJson));
+    var draft = new Draft(root, Parser.recent().take(opsJson));
     Optional<Rejection> rejection = collision(draft).or(draft::rejection);
     if (rejection.isEmpty()) {
       root = draft.result();
@@ -48,7 +48,7 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
 
   @Override
   public HoldAttempt hold(byte[] opsJson) {
-    var draft = new Draft(root, Parser.patch(opsJson));
+    var draft = new Draft(root, Parser.recent().take(opsJson));
     Optional<Rejection> rejection = collision(draft).or(draft::rejection);
     return rejection.isPresent() ? rejection.get() : new HeldPatch(opsJson.clone(), draft);
   }
@@ -84,7 +84,7 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
     long most = Math.max(bytesBefore, (long) MAX_BYTES_PER_UNIT * MAX_SIZE);
     long bytes = bytesBefore;
     long copies = 0;
-    for (Op op : Parser.patch(opsJson)) {
+    for (Op op : Parser.recent().get(opsJson)) {
       if (op instanceof Op.Add add) {
         bytes += memoryOf(add.path()) + memoryOf(add.value());
       } else if (op instanceof Op.Replace replace) {
@@ -154,7 +154,7 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
     @Override
     public void apply(long seq) {
       release();
-      var draft = new Draft(root, Parser.patch(opsJson));
+      var draft = new Draft(root, Parser.recent().take(opsJson));
       if (draft.rejection().isPresent()) {
         throw new IllegalStateException("a held patch does not apply: " + draft.rejection().get());
       }

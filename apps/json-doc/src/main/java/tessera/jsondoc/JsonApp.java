@@ -27,6 +27,6 @@ public final class JsonApp implements App {
 
   @Override
   public void validate(byte[] opsJson) {
-    Parser.patch(opsJson);
+    Parser.recent().get(opsJson);
   }
 }

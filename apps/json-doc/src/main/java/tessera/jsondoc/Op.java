@@ -2,15 +2,20 @@ package tessera.jsondoc;
 
 /** One operation of RFC 6902. */
 sealed interface Op {
-  record Add(Pointer path, Value value) implements Op {}
+/** An operation that brings a value of its own. */
+sealed interface WithValue extends Op {
+Value value();
+}
+
+  record Add(Pointer path, Value value) implements WithValue {}
 
   record Remove(Pointer path) implements Op {}
 
-  record Replace(Pointer path, Value value) implements Op {}
+  record Replace(Pointer path, Value value) implements WithValue {}
 
   record Move(Pointer from, Pointer path) implements Op {}
 
   record Copy(Pointer from, Pointer path) implements Op {}
 
-  record Test(Pointer path, Value value) implements Op {}
+  record Test(Pointer path, Value value) implements WithValue {}
 }

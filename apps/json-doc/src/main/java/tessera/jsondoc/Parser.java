@@ -1,5 +1,6 @@
 package tessera.jsondoc;
 
+import tessera.app.ParseCache;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +33,11 @@ final class Parser {
               StreamReadConstraints.builder().maxNameLength(Document.MAX_SIZE).build())
           .build();
 
+  /** A value takes a hundred times its text, if that is one digit. */
+  private static final int MAX_CACHED_VALUES = 16;
+
+  private static final ThreadLocal<ParseCache<List<Op>>> RECENT = ThreadLocal.withInitial(() -> new ParseCache<>(Parser::patch, Parser::isSmall));
+
   private final JsonParser in;
 
   private Parser(JsonParser in) {
@@ -44,6 +50,18 @@ final class Parser {
 
   static List<Op> patch(byte[] json) {
     return read(json, Parser::ops);
+  }
+
+  static ParseCache<List<Op>> recent() {
+return RECENT.get();
+}
+
+private static boolean isSmall(List<Op> patch) {
+    int values = 0;
+    for (Op op : patch) {
+      values += op instanceof Op.WithValue given ? given.value().values() : 1;
+    }
+    return values <= MAX_CACHED_VALUES;
   }
 
   private static <T> T read(byte[] json, Function<Parser, T> whole) {
