@@ -22,9 +22,10 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
-  private final Calls calls = new Calls();
-  private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls);
-  private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls);
+  private final HashSum hash = new HashSum();
+private final Calls calls = new Calls(hash);
+  private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls, hash);
+  private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls, hash);
   private int jsonBytes = PlanJson.EMPTY_BYTES;
   private boolean isOverflowAllowed;
 
@@ -34,8 +35,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
    */
   private Utf8Text timeZone = Utf8Text.EMPTY;
 
-  /** The time zone's part of the hash, or null if there is no time zone. */
-  private @Nullable StateHash timeZoneHash;
+  
 
   @SuppressWarnings("UnusedVariable") // See Prefetch.
   private int prefetched;
@@ -166,18 +166,15 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
 
   @Override
   public StateHash hash() {
-    StateHash hash = calls.hash().plus(berths.hash()).plus(cranes.hash());
-    return timeZoneHash == null ? hash : hash.plus(timeZoneHash);
+    return hash.value();
   }
 
   @Override
   public boolean matchesItsHash() {
-    StateHash hash =
-        calls
-            .rehash()
+    StateHash anew = calls.rehash()
             .plus(PartHash.of(EquipmentKind.BERTH, berths.inOrder()))
             .plus(PartHash.of(EquipmentKind.CRANE, cranes.inOrder()));
-    return hash().equals(timeZone.length() == 0 ? hash : hash.plus(PartHash.ofTimeZone(timeZone)));
+    return hash().equals(anew.plus(PartHash.ofTimeZone(timeZone)));
   }
 
   @Override
@@ -226,8 +223,9 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   }
 
   void setTimeZone(Utf8Text name) {
-    timeZone = Utf8Text.of(name.toString()); // The argument points into an edit's bytes.
-    timeZoneHash = name.length() == 0 ? null : PartHash.ofTimeZone(name);
+    hash.subtract(PartHash.ofTimeZone(timeZone));
+timeZone = Utf8Text.of(name.toString()); // The argument points into an edit's bytes.
+    hash.add(PartHash.ofTimeZone(name));
   }
 
   /** Returns the size of the plan's JSON, as {@link PlanJson} counts it. */

@@ -11,7 +11,7 @@ import java.util.RandomAccess;
 import tessera.app.StateHash;
 
 /**
- * A plan's calls, packed into a {@link PackedHashTable} by their ids, and the sum of their hashes.
+ * A plan's calls, packed into a {@link PackedHashTable} by their ids.
  */
 final class Calls {
   // The layout of a call's value. Its hash is stored, so that replacing a call hashes only the new
@@ -37,17 +37,18 @@ final class Calls {
    */
   private long[] windows = new long[0];
 
-  private long hashHigh;
-  private long hashLow;
-  private long visits;
+  private final HashSum planHash;
+private long visits;
+
+Calls(HashSum planHash) {
+this.planHash = planHash;
+}
 
   int size() {
     return table.size();
   }
 
-  StateHash hash() {
-    return new StateHash(hashHigh, hashLow);
-  }
+  
 
   StateHash rehash() {
     StateHash sum = StateHash.ZERO;
@@ -101,13 +102,8 @@ final class Calls {
     Utf8Text vessel = nameAt(bytes, value + TEXTS);
     Utf8Text berth = nameAt(bytes, vessel.end());
     int craneCount = Bytes.getShort(bytes, value + CRANE_COUNT);
-    int[] craneOffsets = new int[craneCount];
-    int at = berth.end();
-    for (int i = 0; i < craneCount; i++) {
-      craneOffsets[i] = at;
-      at = nameAt(bytes, at).end();
-    }
-    var cranes = new PackedNames(bytes, craneOffsets);
+List<Utf8Text> cranes = namesAt(bytes, berth.end(), craneCount);
+int at = (craneCount == 0 ? berth : cranes.get(craneCount - 1)).end();
     int fieldCount = bytes[value + FIELD_COUNT];
     List<CustomField> fields = fieldCount == 0 ? List.of() : new ArrayList<>(fieldCount);
     for (int i = 0; i < fieldCount; i++) {
@@ -158,8 +154,7 @@ final class Calls {
     windows[2 * slot] = call.start();
     windows[2 * slot + 1] = call.end();
     StateHash hash = PartHash.of(call);
-    hashHigh += hash.high();
-    hashLow += hash.low();
+    planHash.add(hash);
     write(call, hash, table.bytes(), table.valueAt(slot));
     return slot;
   }
@@ -171,8 +166,8 @@ final class Calls {
 
   private void subtractHash(int slot) {
     int value = table.valueAt(slot);
-    hashHigh -= Bytes.getLong(table.bytes(), value + HASH_HIGH);
-    hashLow -= Bytes.getLong(table.bytes(), value + HASH_LOW);
+    byte[] bytes = table.bytes();
+planHash.subtract(new StateHash(Bytes.getLong(bytes, value + HASH_HIGH), Bytes.getLong(bytes, value + HASH_LOW)));
   }
 
   private static int valueBytes(Call call) {
@@ -207,6 +202,19 @@ final class Calls {
     return name.copyTo(bytes, at + 1);
   }
 
+  private static List<Utf8Text> namesAt(byte[] bytes, int at, int count) {
+    return switch (count) {
+      case 0 -> List.of();
+      case 1 -> List.of(nameAt(bytes, at));
+      case 2 -> List.of(nameAt(bytes, at), nameAt(bytes, afterName(bytes, at)));
+      default -> new PackedNames(bytes, at, count);
+    };
+  }
+
+  private static int afterName(byte[] bytes, int at) {
+    return at + 1 + Byte.toUnsignedInt(bytes[at]);
+  }
+
   private static Utf8Text nameAt(byte[] bytes, int at) {
     return new Utf8Text(bytes, at + 1, Byte.toUnsignedInt(bytes[at]));
   }
@@ -219,9 +227,12 @@ final class Calls {
     private final byte[] bytes;
     private final int[] offsets;
 
-    PackedNames(byte[] bytes, int[] offsets) {
+    PackedNames(byte[] bytes, int first, int count) {
       this.bytes = bytes;
-      this.offsets = offsets;
+      this.offsets = new int[count];
+      for (int i = 0, at = first; i < count; i++, at = afterName(bytes, at)) {
+        offsets[i] = at;
+      }
     }
 
     @Override

@@ -28,15 +28,16 @@ final class Equipment {
 
   private final EquipmentKind kind;
   private final Calls calls;
+private final HashSum planHash;
   private final PackedHashTable pieces = new PackedHashTable();
   private int first = NONE;
   private int last = NONE;
-  private long hashHigh;
-  private long hashLow;
+  
 
-  Equipment(EquipmentKind kind, Calls calls) {
+  Equipment(EquipmentKind kind, Calls calls, HashSum planHash) {
     this.kind = kind;
     this.calls = calls;
+this.planHash = planHash;
   }
 
   EquipmentKind kind() {
@@ -47,9 +48,7 @@ final class Equipment {
     return pieces.size();
   }
 
-  StateHash hash() {
-    return new StateHash(hashHigh, hashLow);
-  }
+  
 
   int arenaBytes() {
     return pieces.bytes().length;
@@ -240,7 +239,7 @@ final class Equipment {
     }
     link(last, piece);
     link(piece, NONE);
-    setHash(hash().plus(partOf(piece)));
+    planHash.add(partOf(piece));
   }
 
   void remove(Utf8Text name) {
@@ -279,9 +278,9 @@ final class Equipment {
 
   private void unlink(int piece) {
     int next = get(piece, NEXT);
-    StateHash without = hash().minus(partOf(piece)).minus(partOf(next));
+    planHash.subtract(partOf(piece).plus(partOf(next)));
     link(get(piece, PREVIOUS), next);
-    setHash(without.plus(partOf(next)));
+    planHash.add(partOf(next));
   }
 
   private void link(int before, int after) {
@@ -306,10 +305,7 @@ final class Equipment {
         kind, previous == NONE ? Utf8Text.EMPTY : pieces.nameOf(previous), pieces.nameOf(piece));
   }
 
-  private void setHash(StateHash hash) {
-    hashHigh = hash.high();
-    hashLow = hash.low();
-  }
+  
 
   private int get(int piece, int field) {
     return Bytes.getShort(pieces.bytes(), pieces.valueAt(piece) + field);

@@ -63,7 +63,7 @@ final class PartHash {
   }
 
   static StateHash ofTimeZone(Utf8Text name) {
-    return begin(TIME_ZONE).string(name).finish();
+    return name.length() == 0 ? StateHash.ZERO : begin(TIME_ZONE).string(name).finish();
   }
 
   /** Returns the sum of the hashes of the call and its custom fields. */

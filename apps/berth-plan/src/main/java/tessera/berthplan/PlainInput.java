@@ -82,11 +82,23 @@ final class PlainInput implements JsonInput {
 
   @Override
   public <T> List<T> list(Function<JsonInput, T> item) {
-    var items = new ArrayList<T>(2);
     begin('[');
-    while (hasNextBefore(']')) {
-      items.add(item.apply(this));
+    if (!hasNextBefore(']')) {
+      return List.of();
     }
+    // Nearly every list has one or two items, and then needs no array.
+    T first = item.apply(this);
+    if (!hasNextBefore(']')) {
+      return List.of(first);
+    }
+    List<T> pair = List.of(first, item.apply(this));
+    if (!hasNextBefore(']')) {
+      return pair;
+    }
+    var items = new ArrayList<T>(pair);
+    do {
+      items.add(item.apply(this));
+    } while (hasNextBefore(']'));
     return items;
   }
 
