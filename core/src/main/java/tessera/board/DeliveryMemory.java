@@ -82,9 +82,8 @@ final class DeliveryMemory {
     return !hasPaused && account.isArrivingWithoutNeed(self);
   }
 
-  private long room() {
-    long room = memory.roomBelowCeiling();
-    return pausesAtLimit() ? Math.min(room, memory.roomBelowLimit()) : room;
+  private boolean hasMoreRoomThan(long bytes) {
+    return memory.roomBelowCeiling() > bytes && (memory.roomBelowLimit() > bytes || !pausesAtLimit());
   }
 
   /** A deletion makes room, but must first get past the messages that lie before it. */
@@ -102,13 +101,13 @@ final class DeliveryMemory {
       long least = imported.request() instanceof BackupRequest.Open ? 1 : 0;
       return Math.max(least, withMargin(initializer.growthBy(imported.request())));
     }
-    return room() > AMPLE_BYTES
+    return hasMoreRoomThan(AMPLE_BYTES)
         ? 0
         : withMargin(growthBy(BoardMessage.read(bytes).withoutCarriedSteps()));
   }
 
   long forSnapshot(Decoder snapshot) {
-    boolean isAmple = room() > AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining();
+    boolean isAmple = hasMoreRoomThan(AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining());
     BoardContent content;
     try {
       long format = Board.readFormat(snapshot);

@@ -75,7 +75,19 @@ public final class Encoder {
   }
 
   public Encoder string(String value) {
-    return bytes(value.getBytes(UTF_8));
+    int start = size;
+    int length = value.length();
+    number(length).reserve(length);
+    for (int i = 0; i < length; i++) {
+      char next = value.charAt(i);
+      if (next >= 0x80) {
+        size = start; // Only ASCII is its own UTF-8.
+        return bytes(value.getBytes(UTF_8));
+      }
+      buffer[size + i] = (byte) next;
+    }
+    size += length;
+    return this;
   }
 
   public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {

@@ -25,7 +25,10 @@ final class ReceiveBuffer {
   private static final int MAX_PIECES_BYTES =
       SendBuffer.MAX_SPLIT_BYTES + SendBuffer.WINDOW_BYTES + 2 * Links.MAX_MESSAGE_BYTES;
 
-  private final Delivery delivery;
+  /** A busy group's batches are seldom larger. */
+private static final int MAX_SPARE_BYTES = 16 << 10;
+
+private final Delivery delivery;
   private final Counter malformed;
 
   // Both hold fewer than StreamFrame.WINDOW entries, and are empty unless a frame is missing.
@@ -118,7 +121,7 @@ final class ReceiveBuffer {
       } else {
         malformed.increment();
       }
-      if (pieces.size() <= Network.MAX_DATAGRAM_BYTES) {
+      if (pieces.size() <= MAX_SPARE_BYTES) {
         spare = pieces;
       }
     }

@@ -155,7 +155,7 @@ final class Sequencer {
   OrderingMessage.Order take(int memberIndex) {
     long first = nextToAnnounce(memberIndex);
     long last = lastToAnnounce(memberIndex);
-    var slots = new ArrayList<OrderingMessage.Slot>();
+    var slots = new ArrayList<OrderingMessage.Slot>(2);
     for (int bytes = 0; first + slots.size() <= last && bytes < batchBytes; ) {
       OrderingMessage.Slot slot = slotOf(groupLog.entry(first + slots.size()), memberIndex);
       slots.add(slot);
