@@ -1,5 +1,7 @@
 package tessera.berthplan;
 
+import java.util.function.Function;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -45,13 +47,19 @@ public final class BerthPlanApp implements App {
 
   private static State fill(BerthPlan plan, Parser.Contents contents) {
     plan.calls().reserveFor(contents.calls());
+    // Once the equipment is in the plan, the calls need no provisional numbers for it.
+    commit(plan, draft -> draft.equip(contents.equipment()));
+    commit(plan, draft -> draft.evaluate(contents.calls()));
+    return plan;
+  }
+
+  private static void commit(BerthPlan plan, Function<Draft, Optional<Rejection>> changes) {
     var draft = new Draft(plan);
-    Rejection rejection = draft.evaluate(contents.equipment(), contents.calls()).orElse(null);
+    Rejection rejection = changes.apply(draft).orElse(null);
     if (rejection != null) {
       throw new BadInputException(
           "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
     }
     draft.commit();
-    return plan;
   }
 }

@@ -75,13 +75,15 @@ final class Draft {
     return check();
   }
 
-  /** Checks a whole plan's equipment and calls in the same way. The calls keep their versions. */
-  Optional<Rejection> evaluate(Op.Equip equipment, List<Call> calls) {
-    Optional<Rejection> rejection = equip(equipment);
+  /** Checks a whole plan's calls in the same way. They keep their versions. */
+  Optional<Rejection> evaluate(List<Call> calls) {
     for (Call call : calls) {
-      rejection = rejection.or(() -> book(call)).or(this::checkRoom);
+      Optional<Rejection> rejection = book(call).or(this::checkRoom);
+      if (rejection.isPresent()) {
+        return rejection;
+      }
     }
-    return rejection.or(this::check);
+    return check();
   }
 
   private Optional<Rejection> run(Op op, long seq) {
@@ -124,7 +126,7 @@ final class Draft {
     return Optional.empty();
   }
 
-  private Optional<Rejection> equip(Op.Equip equip) {
+  Optional<Rejection> equip(Op.Equip equip) {
     if (equip.timeZone() != null) {
       timeZone = equip.timeZone();
     }

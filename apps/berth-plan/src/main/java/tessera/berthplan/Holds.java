@@ -42,18 +42,20 @@ final class Holds {
     }
 
     boolean isAnyTaken(Call call) {
-      return taken.overlapping(equipment.piecesOf(call), call) != null;
+      return taken.mayOverlap(call) && taken.overlapping(equipment.piecesOf(call), call) != null;
     }
   }
 
-  private final Set<Utf8Text> ids = new HashSet<>();
+  private final Set<Utf8Text> ids = new HashSet<>(2);
   private final Set<EditFootprint.Piece> equipped = new HashSet<>();
 
   /**
    * The windows on pieces that the plan has. Those cannot be removed meanwhile, and any other piece
    * that a part needs is {@link #equipped}.
    */
-  private final Map<EquipmentKind, Windows> windows = new EnumMap<>(EquipmentKind.class);
+  private final Windows berths;
+
+private final Windows cranes;
 
   private long footprintBytes;
   private SizeDelta reserved = SizeDelta.NONE;
@@ -61,11 +63,10 @@ final class Holds {
   private int quayGuards;
   private int count;
 
-  Holds(Equipment... kinds) {
-    for (Equipment equipment : kinds) {
-      windows.put(equipment.kind(), new Windows(equipment, new TimeReservations()));
-    }
-  }
+  Holds(Equipment berths, Equipment cranes) {
+this.berths = new Windows(berths, new TimeReservations());
+this.cranes = new Windows(cranes, new TimeReservations());
+}
 
   int count() {
     return count;
@@ -78,24 +79,26 @@ final class Holds {
 
   void add(EditFootprint part) {
     count++;
-    footprintBytes += memoryOf(part.before()) + memoryOf(part.after());
+    
     holdsTimeZone |= part.setsTimeZone();
     quayGuards += part.guardsQuay() ? 1 : 0;
     reserved = reserved.plus(part.peak(), 1);
     ids.addAll(part.ids());
     equipped.addAll(part.equipped());
-    forEachCall(part, Windows::add);
+    reserve(part.before());
+reserve(part.after());
   }
 
   void remove(EditFootprint part) {
     count--;
-    footprintBytes -= memoryOf(part.before()) + memoryOf(part.after());
+    
     holdsTimeZone &= !part.setsTimeZone();
     quayGuards -= part.guardsQuay() ? 1 : 0;
     reserved = reserved.plus(part.peak(), -1);
     part.ids().forEach(ids::remove);
     part.equipped().forEach(equipped::remove);
-    forEachCall(part, (kind, call) -> kind.taken().remove(call));
+    free(part.before());
+free(part.after());
   }
 
   Optional<Rejection> collision(EditFootprint edit, BerthPlan plan) {
@@ -138,29 +141,35 @@ final class Holds {
 
   /** Tests all of a call's pieces at once, before they are searched for the one that is held. */
   private boolean collides(Call call) {
-    return windows.values().stream().anyMatch(kind -> kind.isAnyTaken(call))
+    return berths.isAnyTaken(call) || cranes.isAnyTaken(call)
         || (!equipped.isEmpty()
             && !Collections.disjoint(equipped, EditFootprint.Piece.neededBy(call)));
   }
 
   private Windows windowsOf(EditFootprint.Piece piece) {
-    return requireNonNull(windows.get(piece.kind()));
+    return piece.kind() == EquipmentKind.BERTH ? berths : cranes;
   }
 
-  private void forEachCall(EditFootprint part, BiConsumer<Windows, Call> action) {
-    for (Windows kind : windows.values()) {
-      part.before().forEach(call -> action.accept(kind, call));
-      part.after().forEach(call -> action.accept(kind, call));
+  private void reserve(List<Call> calls) {
+    for (int i = 0; i < calls.size(); i++) {
+      footprintBytes += memoryOf(calls.get(i));
+      berths.add(calls.get(i));
+      cranes.add(calls.get(i));
     }
   }
 
-  private static long memoryOf(List<Call> calls) {
-    long bytes = 0;
-    for (Call call : calls) {
-      bytes += CALL_BYTES + call.textBytes() + (long) CRANE_BYTES * call.cranes().size();
-      for (CustomField field : call.fields()) {
-        bytes += FIELD_BYTES + field.textBytes();
-      }
+  private void free(List<Call> calls) {
+    for (int i = 0; i < calls.size(); i++) {
+      footprintBytes -= memoryOf(calls.get(i));
+      berths.taken().remove(calls.get(i));
+      cranes.taken().remove(calls.get(i));
+    }
+  }
+
+  private static long memoryOf(Call call) {
+    long bytes = CALL_BYTES + call.textBytes() + (long) CRANE_BYTES * call.cranes().size();
+    for (int i = 0; i < call.fields().size(); i++) {
+      bytes += FIELD_BYTES + call.fields().get(i).textBytes();
     }
     return bytes;
   }

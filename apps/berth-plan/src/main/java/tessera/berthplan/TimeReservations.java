@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class TimeReservations {
   private record Reservation(Call call, BitSet pieces) {}
 
-  private final List<Reservation> byStart = new ArrayList<>();
+  private final List<Reservation> byStart = new ArrayList<>(2);
 
   /** No call that was added has lasted longer, which ends a search. */
   private long longest;
@@ -25,6 +25,12 @@ final class TimeReservations {
     var all = new BitSet();
     byStart.forEach(reservation -> all.or(reservation.pieces()));
     return all;
+  }
+
+  /** Returns false only if no window overlaps the call's, which spares a look-up of its pieces. */
+  boolean mayOverlap(Call call) {
+    int latest = firstStartingFrom(call.end()) - 1;
+    return latest >= 0 && byStart.get(latest).call().start() + longest > call.start();
   }
 
   /** Returns the latest call that overlaps this one on any of the pieces, or null. */
