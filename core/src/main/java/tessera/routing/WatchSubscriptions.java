@@ -105,6 +105,7 @@ final class WatchSubscriptions {
     void join(Subscription next) {
       subscription = next;
       next.watchers.add(this);
+next.copy = null;
     }
 
     void answer(Answer answer) {
@@ -143,6 +144,7 @@ final class WatchSubscriptions {
         subscription = null;
         watchersOpen.add(-1);
         left.watchers.remove(this);
+left.copy = null;
         if (left.watchers.isEmpty()) {
           left.end();
         }
@@ -156,7 +158,8 @@ final class WatchSubscriptions {
 
     private final Set<Watcher> watchers = new LinkedHashSet<>(2);
 
-    private Route route;
+    private @Nullable List<Watcher> copy;
+private Route route;
     private Service.@Nullable Watch feed;
     private boolean feedOpened;
     private boolean feedOpenedLive;
@@ -305,7 +308,10 @@ final class WatchSubscriptions {
 
     /** Returns a copy, since a watcher's callback may cancel any watch. */
     private List<Watcher> everyWatcher() {
-      return List.copyOf(watchers);
+      if (copy == null) {
+copy = List.copyOf(watchers);
+}
+return copy;
     }
 
     private void mergeWithLeading() {
@@ -318,6 +324,7 @@ final class WatchSubscriptions {
       } else if (other != this && cursor.isAtSamePositionAs(other.cursor)) {
         watchers.forEach(watcher -> watcher.join(other));
         watchers.clear();
+copy = null;
         end();
       }
     }

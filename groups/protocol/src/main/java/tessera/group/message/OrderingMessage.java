@@ -29,7 +29,10 @@ public sealed interface OrderingMessage extends GroupMessage {
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(view).number(firstPosition).list(slots, Slot::write);
+      out.number(TAG).number(view).number(firstPosition).number(slots.size());
+for (int i = 0; i < slots.size(); i++) {
+slots.get(i).write(out);
+}
     }
   }
 
