@@ -217,10 +217,10 @@ final class BoardAccount {
     long room = Math.min(memory.outcomes().roomOn(group), MAX_TABLE_BYTES - table.bytes());
     long excess = memory.outcomeBytesOf(id.subject()) - room;
     if (excess <= 0) {
-return null;
-}
-long bytesHere = outcomeBytesBySubject.getOrDefault(id.subject(), 0L) + pendingOutcomeBytes;
-if ( memory.isWithinAllowance(id.subject(), bytesHere, room)
+      return null;
+    }
+    long bytesHere = outcomeBytesBySubject.getOrDefault(id.subject(), 0L) + pendingOutcomeBytes;
+    if (memory.isWithinAllowance(id.subject(), bytesHere, room)
         || isDirectory(current)
         || excess <= 2 * table.bytesSettledBy(id, settled)
         || (table.bytes() < MAX_TABLE_BYTES && memory.isModest(id.subject(), group.roster()))) {

@@ -83,7 +83,8 @@ final class DeliveryMemory {
   }
 
   private boolean hasMoreRoomThan(long bytes) {
-    return memory.roomBelowCeiling() > bytes && (memory.roomBelowLimit() > bytes || !pausesAtLimit());
+    return memory.roomBelowCeiling() > bytes
+        && (memory.roomBelowLimit() > bytes || !pausesAtLimit());
   }
 
   /** A deletion makes room, but must first get past the messages that lie before it. */

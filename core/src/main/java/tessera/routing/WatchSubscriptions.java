@@ -105,7 +105,7 @@ final class WatchSubscriptions {
     void join(Subscription next) {
       subscription = next;
       next.watchers.add(this);
-next.copy = null;
+      next.copy = null;
     }
 
     void answer(Answer answer) {
@@ -144,7 +144,7 @@ next.copy = null;
         subscription = null;
         watchersOpen.add(-1);
         left.watchers.remove(this);
-left.copy = null;
+        left.copy = null;
         if (left.watchers.isEmpty()) {
           left.end();
         }
@@ -159,7 +159,7 @@ left.copy = null;
     private final Set<Watcher> watchers = new LinkedHashSet<>(2);
 
     private @Nullable List<Watcher> copy;
-private Route route;
+    private Route route;
     private Service.@Nullable Watch feed;
     private boolean feedOpened;
     private boolean feedOpenedLive;
@@ -309,9 +309,9 @@ private Route route;
     /** Returns a copy, since a watcher's callback may cancel any watch. */
     private List<Watcher> everyWatcher() {
       if (copy == null) {
-copy = List.copyOf(watchers);
-}
-return copy;
+        copy = List.copyOf(watchers);
+      }
+      return copy;
     }
 
     private void mergeWithLeading() {
@@ -324,7 +324,7 @@ return copy;
       } else if (other != this && cursor.isAtSamePositionAs(other.cursor)) {
         watchers.forEach(watcher -> watcher.join(other));
         watchers.clear();
-copy = null;
+        copy = null;
         end();
       }
     }

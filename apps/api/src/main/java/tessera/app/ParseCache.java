@@ -7,8 +7,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Lets an app parse an edit once, although the server that takes it asks about it several times
- * before it is applied. It keeps a few short edits, which are found by their content, so
- * the result is always what the parser would return. Only one thread may use a cache.
+ * before it is applied. It keeps a few short edits, which are found by their content, so the result
+ * is always what the parser would return. Only one thread may use a cache.
  *
  * @param <T> a parsed edit, which nobody may change
  */
@@ -24,7 +24,7 @@ public final class ParseCache<T> {
   private final Predicate<T> isSmall;
 
   @SuppressWarnings("unchecked")
-private final Entry<T>[] table = (Entry<T>[]) new Entry<?>[SLOTS];
+  private final Entry<T>[] table = (Entry<T>[]) new Entry<?>[SLOTS];
 
   /**
    * Creates a cache of a parser whose result depends on the bytes alone.
@@ -54,7 +54,7 @@ private final Entry<T>[] table = (Entry<T>[]) new Entry<?>[SLOTS];
     checksum.update(json, 0, json.length);
     int hash = (int) checksum.getValue();
     int slot = hash & (SLOTS - 1);
-    
+
     Entry<T> entry = table[slot];
     if (entry != null && entry.hash == hash && Arrays.equals(entry.json, json)) {
       if (!keeps) {

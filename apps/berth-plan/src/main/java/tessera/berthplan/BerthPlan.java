@@ -23,7 +23,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   private static final int EMPTY_BYTES = 1 << 10;
 
   private final HashSum hash = new HashSum();
-private final Calls calls = new Calls(hash);
+  private final Calls calls = new Calls(hash);
   private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls, hash);
   private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls, hash);
   private int jsonBytes = PlanJson.EMPTY_BYTES;
@@ -34,8 +34,6 @@ private final Calls calls = new Calls(hash);
    * which may differ between replicas.
    */
   private Utf8Text timeZone = Utf8Text.EMPTY;
-
-  
 
   @SuppressWarnings("UnusedVariable") // See Prefetch.
   private int prefetched;
@@ -53,7 +51,7 @@ private final Calls calls = new Calls(hash);
   }
 
   Optional<Rejection> apply(List<Op> ops, long seq) {
-    SingleCallEdit single = SingleCallEdit.check(this, ops, seq);
+    SingleCallEdit single = SingleCallEdit.check(this, ops, seq, /* isKept= */ false);
     if (single != null) {
       Optional<Rejection> held = holds == null ? Optional.empty() : collision(single.footprint());
       if (held.isEmpty()) {
@@ -87,7 +85,7 @@ private final Calls calls = new Calls(hash);
 
   private HoldAttempt hold(List<Op> ops) {
     // The part's seq is not known yet, so reserve room for the longest possible version.
-    SingleCallEdit single = SingleCallEdit.check(this, ops, Limits.MAX_INTEGER);
+    SingleCallEdit single = SingleCallEdit.check(this, ops, Limits.MAX_INTEGER, /* isKept= */ true);
     if (single != null) {
       return hold(ops, single.footprint(), Optional.empty());
     }
@@ -171,7 +169,9 @@ private final Calls calls = new Calls(hash);
 
   @Override
   public boolean matchesItsHash() {
-    StateHash anew = calls.rehash()
+    StateHash anew =
+        calls
+            .rehash()
             .plus(PartHash.of(EquipmentKind.BERTH, berths.inOrder()))
             .plus(PartHash.of(EquipmentKind.CRANE, cranes.inOrder()));
     return hash().equals(anew.plus(PartHash.ofTimeZone(timeZone)));
@@ -224,7 +224,7 @@ private final Calls calls = new Calls(hash);
 
   void setTimeZone(Utf8Text name) {
     hash.subtract(PartHash.ofTimeZone(timeZone));
-timeZone = Utf8Text.of(name.toString()); // The argument points into an edit's bytes.
+    timeZone = Utf8Text.of(name.toString()); // The argument points into an edit's bytes.
     hash.add(PartHash.ofTimeZone(name));
   }
 
@@ -269,7 +269,7 @@ timeZone = Utf8Text.of(name.toString()); // The argument points into an edit's b
     }
 
     private Optional<Rejection> commit(long seq) {
-      SingleCallEdit single = SingleCallEdit.check(BerthPlan.this, ops, seq);
+      SingleCallEdit single = SingleCallEdit.check(BerthPlan.this, ops, seq, /* isKept= */ false);
       if (single != null) {
         single.commit(BerthPlan.this);
         return Optional.empty();

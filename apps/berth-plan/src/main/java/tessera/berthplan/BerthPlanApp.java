@@ -1,10 +1,10 @@
 package tessera.berthplan;
 
-import java.util.function.Function;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Function;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.Rejection;

@@ -10,9 +10,7 @@ import java.util.List;
 import java.util.RandomAccess;
 import tessera.app.StateHash;
 
-/**
- * A plan's calls, packed into a {@link PackedHashTable} by their ids.
- */
+/** A plan's calls, packed into a {@link PackedHashTable} by their ids. */
 final class Calls {
   // The layout of a call's value. Its hash is stored, so that replacing a call hashes only the new
   // one.
@@ -29,6 +27,9 @@ final class Calls {
    */
   private static final int TEXTS = 31;
 
+  /** Nearly every call fits in this, and the copy would be a quarter of an edit's garbage. */
+  private static final ThreadLocal<byte[]> LENT = ThreadLocal.withInitial(() -> new byte[1 << 10]);
+
   private final PackedHashTable table = new PackedHashTable();
 
   /**
@@ -38,17 +39,15 @@ final class Calls {
   private long[] windows = new long[0];
 
   private final HashSum planHash;
-private long visits;
+  private long visits;
 
-Calls(HashSum planHash) {
-this.planHash = planHash;
-}
+  Calls(HashSum planHash) {
+    this.planHash = planHash;
+  }
 
   int size() {
     return table.size();
   }
-
-  
 
   StateHash rehash() {
     StateHash sum = StateHash.ZERO;
@@ -89,9 +88,19 @@ this.planHash = planHash;
 
   /** Returns a copy of the call, which is unaffected by later changes to the plan. */
   Call get(int slot) {
+    return copy(slot, Utf8Text.EMPTY.bytes());
+  }
+
+  /** Works like {@link #get}, but the copy lasts only until this thread borrows another call. */
+  Call borrow(int slot) {
+    return copy(slot, LENT.get());
+  }
+
+  private Call copy(int slot, byte[] buffer) {
     Utf8Text stored = table.nameOf(slot);
-    int valueBytes = Bytes.getInt(table.bytes(), stored.end() + VALUE_BYTES);
-    byte[] copy = Arrays.copyOfRange(table.bytes(), stored.from(), stored.end() + valueBytes);
+    int length = stored.length() + Bytes.getInt(table.bytes(), stored.end() + VALUE_BYTES);
+    byte[] copy = length <= buffer.length ? buffer : new byte[length];
+    System.arraycopy(table.bytes(), stored.from(), copy, 0, length);
     return read(slot, new Utf8Text(copy, 0, stored.length()));
   }
 
@@ -102,8 +111,8 @@ this.planHash = planHash;
     Utf8Text vessel = nameAt(bytes, value + TEXTS);
     Utf8Text berth = nameAt(bytes, vessel.end());
     int craneCount = Bytes.getShort(bytes, value + CRANE_COUNT);
-List<Utf8Text> cranes = namesAt(bytes, berth.end(), craneCount);
-int at = (craneCount == 0 ? berth : cranes.get(craneCount - 1)).end();
+    List<Utf8Text> cranes = namesAt(bytes, berth.end(), craneCount);
+    int at = (craneCount == 0 ? berth : cranes.get(craneCount - 1)).end();
     int fieldCount = bytes[value + FIELD_COUNT];
     List<CustomField> fields = fieldCount == 0 ? List.of() : new ArrayList<>(fieldCount);
     for (int i = 0; i < fieldCount; i++) {
@@ -167,7 +176,9 @@ int at = (craneCount == 0 ? berth : cranes.get(craneCount - 1)).end();
   private void subtractHash(int slot) {
     int value = table.valueAt(slot);
     byte[] bytes = table.bytes();
-planHash.subtract(new StateHash(Bytes.getLong(bytes, value + HASH_HIGH), Bytes.getLong(bytes, value + HASH_LOW)));
+    planHash.subtract(
+        new StateHash(
+            Bytes.getLong(bytes, value + HASH_HIGH), Bytes.getLong(bytes, value + HASH_LOW)));
   }
 
   private static int valueBytes(Call call) {

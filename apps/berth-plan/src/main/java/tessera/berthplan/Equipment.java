@@ -28,16 +28,15 @@ final class Equipment {
 
   private final EquipmentKind kind;
   private final Calls calls;
-private final HashSum planHash;
+  private final HashSum planHash;
   private final PackedHashTable pieces = new PackedHashTable();
   private int first = NONE;
   private int last = NONE;
-  
 
   Equipment(EquipmentKind kind, Calls calls, HashSum planHash) {
     this.kind = kind;
     this.calls = calls;
-this.planHash = planHash;
+    this.planHash = planHash;
   }
 
   EquipmentKind kind() {
@@ -47,8 +46,6 @@ this.planHash = planHash;
   int size() {
     return pieces.size();
   }
-
-  
 
   int arenaBytes() {
     return pieces.bytes().length;
@@ -304,8 +301,6 @@ this.planHash = planHash;
     return PartHash.of(
         kind, previous == NONE ? Utf8Text.EMPTY : pieces.nameOf(previous), pieces.nameOf(piece));
   }
-
-  
 
   private int get(int piece, int field) {
     return Bytes.getShort(pieces.bytes(), pieces.valueAt(piece) + field);

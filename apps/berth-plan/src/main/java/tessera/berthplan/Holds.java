@@ -1,16 +1,12 @@
 package tessera.berthplan;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import tessera.app.Rejection;
 
 /**
@@ -55,7 +51,7 @@ final class Holds {
    */
   private final Windows berths;
 
-private final Windows cranes;
+  private final Windows cranes;
 
   private long footprintBytes;
   private SizeDelta reserved = SizeDelta.NONE;
@@ -64,9 +60,9 @@ private final Windows cranes;
   private int count;
 
   Holds(Equipment berths, Equipment cranes) {
-this.berths = new Windows(berths, new TimeReservations());
-this.cranes = new Windows(cranes, new TimeReservations());
-}
+    this.berths = new Windows(berths, new TimeReservations());
+    this.cranes = new Windows(cranes, new TimeReservations());
+  }
 
   int count() {
     return count;
@@ -79,26 +75,26 @@ this.cranes = new Windows(cranes, new TimeReservations());
 
   void add(EditFootprint part) {
     count++;
-    
+
     holdsTimeZone |= part.setsTimeZone();
     quayGuards += part.guardsQuay() ? 1 : 0;
     reserved = reserved.plus(part.peak(), 1);
     ids.addAll(part.ids());
     equipped.addAll(part.equipped());
     reserve(part.before());
-reserve(part.after());
+    reserve(part.after());
   }
 
   void remove(EditFootprint part) {
     count--;
-    
+
     holdsTimeZone &= !part.setsTimeZone();
     quayGuards -= part.guardsQuay() ? 1 : 0;
     reserved = reserved.plus(part.peak(), -1);
     part.ids().forEach(ids::remove);
     part.equipped().forEach(equipped::remove);
     free(part.before());
-free(part.after());
+    free(part.after());
   }
 
   Optional<Rejection> collision(EditFootprint edit, BerthPlan plan) {
@@ -141,7 +137,8 @@ free(part.after());
 
   /** Tests all of a call's pieces at once, before they are searched for the one that is held. */
   private boolean collides(Call call) {
-    return berths.isAnyTaken(call) || cranes.isAnyTaken(call)
+    return berths.isAnyTaken(call)
+        || cranes.isAnyTaken(call)
         || (!equipped.isEmpty()
             && !Collections.disjoint(equipped, EditFootprint.Piece.neededBy(call)));
   }

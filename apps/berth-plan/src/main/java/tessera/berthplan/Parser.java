@@ -1,6 +1,5 @@
 package tessera.berthplan;
 
-import tessera.app.ParseCache;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.berthplan.Op.Fields.ABSENT;
 
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tessera.app.ParseCache;
 
 /**
  * Reads edits and whole plans. An unknown field is an error: a misspelt {@code ifVersion} that was
@@ -57,13 +57,14 @@ final class Parser {
           .extendedBy(JsonKeyword.IF_TIME_ZONE);
 
   /** An operation's objects take at most a few times its text. */
-  private static final ThreadLocal<ParseCache<List<Op>>> RECENT = ThreadLocal.withInitial(() -> new ParseCache<>(Parser::ops, ops -> true));
+  private static final ThreadLocal<ParseCache<List<Op>>> RECENT =
+      ThreadLocal.withInitial(() -> new ParseCache<>(Parser::ops, ops -> true));
 
   private Parser() {}
 
-static ParseCache<List<Op>> recent() {
-return RECENT.get();
-}
+  static ParseCache<List<Op>> recent() {
+    return RECENT.get();
+  }
 
   static List<Op> ops(byte[] json) {
     return JsonInput.read(json, "ops", Parser::ops);

@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 record SingleCallEdit(
     Utf8Text id, int slot, @Nullable Call before, @Nullable Call after, int grownBytes) {
-  /** Returns the edit if it is one valid operation on a call, and else null. It ignores holds. */
-  static @Nullable SingleCallEdit check(BerthPlan plan, List<Op> ops, long seq) {
+  /**
+   * Returns the edit if it is one valid operation on a call, and else null. It ignores holds.
+   *
+   * @param isKept whether the edit or its footprint is needed after this thread's next check
+   */
+  static @Nullable SingleCallEdit check(BerthPlan plan, List<Op> ops, long seq, boolean isKept) {
     if (ops.size() != 1 || !(ops.get(0) instanceof Op.OnCall op)) {
       return null;
     }
@@ -29,7 +33,7 @@ record SingleCallEdit(
     } else if (slot == NONE) {
       return null;
     }
-    Call before = plan.calls().get(slot);
+    Call before = isKept ? plan.calls().get(slot) : plan.calls().borrow(slot);
     if (op instanceof Op.Amend amend) {
       return isAt(before, amend.ifVersion())
           ? check(plan, op, slot, before, amend.set().over(before, seq))

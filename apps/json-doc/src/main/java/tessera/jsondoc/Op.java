@@ -2,10 +2,10 @@ package tessera.jsondoc;
 
 /** One operation of RFC 6902. */
 sealed interface Op {
-/** An operation that brings a value of its own. */
-sealed interface WithValue extends Op {
-Value value();
-}
+  /** An operation that brings a value of its own. */
+  sealed interface WithValue extends Op {
+    Value value();
+  }
 
   record Add(Pointer path, Value value) implements WithValue {}
 

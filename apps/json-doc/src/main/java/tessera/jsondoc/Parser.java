@@ -1,6 +1,5 @@
 package tessera.jsondoc;
 
-import tessera.app.ParseCache;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
+import tessera.app.ParseCache;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -36,7 +36,8 @@ final class Parser {
   /** A value takes a hundred times its text, if that is one digit. */
   private static final int MAX_CACHED_VALUES = 16;
 
-  private static final ThreadLocal<ParseCache<List<Op>>> RECENT = ThreadLocal.withInitial(() -> new ParseCache<>(Parser::patch, Parser::isSmall));
+  private static final ThreadLocal<ParseCache<List<Op>>> RECENT =
+      ThreadLocal.withInitial(() -> new ParseCache<>(Parser::patch, Parser::isSmall));
 
   private final JsonParser in;
 
@@ -53,10 +54,10 @@ final class Parser {
   }
 
   static ParseCache<List<Op>> recent() {
-return RECENT.get();
-}
+    return RECENT.get();
+  }
 
-private static boolean isSmall(List<Op> patch) {
+  private static boolean isSmall(List<Op> patch) {
     int values = 0;
     for (Op op : patch) {
       values += op instanceof Op.WithValue given ? given.value().values() : 1;

@@ -45,7 +45,9 @@ final class AppliedParts {
     dedupTable.advance(timestamps);
     if (dedupTable.find(ClientName.ofParts(id), id.n()) == null && !isSettled(id)) {
       PreparedEdit.Decider decider = requireNonNull(applied.decider());
-      dedupTable.remember(ClientName.ofParts(id), id.n(),
+      dedupTable.remember(
+          ClientName.ofParts(id),
+          id.n(),
           decider.atMillis(),
           settled,
           EditOutcome.appliedAt(applied.seq(), decider.fingerprint()));
@@ -62,6 +64,4 @@ final class AppliedParts {
         ? BoardRefusals.aborted(ask.board(), "its client has settled it")
         : null;
   }
-
-  
 }

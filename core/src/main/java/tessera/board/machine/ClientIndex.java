@@ -29,12 +29,12 @@ final class ClientIndex {
   private long oldestTick = Long.MAX_VALUE;
 
   @Nullable ClientOutcomes find(EditId id) {
-return find(ClientName.of(id));
-}
+    return find(ClientName.of(id));
+  }
 
-@Nullable ClientOutcomes find(ClientName name) {
- return byName.get(name);
-}
+  @Nullable ClientOutcomes find(ClientName name) {
+    return byName.get(name);
+  }
 
   void add(ClientOutcomes client) {
     byName.put(client.name(), client);

@@ -363,7 +363,8 @@ public final class DedupTable {
     List<Tombstone> tombstones = forgottenEdits.tombstones();
     for (ClientOutcomes client : clients.all()) {
       recent.add(
-          new DedupWatermarks.Client(client.name().text(), client.highest(), client.latestAtMillis()));
+          new DedupWatermarks.Client(
+              client.name().text(), client.highest(), client.latestAtMillis()));
       tombstones.addAll(client.tombstones());
     }
     for (CommitRecord edit : open) {

@@ -5,7 +5,6 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
 import tessera.base.Encoder;
-import tessera.runtime.Network;
 
 /**
  * Reassembles each stream's messages from a session's frames, which may arrive out of order or
@@ -26,9 +25,9 @@ final class ReceiveBuffer {
       SendBuffer.MAX_SPLIT_BYTES + SendBuffer.WINDOW_BYTES + 2 * Links.MAX_MESSAGE_BYTES;
 
   /** A busy group's batches are seldom larger. */
-private static final int MAX_SPARE_BYTES = 16 << 10;
+  private static final int MAX_SPARE_BYTES = 16 << 10;
 
-private final Delivery delivery;
+  private final Delivery delivery;
   private final Counter malformed;
 
   // Both hold fewer than StreamFrame.WINDOW entries, and are empty unless a frame is missing.

@@ -30,9 +30,9 @@ public sealed interface OrderingMessage extends GroupMessage {
     @Override
     public void write(Encoder out) {
       out.number(TAG).number(view).number(firstPosition).number(slots.size());
-for (int i = 0; i < slots.size(); i++) {
-slots.get(i).write(out);
-}
+      for (int i = 0; i < slots.size(); i++) {
+        slots.get(i).write(out);
+      }
     }
   }
 
