@@ -255,6 +255,9 @@ inline judge() {
   supplanted = ((reporters & proven & ~set) == 0 -> supplanted & ~proven : supplanted);
 #endif
   judgedProven = proven & ~set;
+#ifdef outdatedBy
+  judgedProven = judgedProven & ~outdatedBy(known); /* See inherited-proof.pml. */
+#endif
 #if defined(COPIED_DISK) || defined(REPLACED_IS_INTACT)
   judgedIntact = intact
 #else
@@ -343,6 +346,11 @@ proctype Coordinator() {
 #ifdef SHRINKING
     /* The servers without a second process are alike, so it may as well be the last that leaves. */
     toggled = (size(rosterAt[base]) > 3 -> only(size(rosterAt[base]) - 1) : 0);
+#elif defined(TO_TWO)
+    if
+    :: toggled = only(SERVERS - 1) /* The last server leaves, or comes back. */
+    :: skip
+    fi;
 #elif SERVERS == 4
     if
     :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
@@ -429,7 +437,7 @@ init {
     rosterAt[0] = only(FOUNDERS) - 1;
     view[0].roster = rosterAt[0]; view[0].former = rosterAt[0]; view[0].named = rosterAt[0];
     intact = rosterAt[0]; proven = rosterAt[0];
-#if defined(COPIED_DISK) || defined(OLD_DISK)
+#if defined(COPIED_DISK) || defined(OLD_DISK) || defined(ALONE)
     running = only(SERVERS) - 1;
 #else
     running = only(PROCESSES) - 1;

@@ -1,0 +1,158 @@
+/*
+ * The group of two-processes.pml, in which server 0 restarts any number of times, on its current
+ * disk or on an old copy, and its new process may inherit the proof of the one before.
+ *
+ * With -DMARK the machine's memory says what the disk held when the process ended. With -DDEPOSIT
+ * a process that stops cleanly may leave its proof with one peer. With -DTO_TWO nothing is
+ * inherited, but the roster may shrink to two servers.
+ *
+ * Server 0's second process stands for a start on another machine, which neither reads nor changes
+ * the mark. Its disk is empty or, with -DCOPIED_DISK, a copy. With -DALONE it never starts.
+ *
+ * Each switch is off by default, and inherited-proof.searches turns it on where it is needed. See
+ * journal/restart-beside-a-dead-server.md.
+ */
+
+#define HEIR_CONFIRMS 4
+
+/* A proof is out of date if an earlier process of server 0 was admitted after the disk's last flush. */
+unsigned viewsAtStart : 3;
+#ifndef TRUST_OUTDATED
+#define outdatedBy(known) (((admissionsOf(0, known) & (only(viewsAtStart) - 1)) >> process[0].flushedView) != 0)
+#endif
+
+#include "two-processes.pml"
+
+/* What a disk says beside the replica's state. Serials count the restarts, and 0 is none. */
+typedef Claim {
+  bool wasProven;
+  unsigned deposited : 3;
+  unsigned depositedIn : 3 /* the view of the last flush before it */
+}
+
+Process oldDisk;
+Claim claim, oldClaim;
+bool hasOldDisk, isHeir;
+unsigned serial : 3 = 1;
+unsigned oldSerial : 3;
+byte keptBy[SERVERS]; /* the serial that each peer has in its memory */
+
+#ifndef STOPS
+#define STOPS 2
+#endif
+
+#define isSameState(a, b) \
+  (a.log == b.log && a.promise == b.promise && a.flushedView == b.flushedView && a.admissions == b.admissions)
+
+/* A flush erases the record of a deposit. */
+#ifdef DEPOSIT_OUTLIVES_FLUSH
+#define hasRecordOf(n) (claim.deposited == n)
+#else
+#define hasRecordOf(n) (claim.deposited == n && claim.depositedIn == my.flushedView)
+#endif
+
+inline copyClaim(from, to) {
+  to.wasProven = from.wasProven;
+  to.deposited = from.deposited;
+  to.depositedIn = from.depositedIn
+}
+
+inline inherit() {
+  printf("process 0 inherits a proof\n");
+  proven = proven | only(me);
+  isHeir = true
+}
+
+/* The proof goes to one keeper, so neither the mark nor another peer can hand it on as well. */
+inline deposit(keeper) {
+  printf("process 0 leaves its proof with %d\n", keeper);
+  claim.deposited = serial;
+  claim.depositedIn = my.flushedView;
+  keptBy[keeper] = serial;
+#ifdef DEPOSIT_WITH_ALL
+  for (i : 1 .. SERVERS - 1) { keptBy[i] = serial }
+#endif
+#if !defined(DEPOSIT_KEEPS_MARK) && !defined(ACKS_AFTER_DEPOSIT)
+  proven = proven & ~only(me);
+#endif
+  skip
+}
+
+/* The mark matches if the disk was last written by the process that ends, and lacks nothing. */
+inline stop(goesBack, keepsMemory) {
+  printf("process 0 restarts; old disk %d, same boot %d\n", goesBack, keepsMemory);
+  claim.wasProven = has(proven, me);
+#ifdef MARK_ON_THE_DISK
+  matches = true;
+#else
+  matches = !goesBack || (oldSerial == serial && isSameState(oldDisk, my));
+#endif
+  if
+  :: goesBack -> copy(oldDisk, my); copyClaim(oldClaim, claim)
+  :: else
+  fi;
+  serial++;
+  viewsAtStart = views;
+  isHeir = false;
+  restart();
+#ifdef MARK
+  if
+  :: keepsMemory && matches && claim.wasProven -> inherit()
+  :: else
+  fi;
+#endif
+  matches = false;
+  claim.wasProven = false
+}
+
+active proctype Machine() {
+  byte me, keeper;
+  bool matches;
+  running != 0;
+  do
+  :: d_step {
+    !hasOldDisk ->
+    copy(my, oldDisk);
+    copyClaim(claim, oldClaim);
+    oldClaim.wasProven = has(proven, me);
+    oldSerial = serial;
+    hasOldDisk = true
+  }
+  :: d_step { serial <= STOPS -> stop(false, false) }
+  :: d_step { serial <= STOPS && hasOldDisk -> stop(true, false) }
+#ifdef MARK
+  :: d_step { serial <= STOPS -> stop(false, true) }
+  :: d_step { serial <= STOPS && hasOldDisk -> stop(true, true) }
+#endif
+#ifdef DEPOSIT
+  :: atomic {
+    serial <= STOPS && has(proven, me) && claim.deposited != serial ->
+    select (keeper : 1 .. SERVERS - 1);
+    d_step {
+      deposit(keeper);
+#ifndef ACKS_AFTER_DEPOSIT
+      stop(false, true);
+#endif
+      keeper = 0
+    }
+  }
+  :: atomic {
+    select (keeper : 1 .. SERVERS - 1);
+    d_step {
+      if
+      :: keptBy[keeper] != 0 && hasRecordOf(keptBy[keeper]) && claim.deposited != serial -> inherit()
+      :: else
+      fi;
+#ifndef DEPOSIT_USED_TWICE
+      keptBy[keeper] = 0;
+#endif
+      keeper = 0
+    }
+  }
+#endif
+  /* A view that one server has not promised has made an edit safe with the heir's help. */
+  :: d_step {
+    witness(HEIR_CONFIRMS, isHeir && views > 0 && isPrefix(editOf(views), safe) && process[SERVERS - 1].promise == 0)
+  }
+  od
+}
