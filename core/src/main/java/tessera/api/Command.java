@@ -39,11 +39,19 @@ public sealed interface Command extends Request {
   record Delete(String board) implements Command {}
 
   /**
-   * The operator asserts that a server's disk is not an old copy, for boards that lack a majority.
+   * The operator asserts that servers' disks are not old copies, for boards that lack a majority.
    *
+   * @param servers none for every server that answers
    * @param isConfirmed false for a dry run
    */
-  record Vouch(ServerId server, String board, boolean isConfirmed) implements Command {}
+  record Vouch(List<ServerId> servers, String board, boolean isConfirmed) implements Command {
+    /** What users write in place of the servers' names. */
+    public static final String ALL_SERVERS = "*";
+
+    public Vouch(ServerId server, String board, boolean isConfirmed) {
+      this(List.of(server), board, isConfirmed);
+    }
+  }
 
   /**
    * The operator asserts that these servers' disks are lost, for boards that lack a majority. With

@@ -1,5 +1,10 @@
 package tessera.control;
 
+import tessera.directory.BoardEntry;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Answer;
@@ -22,38 +27,58 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
   private static final String FROZEN =
       "board %s has since gone on without the copy on %s: bring back %s, or accept their loss";
 
+  List<BoardEntry> suspectsIn(SurveyAnalysis survey) {
+    return survey.suspectsOn(serversIn(survey));
+  }
+
+  private List<ServerId> serversIn(SurveyAnalysis survey) {
+    return vouch.servers().isEmpty() ? survey.vitals().stream().map(Report.Vitals::server).toList() : vouch.servers();
+  }
+
   void decide(SurveyAnalysis survey) {
-    ServerId server = vouch.server();
-    if (!survey.hasAnswered(server)) {
-      command.refuse(server + " does not answer: start it, with the disk that you vouch for");
-      return;
+    List<ServerId> servers = serversIn(survey);
+    var stalls = new TreeMap<ServerId, List<StalledBoard>>();
+    for (ServerId server : servers) {
+      if (!survey.hasAnswered(server)) {
+        command.refuse(server + " does not answer: start it, with the disk that you vouch for");
+        return;
+      }
     }
-    List<StalledBoard> stalls =
-        survey.stalls().stream()
-            .filter(
-                stall ->
-                    stall.needed().stream()
-                        .anyMatch(lane -> server.sameHost(lane) && !stall.frozen().contains(lane)))
-            .toList();
+    for (StalledBoard stall : survey.stalls()) {
+      var lanes = new ArrayList<>(stall.needed());
+      lanes.removeAll(stall.frozen());
+      for (ServerId server : ServerId.hostsOf(lanes)) {
+        stalls.computeIfAbsent(server, unused -> new ArrayList<>()).add(stall);
+      }
+    }
+    stalls.keySet().retainAll(servers);
     if (stalls.isEmpty()) {
-      command.refuse(
-          survey.stalls().stream()
-              .filter(stall -> stall.frozen().stream().anyMatch(server::sameHost))
-              .map(stall -> FROZEN.formatted(stall.board().name(), server, stall.roster()))
-              .findFirst()
-              .orElse(SurveyAnalysis.noneWaits(vouch.board(), List.of(server))));
+      command.refuse(whyNoneApplies(survey));
       return;
     }
     var report =
         new Report.Rescue(
             vouch.isConfirmed(),
-            stalls.stream().map(stall -> stall.board().name()).toList(),
-            WARNING.formatted(server) + survey.noteOfMore(vouch.board(), List.of(server)));
+            stalls.values().stream().flatMap(List::stream).map(stall -> stall.board().name()).distinct().toList(),
+            WARNING.formatted(stalls.keySet().stream().map(ServerId::name).collect(joining(" or ")))
+                + survey.noteOfMore(vouch.board(), servers));
     if (vouch.isConfirmed()) {
       order(stalls, report);
     } else {
       command.finish(report);
     }
+  }
+
+  private String whyNoneApplies(SurveyAnalysis survey) {
+    if (vouch.servers().isEmpty()) {
+      return "no board that you named lacks a majority on servers that answer";
+    }
+    ServerId server = vouch.servers().get(0);
+    return survey.stalls().stream()
+        .filter(stall -> stall.frozen().stream().anyMatch(server::sameHost))
+        .map(stall -> FROZEN.formatted(stall.board().name(), server, stall.roster()))
+        .findFirst()
+        .orElse(SurveyAnalysis.noneWaits(vouch.board(), vouch.servers()));
   }
 
   /** Carries out an order on all lanes of the server that is vouched for. */
@@ -68,19 +93,30 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
                     : new Answer.Unknown("a board has changed since the survey")));
   }
 
-  private void order(List<StalledBoard> stalls, Report.Rescue report) {
-    List<Order> orders =
-        stalls.stream()
-            .map(stall -> new Order(stall.board().group().number(), stall.epoch()))
-            .toList();
-    fleetSurvey.call(
-        List.of(vouch.server()),
-        new Command.Rescue(orders),
-        command.deadlineNanos(),
-        given ->
-            command.finish(
-                given instanceof Report
-                    ? report
-                    : new Answer.Unknown("not every server took the order: look at the status")));
+  private void order(Map<ServerId, List<StalledBoard>> stalls, Report.Rescue report) {
+    var answers = new ArrayList<Answer>();
+    stalls.forEach(
+        (server, boards) ->
+            fleetSurvey.call(
+                List.of(server),
+                new Command.Rescue(boards.stream().map(Vouching::orderFor).toList()),
+                command.deadlineNanos(),
+                answer -> {
+                  answers.add(answer);
+                  if (answers.size() == stalls.size()) {
+                    finish(answers, report);
+                  }
+                }));
+  }
+
+  private static Order orderFor(StalledBoard stall) {
+    return new Order(stall.board().group().number(), stall.epoch());
+  }
+
+  private void finish(List<Answer> answers, Report.Rescue report) {
+    command.finish(
+        answers.stream().allMatch(Report.class::isInstance)
+            ? report
+            : new Answer.Unknown("not every server took the order: look at the status"));
   }
 }

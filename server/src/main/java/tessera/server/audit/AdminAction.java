@@ -83,7 +83,8 @@ public record AdminAction(
     } else if (request instanceof Command.Remove remove) {
       action = new AdminAction(subject, "remove", remove.server().name(), "");
     } else if (request instanceof Command.Vouch vouch && vouch.isConfirmed()) {
-      action = new AdminAction(subject, "vouch", vouch.board(), "server=" + vouch.server().name());
+      String server = vouch.servers().isEmpty() ? Command.Vouch.ALL_SERVERS : names(vouch.servers());
+      action = new AdminAction(subject, "vouch", vouch.board(), "server=" + server);
     } else if (request instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
       action = new AdminAction(subject, "accept-loss", loss.board(), "lost=" + names(loss.lost()));
     } else if (request instanceof Command.AdoptServers adopt && adopt.isConfirmed()) {

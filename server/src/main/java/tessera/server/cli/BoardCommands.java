@@ -157,7 +157,7 @@ public final class BoardCommands {
               names = "--server",
               paramLabel = "SERVER",
               required = true,
-              description = "Whose disk.")
+              description = "Whose disk, or '*' for all that run, as after a loss of power.")
           String server,
       @Option(names = "--yes", description = CONFIRM) boolean yes,
       @Mixin RemoteOptions remote)

@@ -48,8 +48,11 @@ public final class CommandParser {
   }
 
   public static Command vouch(ClientRequest message) {
+    if (message.servers.equals(List.of(Command.Vouch.ALL_SERVERS))) {
+      return new Command.Vouch(List.of(), scope(message), message.confirm);
+    }
     if (message.servers.size() != 1) {
-      throw malformed("\"servers\" must name the one server whose disk you vouch for");
+      throw malformed("\"servers\" must name the one server whose disk you vouch for, or \"*\"");
     }
     return new Command.Vouch(server(message.servers.get(0)), scope(message), message.confirm);
   }
