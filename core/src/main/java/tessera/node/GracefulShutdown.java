@@ -13,9 +13,10 @@ import tessera.liveness.FailureDetector;
 import tessera.runtime.Clock;
 
 /**
- * Stops a server with little disruption, without adding anything to the protocol. The server
+ * Stops a server with little disruption. The server
  * permanently declares itself slow, so its ordering tokens and its clients' edits move elsewhere.
- * It stops once it is only a follower that no group needs. To the other servers the stop is an
+ * It stops once it is only a follower that no group needs, and has left its proofs with the groups that
+ * cannot spare it. To the other servers the stop is an
  * ordinary crash, and no guarantee depends on this class.
  */
 public final class GracefulShutdown {
@@ -23,6 +24,8 @@ public final class GracefulShutdown {
 
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RECEIPT_POLL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long RECEIPT_PATIENCE_NANOS = MILLISECONDS.toNanos(800);
 
   /** The default timeout of an edit. Waiting for longer would help no client that uses it. */
   private static final long EDIT_PATIENCE_NANOS = SECONDS.toNanos(5);
@@ -102,6 +105,17 @@ public final class GracefulShutdown {
     } else {
       LOG.warn("Stopping, though {} boards lack a majority or a sequencer elsewhere", dependent);
     }
-    stop.run();
+    awaitReceipts(clock.nanos() + RECEIPT_PATIENCE_NANOS, stop);
+  }
+
+  private void awaitReceipts(long deadlineNanos, Runnable stop) {
+    lanes.readAll(
+        lane -> lane.groups.prepareToStop(),
+        arePrepared -> {
+    if (!arePrepared.contains(false) || clock.nanos() >= deadlineNanos) {
+      stop.run();
+    } else {
+      clock.timer(() -> awaitReceipts(deadlineNanos, stop)).setAfter(RECEIPT_POLL_NANOS);
+    }});
   }
 }

@@ -1,5 +1,6 @@
 package tessera.group;
 
+import tessera.log.Lineage;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -68,8 +69,9 @@ public final class GroupNode {
         new DatagramLinks(
             self, config.advertised(), config.secret(), network, clock, random, metrics);
     this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
+    long lineage = Lineage.enter(log, disk.bootMark(), self.incarnation());
     this.groups =
-        new ReplicaManager(self, links, liveness, log, config.groups(), clock, random, metrics);
+        new ReplicaManager(self, lineage, links, liveness, log, config.groups(), clock, random, metrics);
   }
 
   /** Starts a turn. */

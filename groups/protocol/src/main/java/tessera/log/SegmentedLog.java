@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.util.function.LongConsumer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ public final class SegmentedLog implements Log {
   private final LedgerCarrier carrier;
   private final SegmentReclaimer reclaimer;
   private final LedgerRewriter rewriter;
+  private LongConsumer batchListener = batch -> {};
 
   private SegmentedLog(
       Disk disk,
@@ -49,7 +51,7 @@ public final class SegmentedLog implements Log {
             settings,
             horizon,
             pins::oldestSegment,
-            this::wakeReclaimer,
+            this::onSynced,
             clock,
             metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
@@ -100,6 +102,21 @@ public final class SegmentedLog implements Log {
       }
     }
     reclaimer.wake();
+  }
+
+  /** Returns the serial number of the last batch that is synced. */
+  long syncedBatch() {
+    return writer.syncedSerial();
+  }
+
+  /** Sets the listener that hears of each synced batch before anyone else does. */
+  void onBatchSynced(LongConsumer listener) {
+    batchListener = listener;
+  }
+
+  private void onSynced() {
+    batchListener.accept(syncedBatch());
+    wakeReclaimer();
   }
 
   @Override

@@ -112,6 +112,11 @@ public interface Disk {
    */
   default void onLoss(LongConsumer listener) {}
 
+  /** Returns the mark that this machine's memory keeps for the disk. */
+  default BootMark bootMark() {
+    return BootMark.NONE;
+  }
+
   /** Durably removes a segment. */
   void delete(long segment, Runnable done);
 }

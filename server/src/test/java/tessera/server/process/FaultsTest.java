@@ -1,5 +1,7 @@
 package tessera.server.process;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
@@ -50,6 +52,22 @@ final class FaultsTest {
     planners.awaitProgress();
 
     sequencer.process().signal("CONT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "TERM"})
+  void aBoardOutlivesARestartBesideADeadServer(String signal) throws Exception {
+    ProcessCluster.Server restarted = cluster.server("s2");
+    cluster.server("s3").kill();
+    planners.awaitProgress();
+
+    restarted.process().signal(signal);
+    restarted.process().exitCode();
+    restarted.start();
+    restarted.awaitReady();
+    planners.awaitProgress();
+
+    cluster.server("s3").start();
   }
 
   @Test

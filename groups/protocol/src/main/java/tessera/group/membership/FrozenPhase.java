@@ -4,7 +4,7 @@ import tessera.group.message.MemberStatus;
 import tessera.group.store.HardState;
 
 /**
- * The phase of a replica whose era has been {@linkplain Supersession superseded}. It logs and
+ * The phase of a replica whose era has been {@linkplain Supersession superseded}, or that has {@linkplain ProofHandover deposited} its proof. It logs and
  * acknowledges nothing, so it completes no quorum for peers that have not heard the news.
  */
 final class FrozenPhase implements MembershipPhase {
@@ -18,7 +18,7 @@ final class FrozenPhase implements MembershipPhase {
 
   @Override
   public MembershipPhase step(Next next) {
-    return hardState.isFrozen() ? this : next.seek();
+    return hardState.isSilent() ? this : next.seek();
   }
 
   /** It does not say that it seeks, or its peers would count on it for a view change. */

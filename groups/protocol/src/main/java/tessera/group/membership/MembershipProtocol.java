@@ -31,6 +31,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   private final Reconfiguration reconfiguration;
   private final ElectionPolicy election;
   private final RosterProposal rosterProposal;
+  private final ProofHandover handover;
   private MembershipPhase phase;
 
   public MembershipProtocol(ReplicaComponents components, GroupResources resources) {
@@ -42,6 +43,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     this.rosterProposal = new RosterProposal(components.groupLog());
     this.election =
         new ElectionPolicy(peers, reconfiguration, components.trigger(), resources.random());
+    this.handover = new ProofHandover(peers, hardState, resources);
     this.phase = new SeekingPhase(components, election);
   }
 
@@ -64,6 +66,24 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     }
   }
 
+  public ProofHandover handover() {
+    return handover;
+  }
+
+  /** Returns whether the process can end. A replica that deposits its proof stops at once. */
+  public boolean prepareToStop() {
+    boolean isPrepared = handover.prepareToStop();
+    stopIfSilent();
+    return isPrepared;
+  }
+
+  private boolean stopIfSilent() {
+    if (hardState.isSilent() && !(phase instanceof FrozenPhase)) {
+      enter(new FrozenPhase(hardState));
+    }
+    return hardState.isSilent();
+  }
+
   public void allowFounding() {
     election.allowFounding();
   }
@@ -71,7 +91,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
     if (message instanceof ViewChangeMessage.Propose proposal
         && from.isOnRoster()
-        && !hardState.isFrozen()
+        && !hardState.isSilent()
         && from.memberStatus().roster().era() == peers.roster().era()
         && message.number() > hardState.promise()) {
       hardState.adopt(proposal.admissions());
@@ -89,11 +109,8 @@ public final class MembershipProtocol implements MembershipPhase.Next {
       working.review();
     }
     long latest = peers.latestWorkingView();
-    if (hardState.isFrozen()) {
-      if (!(phase instanceof FrozenPhase)) {
-        enter(new FrozenPhase(hardState));
-      }
-    } else if (latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
+    handover.step();
+    if (!stopIfSilent() && latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
       // A quorum has promised that view, so this replica's current phase cannot succeed.
       hardState.observeView(latest);
       if (!(phase instanceof SeekingPhase)) {

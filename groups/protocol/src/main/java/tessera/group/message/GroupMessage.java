@@ -17,6 +17,7 @@ public sealed interface GroupMessage
         MemberStatus.Query,
         MemberStatus.Update,
         EraMessage,
+        ProofMessage,
         ViewChangeMessage,
         OrderingMessage,
         StateTransferMessage {
@@ -44,6 +45,7 @@ public sealed interface GroupMessage
       case MemberStatus.Update.TAG -> MemberStatus.Update.read(in);
       case EraMessage.Frozen.TAG -> new EraMessage.Frozen(Roster.read(in));
       case EraMessage.Release.TAG -> new EraMessage.Release(Roster.read(in));
+      case ProofMessage.TAG -> ProofMessage.read(in);
       case MemberStatus.Query.TAG -> new MemberStatus.Query();
       case ViewChangeMessage.Propose.TAG ->
           new ViewChangeMessage.Propose(in.number(), Admissions.read(in));

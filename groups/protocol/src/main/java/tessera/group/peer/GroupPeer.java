@@ -1,5 +1,6 @@
 package tessera.group.peer;
 
+import tessera.group.message.ProofMessage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -62,7 +63,8 @@ public final class GroupPeer implements Links.Source {
   private boolean isHeard;
   private boolean isEstranged;
 
-  /** A time at which the peer's present process was already running. */
+  /** The peer's process whose proof this replica keeps, or 0. */
+  private long depositor;
 
   /** The latest proposal that gave up waiting for that process. */
   private long unansweredProposal = Long.MAX_VALUE;
@@ -79,6 +81,7 @@ public final class GroupPeer implements Links.Source {
   private boolean isStatusPending;
   private boolean isQueryPending;
   private @Nullable ViewChangeMessage change;
+  private @Nullable ProofMessage proof;
   private @Nullable StateTransferMessage request;
   private @Nullable StateTransferMessage refusal;
 
@@ -230,6 +233,7 @@ public final class GroupPeer implements Links.Source {
     unansweredProposal = Long.MAX_VALUE;
     isHeard = false;
     change = null;
+    proof = null;
     request = null;
     refusal = null;
     dropDonation();
@@ -280,6 +284,19 @@ public final class GroupPeer implements Links.Source {
   public void send(ViewChangeMessage message) {
     change = message;
     post();
+  }
+
+  public void send(ProofMessage message) {
+    proof = message;
+    post();
+  }
+
+  public long depositor() {
+    return depositor;
+  }
+
+  public void setDepositor(long incarnation) {
+    depositor = incarnation;
   }
 
   public void request(StateTransferMessage.Fetch fetch) {
@@ -354,9 +371,13 @@ public final class GroupPeer implements Links.Source {
     if (change != null) {
       out.accept(change);
     }
+    if (proof != null) {
+      out.accept(proof);
+    }
     isStatusPending = false;
     isQueryPending = false;
     change = null;
+    proof = null;
   }
 
   @Override
@@ -439,7 +460,7 @@ public final class GroupPeer implements Links.Source {
   }
 
   private boolean hasPendingMessages() {
-    return isStatusPending || isQueryPending || change != null;
+    return isStatusPending || isQueryPending || change != null || proof != null;
   }
 
   private void refuse(long id) {

@@ -1,5 +1,6 @@
 package tessera.group.replica;
 
+import tessera.group.message.ProofMessage;
 import tessera.base.ServerId;
 import tessera.group.membership.MembershipProtocol;
 import tessera.group.membership.ReplicaComponents;
@@ -53,6 +54,7 @@ record MessageDispatcher(
   private void dispatch(GroupPeer from, GroupMessage message) {
     if (message instanceof MemberStatus memberStatus) {
       components.reconfiguration().onMemberStatus(from, memberStatus);
+      membership.handover().onHeard(from);
     } else if (message instanceof MemberStatus.Update update) {
       // An update needs a full status to apply to. A new replica has already asked for one.
       if (from.isHeard()) {
@@ -62,6 +64,8 @@ record MessageDispatcher(
       from.queueFullStatus();
     } else if (message instanceof ViewChangeMessage change) {
       membership.onChangeMessage(from, change);
+    } else if (message instanceof ProofMessage proof) {
+      membership.handover().onMessage(from, proof);
     } else if (message instanceof StateTransferMessage.Fetch fetch) {
       donor.onFetch(from, fetch);
     } else if (message instanceof StateTransferMessage.Reminder reminder) {

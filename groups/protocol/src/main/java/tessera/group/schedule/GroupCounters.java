@@ -27,6 +27,8 @@ public final class GroupCounters {
   public final Counter tombstonesShown;
   public final Counter dissolved;
   public final Counter vouched;
+  public final Counter proofsInherited;
+  public final Counter proofsDeposited;
   public final Counter hashComparisonsStarted;
   public final Counter diverged;
   public final Counter rebuilt;
@@ -71,6 +73,8 @@ public final class GroupCounters {
         metrics.counter("tombstones_shown_total", "Peers that a tombstone told of a later roster.");
     dissolved = metrics.counter("replicas_dissolved_total", "Replicas erased with their group.");
     vouched = metrics.counter("disks_vouched_for_total", "Replicas that an operator vouched for.");
+    proofsInherited = metrics.counter("proofs_inherited_total", "Replicas whose disks were shown to be current after a restart.");
+    proofsDeposited = metrics.counter("proofs_deposited_total", "Replicas that left their proofs with a peer before a stop.");
     hashComparisonsStarted =
         metrics.counter(
             "audits_called_total",

@@ -20,7 +20,8 @@ import tessera.log.Ledger;
  *
  * <p>An old copy of a disk cannot be distinguished from a current one. A replica is therefore not
  * <em>proven</em> after any start, and one that starts empty or damaged also records durably that
- * it is not <em>intact</em>. Only a flush restores these properties.
+ * it is not <em>intact</em>. Only a flush restores these properties, unless the process can show
+ * that it is the heir of one that was proven.
  */
 public final class HardState {
   /** The identity of every log that was created before disk format 10. */
@@ -30,6 +31,7 @@ public final class HardState {
   private static final long ANY_EPOCH = Long.MAX_VALUE;
 
   private final Ledger ledger;
+  private final long lineage;
   private Roster roster;
   private long promise;
   private boolean intact;
@@ -43,6 +45,14 @@ public final class HardState {
   private boolean isStarter;
   private @Nullable Roster successor;
 
+  /** The lineage of processes that has this log's proof, or 0. */
+  private long provenLineage;
+
+  /** The process that left the proof with a peer, or 0. */
+  private long depositor;
+
+  private boolean hasDeposited;
+
   /** Whether this log predates a forced roster that names this server, and has yet to report. */
   private boolean owesReport;
 
@@ -51,8 +61,10 @@ public final class HardState {
    * tombstone of an earlier replica on this server.
    *
    * @param incarnation this process's, which becomes the identity of a log that it creates
+   * @param lineage this process's {@link tessera.log.Lineage}
    */
-  public HardState(Ledger ledger, Tombstone earlier, long incarnation) {
+  public HardState(Ledger ledger, Tombstone earlier, long incarnation, long lineage) {
+    this.lineage = lineage;
     this.copy = incarnation;
     this.ledger = ledger;
     this.roster = earlier.roster();
@@ -71,9 +83,11 @@ public final class HardState {
         flushedEpoch = in.number();
         admissions = Admissions.read(in);
       }
-      if (in.remaining() > 0) { // Disk format 11 adds these, between two eras.
+      if (in.remaining() > 0) { // Disk format 11 adds these.
         owesReport = in.flag();
         successor = in.flag() ? Roster.read(in) : null;
+        provenLineage = in.fixed64();
+        depositor = in.number();
       }
     }
     observeView(earlier.promise());
@@ -161,6 +175,48 @@ public final class HardState {
   public void dropProof() {
     proven = false;
     isVouched = false;
+    provenLineage = 0;
+  }
+
+  /** Whether this log was proven in an earlier process, and has lost nothing since. */
+  public boolean mayInherit() {
+    return !proven && hasProof();
+  }
+
+  public void inherit() {
+    invariant(hasProof(), "only an heir inherits");
+    proven = true;
+  }
+
+  /** An operator's word is no proof that could be handed on. */
+  public boolean mayDeposit() {
+    return proven && hasProof();
+  }
+
+  private boolean hasProof() {
+    return provenLineage == lineage && intact && !isFrozen();
+  }
+
+  /** Logs that this process takes no further part. Nobody may hear of it before it is synced. */
+  public void deposit(long incarnation) {
+    dropProof();
+    depositor = incarnation;
+    hasDeposited = true;
+    save();
+  }
+
+  /** Takes back a proof, if this log has the record of its deposit and so all that came before. */
+  public void onReturned(long deposited) {
+    if (deposited == depositor && deposited != 0 && !hasDeposited) {
+      depositor = 0;
+      provenLineage = lineage;
+      save();
+    }
+  }
+
+  /** Whether the replica must neither promise nor acknowledge anything. */
+  public boolean isSilent() {
+    return isFrozen() || hasDeposited;
   }
 
   /** Lets this process begin the roster's era. That is not logged, so no other process can. */
@@ -236,6 +292,8 @@ public final class HardState {
   public void onFlushed(View view) {
     observeView(view.number());
     proven = true;
+    provenLineage = lineage;
+    depositor = 0;
     intact = true;
     isVouched = false;
     flushedView = view.number();
@@ -251,12 +309,11 @@ public final class HardState {
     out.number(promise).flag(intact).flag(isDeclaredLost);
     admissions.write(out.fixed64(copy).number(flushedView).number(flushedEpoch));
     Roster issued = successor != null && successor.decree() != null ? successor : null;
-    if (owesReport || issued != null) {
-      out.flag(owesReport).flag(issued != null);
-      if (issued != null) {
-        issued.write(out);
-      }
+    out.flag(owesReport).flag(issued != null);
+    if (issued != null) {
+      issued.write(out);
     }
+    out.fixed64(hasProof() ? lineage : 0).number(depositor);
     ledger.putState(out.toBytes());
   }
 }

@@ -43,6 +43,7 @@ final class GroupMessageTest {
       List.of(
           new MemberStatus.Query(),
           new EraMessage.Frozen(ISSUED),
+          new ProofMessage(ProofMessage.Step.RETURN, 77),
           new EraMessage.Release(ISSUED.ratified()),
           new MemberStatus(
               CHANGE,

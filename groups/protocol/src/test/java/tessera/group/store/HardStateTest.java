@@ -20,7 +20,7 @@ class HardStateTest {
     roster.write(state);
     state.number(9).flag(true);
 
-    var hardState = new HardState(ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0), 7);
+    var hardState = new HardState(ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0), 7, 7);
 
     assertThat(hardState.promise()).isEqualTo(9);
     assertThat(hardState.trust()).isEqualTo(LogTrust.INTACT);

@@ -34,6 +34,7 @@ enum Fault {
   OLD_DISK(ServerFaults::bringBackOldDisk),
   WIPED_DISK(ServerFaults::wipe),
   PIVOT(CompoundFaults::pivot),
+  TWO_HEIRS(TwoHeirsFault::inject),
   FORGOTTEN_ACK(ForgottenAckFault::inject),
   HALF_HEARD_PROPOSAL(HalfHeardProposal::inject),
   BUSY_HANDOVER(CompoundFaults::busyHandover),

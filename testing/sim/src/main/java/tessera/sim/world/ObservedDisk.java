@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import tessera.runtime.BootMark;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
@@ -132,6 +133,11 @@ final class ObservedDisk implements Disk {
   @Override
   public void onLoss(LongConsumer listener) {
     disk.onLoss(segment -> inbox.accept(() -> listener.accept(segment)));
+  }
+
+  @Override
+  public BootMark bootMark() {
+    return disk.bootMark();
   }
 
   @Override

@@ -39,6 +39,8 @@ public enum RarePath {
   REPLICAS_DISSOLVED,
   REPLICAS_SET_ASIDE,
   DISKS_VOUCHED_FOR,
+  PROOFS_INHERITED,
+  PROOFS_DEPOSITED,
   QUORUM_FORCED("quorum_decree_total");
 
   private final String counter;

@@ -63,6 +63,7 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final Scheduler scheduler;
   private final int sectorBytes;
+  private final SimulatedBootMark bootMark = new SimulatedBootMark();
   private final TreeMap<Long, File> files = new TreeMap<>();
   private final Map<Integer, byte[]> marks = new TreeMap<>();
   private final Map<Integer, byte[]> syncedMarks = new TreeMap<>();
@@ -91,6 +92,12 @@ public final class SimulatedDisk implements Disk {
   @Override
   public int sectorBytes() {
     return sectorBytes;
+  }
+
+  /** It belongs to the machine, so nothing that happens to the disk changes it. */
+  @Override
+  public SimulatedBootMark bootMark() {
+    return bootMark;
   }
 
   @Override

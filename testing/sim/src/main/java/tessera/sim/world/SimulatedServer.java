@@ -54,6 +54,7 @@ public final class SimulatedServer {
   private long replayNanos;
   private long clockOffsetMillis;
   private boolean diskStalled;
+  private boolean staysBooted;
   private boolean hasHadRival;
   private boolean awaitsSupervisor;
   private @Nullable String lastWords;
@@ -250,6 +251,14 @@ public final class SimulatedServer {
     }
   }
 
+  /**
+   * Sets whether the machine's memory outlives its processes, as it does after a signal. Their
+   * writes under way are still dropped or torn, which is worse than a signal is.
+   */
+  public void stayBooted(boolean stays) {
+    staysBooted = stays;
+  }
+
   /** Cuts the power, if it is on: writes under way are dropped or torn. */
   public void crash() {
     awaitsSupervisor = false;
@@ -262,6 +271,9 @@ public final class SimulatedServer {
     process = null;
     stop = null;
     folder.disks().forEach(SimulatedDisk::crash);
+    if (!staysBooted) {
+      folder.disks().forEach(disk -> disk.bootMark().onPowerLost());
+    }
     tellOfLanes(Observer::onCrashed);
     List.copyOf(connections).forEach(Connection::onServerCrashed);
   }

@@ -38,6 +38,10 @@ final class Faults {
     long from = recorder.now();
     victims.forEach(Server::sendKill);
     victims.forEach(Server::kill);
+    return restartOf(victims, from);
+  }
+
+  private Ongoing restartOf(List<Server> victims, long from) {
     return () -> {
       for (var victim : victims) {
         victim.start();
@@ -45,6 +49,14 @@ final class Faults {
       health.awaitListening(victims);
       record(Fault.KILL, from, victims, List.of());
     };
+  }
+
+  /** Restarts a server that has lost its memory, and so cannot show that its disk is current. */
+  void reboot(Server victim) throws IOException, InterruptedException {
+    health.restartCrashed();
+    long from = recorder.now();
+    victim.cutPower();
+    restartOf(List.of(victim), from).end();
   }
 
   /** Tells a server to stop, and waits for that while something else happens. */

@@ -149,14 +149,14 @@ final class FleetEpisodes {
     choices.sleep(4_000, 5_000);
     operator.askStatus(dead, List.of());
     var restarted = List.of(choices.anyBut(dead));
-    faults.kill(restarted).end();
+    faults.reboot(restarted.get(0));
     choices.sleep(13_000, 14_000);
     operator.askStatus(dead, restarted);
     down.end();
     outage.end();
   }
 
-  /** Of three replicas one stays dead and another restarts, so the board waits for the operator. */
+  /** Of three replicas one stays dead and another restarts. The board goes on, until that one loses its power too. Then it waits for the operator. */
   void vouch() throws IOException, InterruptedException {
     health.requireWhole();
     var placement = health.placement();
@@ -174,6 +174,9 @@ final class FleetEpisodes {
     var restarted = trio.subList(1, 2);
     var outage = faults.kill(dead);
     faults.kill(restarted).end();
+    choices.sleep(9_000, 10_000);
+    operator.askStatus(dead, List.of());
+    faults.reboot(restarted.get(0));
     choices.sleep(6_000, 7_000);
     operator.askStatus(dead, restarted);
     operator.vouch(board, restarted.get(0), dead);

@@ -18,6 +18,8 @@ import tools.jackson.databind.JsonNode;
 
 /** One server process and its disk. */
 final class Server {
+  private static final String BOOT_MARKS = "/dev/shm/tessera-";
+
   final String name;
   final String host;
   final Path data;
@@ -76,6 +78,22 @@ final class Server {
   synchronized void sendKill() {
     if (process != null) {
       process.destroyForcibly();
+    }
+  }
+
+  /** Kills the process, and deletes the marks that it kept in memory, as a loss of power would. */
+  synchronized void cutPower() throws IOException {
+    List<Path> marks = List.of();
+    if (process != null && Files.exists(Path.of("/proc", String.valueOf(process.pid())))) {
+      marks =
+          Files.readAllLines(Path.of("/proc", String.valueOf(process.pid()), "maps")).stream()
+              .filter(line -> line.contains(BOOT_MARKS))
+              .map(line -> Path.of(line.substring(line.indexOf(BOOT_MARKS))))
+              .toList();
+    }
+    kill();
+    for (Path mark : marks) {
+      Files.deleteIfExists(mark);
     }
   }
 

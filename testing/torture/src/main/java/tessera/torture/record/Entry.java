@@ -138,7 +138,7 @@ public sealed interface Entry {
   /** What a removed server reported some time after it was restarted, and what another reported. */
   record Removed(Exchange ready, Exchange replicas, Exchange cluster) implements Entry {}
 
-  /** {@code GET /v1/status}, while some servers stay dead and others have restarted since. */
+  /** {@code GET /v1/status}, while some servers stay dead and others have rebooted since. */
   record Status(List<String> dead, List<String> restarted, Exchange exchange) implements Entry {}
 
   /**

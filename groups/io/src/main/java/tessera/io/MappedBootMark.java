@@ -1,0 +1,103 @@
+package tessera.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.UUID;
+import tessera.runtime.BootMark;
+
+/**
+ * A {@link BootMark} in a locked file on a tmpfs, which is named for the log's folder. The file is
+ * mapped, so setting the mark takes no system call and cannot fail.
+ */
+final class MappedBootMark implements BootMark, Closeable {
+  static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final int WRITER = 0;
+  private static final int BATCH = Long.BYTES;
+  private static final int BYTES = 2 * Long.BYTES;
+
+  private final FileChannel file;
+  private final ByteBuffer memory;
+
+  private MappedBootMark(FileChannel file) throws IOException {
+    this.file = file;
+    this.memory = file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
+  }
+
+  /**
+   * Opens or creates the mark of a log's folder.
+   *
+   * @throws IOException unless the mark is in memory, and is this user's and this process's alone
+   */
+  static MappedBootMark open(Path place, Path folder) throws IOException {
+    if (!Files.getFileStore(place).type().equals("tmpfs")) {
+      throw new IOException(place + " is not a tmpfs");
+    }
+    Path path = pathOf(place, folder);
+    var ownerOnly = PosixFilePermissions.fromString("rw-------");
+    FileChannel file =
+        FileChannel.open(
+            path,
+            Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+            PosixFilePermissions.asFileAttribute(ownerOnly));
+    try {
+      if (!Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
+        throw new IOException(path + " belongs to another user");
+      }
+      if (file.tryLock() == null) {
+        throw new IOException(path + " is in use by another server");
+      }
+      if (file.size() < BYTES) {
+        file.write(ByteBuffer.allocate(BYTES), 0); // A full tmpfs must fail here, and not later.
+      }
+      return new MappedBootMark(file);
+    } catch (IOException | OverlappingFileLockException e) {
+      file.close();
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  static Path pathOf(Path place, Path folder) throws IOException {
+    byte[] name = folder.toRealPath().toString().getBytes(UTF_8);
+    return place.resolve("tessera-" + UUID.nameUUIDFromBytes(name));
+  }
+
+  @Override
+  public long writer() {
+    return (long) LONGS.getVolatile(memory, WRITER);
+  }
+
+  @Override
+  public long batch() {
+    return (long) LONGS.getVolatile(memory, BATCH);
+  }
+
+  @Override
+  public void set(long writer, long batch) {
+    LONGS.setVolatile(memory, WRITER, writer);
+    LONGS.setVolatile(memory, BATCH, batch);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

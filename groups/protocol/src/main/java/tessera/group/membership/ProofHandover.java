@@ -1,0 +1,89 @@
+package tessera.group.membership;
+
+import java.util.List;
+import tessera.base.Member;
+import tessera.group.message.LogTrust;
+import tessera.group.message.ProofMessage;
+import tessera.group.message.ProofMessage.Step;
+import tessera.group.peer.GroupPeer;
+import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.GroupResources;
+import tessera.group.store.HardState;
+
+/**
+ * Carries a replica's proof across a restart, so that a group that has lost a member can go on
+ * without an operator. A process may count as its proven predecessor if it has all that the
+ * predecessor acknowledged, and is its only heir.
+ *
+ * <p>On the same boot, the {@link tessera.log.Lineage} shows both. A clean stop may be followed by
+ * a reboot, so a replica that its group cannot spare <em>deposits</em> its proof instead. It logs
+ * that it takes no further part, and tells one peer, which returns the proof once. Two places for
+ * one proof would allow two heirs, of which one could have an old disk.
+ */
+public final class ProofHandover {
+  private final GroupPeers peers;
+  private final HardState hardState;
+  private final GroupResources resources;
+  private boolean awaitsReceipt;
+
+  ProofHandover(GroupPeers peers, HardState hardState, GroupResources resources) {
+    this.peers = peers;
+    this.hardState = hardState;
+    this.resources = resources;
+  }
+
+  /**
+   * Takes up an inherited proof once a peer is proven. Servers that were all down may have been
+   * declared lost meanwhile, and must not resume their era among themselves.
+   */
+  void step() {
+    if (hardState.mayInherit() && !provenPeers().isEmpty()) {
+      hardState.inherit();
+      resources.counters().proofsInherited.increment();
+    }
+  }
+
+  /**
+   * Deposits the proof if the group would have no quorum after a restart without it.
+   *
+   * @return whether the process can end now
+   */
+  public boolean prepareToStop() {
+    if (hardState.mayDeposit() && peers.needsOwnProof()) {
+      provenPeers().stream().filter(peer -> !peer.isSlow()).findFirst().ifPresent(this::deposit);
+    }
+    return !awaitsReceipt;
+  }
+
+  private void deposit(GroupPeer keeper) {
+    long depositor = peers.identity().incarnation();
+    awaitsReceipt = true;
+    hardState.deposit(depositor);
+    resources.log().afterSync(() -> keeper.send(new ProofMessage(Step.DEPOSIT, depositor)));
+    resources.counters().proofsDeposited.increment();
+  }
+
+  public void onMessage(GroupPeer from, ProofMessage message) {
+    switch (message.step()) {
+      case DEPOSIT -> {
+        from.setDepositor(message.depositor());
+        from.send(new ProofMessage(Step.RECEIPT, message.depositor()));
+      }
+      case RECEIPT -> awaitsReceipt = false;
+      case RETURN -> hardState.onReturned(message.depositor());
+    }
+  }
+
+  /** Returns a proof to the first later process of the depositor's server that is heard. */
+  public void onHeard(GroupPeer peer) {
+    Member process = peer.incarnation();
+    if (peer.depositor() != 0 && process != null && process.incarnation() != peer.depositor()) {
+      peer.send(new ProofMessage(Step.RETURN, peer.depositor()));
+      peer.setDepositor(0);
+    }
+  }
+
+  private List<GroupPeer> provenPeers() {
+    return peers.othersAlive(peer -> peers.voterOf(peer).trust() == LogTrust.PROVEN);
+  }
+}

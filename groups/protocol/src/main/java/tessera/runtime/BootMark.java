@@ -1,0 +1,34 @@
+package tessera.runtime;
+
+/**
+ * Says which process last wrote a log on this machine, and how far it got. The mark is in the
+ * machine's memory: it outlives a process, is lost with the power, and is part of no copy of the
+ * disk. One process at a time has it.
+ */
+public interface BootMark {
+  /** Stands in where a machine has no such memory. */
+  BootMark NONE =
+      new BootMark() {
+        @Override
+        public long writer() {
+          return 0;
+        }
+
+        @Override
+        public long batch() {
+          return 0;
+        }
+
+        @Override
+        public void set(long writer, long batch) {}
+      };
+
+  /** Returns the incarnation of the process that last set the mark, or 0. */
+  long writer();
+
+  /** Returns the serial number of the last batch that it knew to be synced. */
+  long batch();
+
+  /** If the process dies meanwhile, the former writer is never left with the new batch. */
+  void set(long writer, long batch);
+}

@@ -1,0 +1,208 @@
+package tessera.group;
+
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import tessera.directory.DirectoryApp;
+import tessera.api.Command;
+import tessera.api.Report;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.world.RarePath.PROOFS_INHERITED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tessera.base.ServerId;
+import tessera.sim.world.SimulatedFolder;
+import tessera.sim.world.SimulatedServer;
+
+/** A server restarts while its group has no member to spare. */
+class InheritedProofTest extends GroupScenario {
+  enum Stop {
+    KILL,
+    TERMINATE,
+    TERMINATE_AND_REBOOT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void twoOfThreeGoOnHoweverOftenEachRestarts(Stop how) {
+    begin(THREE);
+    lose(F);
+
+    for (ServerId server : List.of(D, E, E, D)) {
+      stop(server, how);
+      fleet.restart(server);
+      confirmVia(server);
+      assertThat(count(server, PROOFS_INHERITED)).isEqualTo(1);
+      fleet.runFor(AGES);
+    }
+
+    recover();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoThreeOfFive(Stop how) {
+    begin(FIVE);
+    lose(G, H);
+
+    stop(E, how);
+    fleet.restart(E);
+
+    confirmVia(E);
+    recover();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aProofOutlastsAProcessThatDiesBeforeItReachesAnyone(Stop how) {
+    begin(THREE);
+    lose(F);
+    stop(E, how);
+    network.partition(List.of(E));
+    fleet.restart(E);
+    fleet.runFor(ofSeconds(1));
+
+    stop(E, Stop.KILL);
+    network.heal();
+    fleet.restart(E);
+
+    confirmVia(E);
+  }
+
+  @Test
+  void aMemberMayDieWhileAnotherIsDown() {
+    begin(THREE);
+    confirmVia(D);
+    stop(E, Stop.TERMINATE);
+    fleet.crash(F);
+
+    fleet.restart(E);
+
+    confirmVia(E);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCopyFromJustBeforeTheLastEditInheritsNothing(Stop how) {
+    begin(THREE);
+    network.partition(List.of(F));
+    fleet.runFor(ofSeconds(2));
+    SimulatedFolder.Image before = fleet.server(E).image();
+    confirmVia(D);
+
+    stop(E, how);
+    fleet.server(E).restoreDisk(before);
+    fleet.restart(E);
+
+    assertStuck(D, E);
+    network.heal();
+    network.partition(List.of(D));
+    assertStuck(E, F);
+    recover();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDiskInheritsOnlyOnce(Stop how) {
+    begin(THREE);
+    network.partition(List.of(F));
+    fleet.runFor(ofSeconds(2));
+    stop(E, how);
+    SimulatedFolder.Image left = fleet.server(E).image();
+    fleet.restart(E);
+    confirmVia(D);
+
+    fleet.server(E).restoreDisk(left);
+    fleet.restart(E);
+
+    assertStuck(D, E);
+    network.heal();
+    network.partition(List.of(D));
+    assertStuck(E, F);
+    recover();
+  }
+
+  @Test
+  void aDepositedProofIsNotInheritedThroughTheMarkAsWell() {
+    begin(THREE);
+    network.partition(List.of(F));
+    fleet.runFor(ofSeconds(2));
+    stop(E, Stop.TERMINATE);
+
+    network.heal();
+    network.partition(List.of(D));
+    fleet.restart(E);
+
+    assertStuck(E, F);
+    recover();
+  }
+
+  @Test
+  void damageThatLooksLikeATornWriteCostsTheProof() {
+    begin(THREE);
+    lose(F);
+    confirmVia(D);
+    stop(E, Stop.KILL);
+
+    assertThat(fleet.server(E).disk().flipBitInLastWrite()).isTrue();
+    fleet.restart(E);
+
+    assertStuck(D, E);
+    recover();
+  }
+
+  /** They may have been declared lost meanwhile. */
+  @Test
+  void serversThatWereAllDownDoNotGoOnAmongThemselves() {
+    begin(THREE);
+    lose(F);
+    stop(D, Stop.KILL);
+    stop(E, Stop.KILL);
+
+    fleet.restart(D, E);
+
+    assertStuck(D, E);
+    recover();
+  }
+
+  @Test
+  void afterALossOfPowerOneCommandVouchesForAllThatRun() {
+    begin(THREE);
+    lose(C, F);
+    fleet.restart(A, B, D, E);
+    assertStuck(D, E);
+
+    var report = (Report.Rescue) fleet.ask(new Command.Vouch(List.of(), Command.ALL_BOARDS, true), A);
+
+    assertThat(report.boards()).containsExactlyInAnyOrder(DirectoryApp.NAME, board.name());
+    confirmVia(E);
+    fleet.runUntil(() -> fleet.directory().hasView(A, B));
+    recover();
+  }
+
+  private void lose(ServerId... servers) {
+    fleet.crash(servers);
+    fleet.runFor(ofSeconds(2));
+    confirmVia(D);
+  }
+
+  private void stop(ServerId id, Stop how) {
+    SimulatedServer server = fleet.server(id);
+    server.stayBooted(how != Stop.TERMINATE_AND_REBOOT);
+    if (how == Stop.KILL) {
+      server.crash();
+    } else {
+      server.terminate(0, () -> {});
+      fleet.runUntil(() -> !server.isUp());
+    }
+  }
+}
