@@ -75,6 +75,10 @@ public final class DirectoryRescue {
     this.deadlines = deadlines;
   }
 
+  Optional<Answer.Refused> waitForOldDisks() {
+    return ownReplica.waitForOldDisks();
+  }
+
   /** Serves the part of a recovery that another server has passed on. */
   void serve(Command command, Consumer<Answer> answer) {
     if (command instanceof Command.ClaimRebuild claim) {

@@ -19,6 +19,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.discovery.Adoption;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
+import tessera.routing.RoutingRefusals;
 
 /**
  * Forces or rebuilds this server's replica of the directory, on an operator's word. The server
@@ -28,6 +29,8 @@ public final class OwnDirectoryReplica {
   private static final Logger LOG = LoggerFactory.getLogger(OwnDirectoryReplica.class);
   private static final String CHANGED =
       "the directory has changed since the survey: look at the status";
+  private static final String SUPPLANTED =
+      "the directory waits for %s, whose data folder is from before a wipe: empty it again";
 
   private final ServerId self;
   private final DirectoryMirror mirror;
@@ -64,6 +67,14 @@ public final class OwnDirectoryReplica {
       LOG.info("{} goes on with the directory on {}", self, order.survivors());
     }
     done.accept(new Report.Accepted("done"));
+  }
+
+  /** Names the seeds whose old disks keep the directory from working, which needs no mirror. */
+  Optional<Answer.Refused> waitForOldDisks() {
+    return Optional.ofNullable(boards.get(DirectoryApp.GROUP))
+        .map(replica -> replica.group().supplanted())
+        .filter(supplanted -> !supplanted.isEmpty())
+        .map(supplanted -> RoutingRefusals.catchingUp(SUPPLANTED.formatted(supplanted)));
   }
 
   /** Returns why this server cannot rebuild the directory, if there is a reason. */

@@ -1,11 +1,11 @@
 package tessera.control;
 
-import tessera.directory.BoardEntry;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -13,6 +13,7 @@ import tessera.api.Command.Rescue.Order;
 import tessera.api.Report;
 import tessera.api.Siblings;
 import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
 
 /**
  * Implements {@code vouch}, for boards of which a survey has just found no working replica. It lets
@@ -32,7 +33,9 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
   }
 
   private List<ServerId> serversIn(SurveyAnalysis survey) {
-    return vouch.servers().isEmpty() ? survey.vitals().stream().map(Report.Vitals::server).toList() : vouch.servers();
+    return vouch.servers().isEmpty()
+        ? survey.vitals().stream().map(Report.Vitals::server).toList()
+        : vouch.servers();
   }
 
   void decide(SurveyAnalysis survey) {
@@ -59,7 +62,11 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
     var report =
         new Report.Rescue(
             vouch.isConfirmed(),
-            stalls.values().stream().flatMap(List::stream).map(stall -> stall.board().name()).distinct().toList(),
+            stalls.values().stream()
+                .flatMap(List::stream)
+                .map(stall -> stall.board().name())
+                .distinct()
+                .toList(),
             WARNING.formatted(stalls.keySet().stream().map(ServerId::name).collect(joining(" or ")))
                 + survey.noteOfMore(vouch.board(), servers));
     if (vouch.isConfirmed()) {

@@ -13,11 +13,10 @@ import tessera.liveness.FailureDetector;
 import tessera.runtime.Clock;
 
 /**
- * Stops a server with little disruption. The server
- * permanently declares itself slow, so its ordering tokens and its clients' edits move elsewhere.
- * It stops once it is only a follower that no group needs, and has left its proofs with the groups that
- * cannot spare it. To the other servers the stop is an
- * ordinary crash, and no guarantee depends on this class.
+ * Stops a server with little disruption. The server permanently declares itself slow, so its
+ * ordering tokens and its clients' edits move elsewhere. It stops once it is only a follower that
+ * no group needs, and has left its proofs with the groups that cannot spare it. To the other
+ * servers the stop is an ordinary crash, and no guarantee depends on this class.
  */
 public final class GracefulShutdown {
   public static final long PATIENCE_NANOS = SECONDS.toNanos(20);
@@ -112,10 +111,11 @@ public final class GracefulShutdown {
     lanes.readAll(
         lane -> lane.groups.prepareToStop(),
         arePrepared -> {
-    if (!arePrepared.contains(false) || clock.nanos() >= deadlineNanos) {
-      stop.run();
-    } else {
-      clock.timer(() -> awaitReceipts(deadlineNanos, stop)).setAfter(RECEIPT_POLL_NANOS);
-    }});
+          if (!arePrepared.contains(false) || clock.nanos() >= deadlineNanos) {
+            stop.run();
+          } else {
+            clock.timer(() -> awaitReceipts(deadlineNanos, stop)).setAfter(RECEIPT_POLL_NANOS);
+          }
+        });
   }
 }

@@ -1,6 +1,5 @@
 package tessera.group;
 
-import tessera.log.Lineage;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -12,6 +11,7 @@ import tessera.group.replica.ReplicaManager;
 import tessera.link.DatagramLinks;
 import tessera.liveness.DiskHealth;
 import tessera.liveness.FailureDetector;
+import tessera.log.Lineage;
 import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
@@ -71,7 +71,8 @@ public final class GroupNode {
     this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
     long lineage = Lineage.enter(log, disk.bootMark(), self.incarnation());
     this.groups =
-        new ReplicaManager(self, lineage, links, liveness, log, config.groups(), clock, random, metrics);
+        new ReplicaManager(
+            self, lineage, links, liveness, log, config.groups(), clock, random, metrics);
   }
 
   /** Starts a turn. */

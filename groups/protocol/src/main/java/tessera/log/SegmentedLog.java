@@ -1,9 +1,9 @@
 package tessera.log;
 
-import java.util.function.LongConsumer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
 import tessera.base.Metrics;

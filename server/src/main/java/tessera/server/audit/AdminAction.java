@@ -83,7 +83,8 @@ public record AdminAction(
     } else if (request instanceof Command.Remove remove) {
       action = new AdminAction(subject, "remove", remove.server().name(), "");
     } else if (request instanceof Command.Vouch vouch && vouch.isConfirmed()) {
-      String server = vouch.servers().isEmpty() ? Command.Vouch.ALL_SERVERS : names(vouch.servers());
+      String server =
+          vouch.servers().isEmpty() ? Command.Vouch.ALL_SERVERS : names(vouch.servers());
       action = new AdminAction(subject, "vouch", vouch.board(), "server=" + server);
     } else if (request instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
       action = new AdminAction(subject, "accept-loss", loss.board(), "lost=" + names(loss.lost()));

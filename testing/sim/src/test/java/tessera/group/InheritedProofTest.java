@@ -1,13 +1,10 @@
 package tessera.group;
 
-import static tessera.sim.fleet.SimulatedFleet.C;
-import static tessera.sim.fleet.SimulatedFleet.B;
-import static tessera.sim.fleet.SimulatedFleet.A;
-import tessera.directory.DirectoryApp;
-import tessera.api.Command;
-import tessera.api.Report;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -19,7 +16,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.api.Command;
+import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
@@ -181,7 +181,8 @@ class InheritedProofTest extends GroupScenario {
     fleet.restart(A, B, D, E);
     assertStuck(D, E);
 
-    var report = (Report.Rescue) fleet.ask(new Command.Vouch(List.of(), Command.ALL_BOARDS, true), A);
+    var report =
+        (Report.Rescue) fleet.ask(new Command.Vouch(List.of(), Command.ALL_BOARDS, true), A);
 
     assertThat(report.boards()).containsExactlyInAnyOrder(DirectoryApp.NAME, board.name());
     confirmVia(E);

@@ -4,8 +4,9 @@ import tessera.group.message.MemberStatus;
 import tessera.group.store.HardState;
 
 /**
- * The phase of a replica whose era has been {@linkplain Supersession superseded}, or that has {@linkplain ProofHandover deposited} its proof. It logs and
- * acknowledges nothing, so it completes no quorum for peers that have not heard the news.
+ * The phase of a replica whose era has been {@linkplain Supersession superseded}, or that has
+ * {@linkplain ProofHandover deposited} its proof. It logs and acknowledges nothing, so it completes
+ * no quorum for peers that have not heard the news.
  */
 final class FrozenPhase implements MembershipPhase {
   private final HardState hardState;

@@ -110,7 +110,9 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     }
     long latest = peers.latestWorkingView();
     handover.step();
-    if (!stopIfSilent() && latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
+    if (!stopIfSilent()
+        && latest > hardState.promise()
+        && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
       // A quorum has promised that view, so this replica's current phase cannot succeed.
       hardState.observeView(latest);
       if (!(phase instanceof SeekingPhase)) {

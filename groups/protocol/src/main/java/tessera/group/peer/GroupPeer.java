@@ -1,6 +1,5 @@
 package tessera.group.peer;
 
-import tessera.group.message.ProofMessage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +12,7 @@ import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.ProofMessage;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.schedule.StepTrigger;

@@ -1,6 +1,5 @@
 package tessera.group.replica;
 
-import tessera.group.message.ProofMessage;
 import tessera.base.ServerId;
 import tessera.group.membership.MembershipProtocol;
 import tessera.group.membership.ReplicaComponents;
@@ -8,6 +7,7 @@ import tessera.group.membership.Supersession;
 import tessera.group.message.EraMessage;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.ProofMessage;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;

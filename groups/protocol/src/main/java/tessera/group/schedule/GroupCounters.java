@@ -73,8 +73,13 @@ public final class GroupCounters {
         metrics.counter("tombstones_shown_total", "Peers that a tombstone told of a later roster.");
     dissolved = metrics.counter("replicas_dissolved_total", "Replicas erased with their group.");
     vouched = metrics.counter("disks_vouched_for_total", "Replicas that an operator vouched for.");
-    proofsInherited = metrics.counter("proofs_inherited_total", "Replicas whose disks were shown to be current after a restart.");
-    proofsDeposited = metrics.counter("proofs_deposited_total", "Replicas that left their proofs with a peer before a stop.");
+    proofsInherited =
+        metrics.counter(
+            "proofs_inherited_total",
+            "Replicas whose disks were shown to be current after a restart.");
+    proofsDeposited =
+        metrics.counter(
+            "proofs_deposited_total", "Replicas that left their proofs with a peer before a stop.");
     hashComparisonsStarted =
         metrics.counter(
             "audits_called_total",

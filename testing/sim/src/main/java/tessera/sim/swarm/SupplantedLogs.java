@@ -5,6 +5,7 @@ import static tessera.sim.check.Violation.require;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -68,8 +69,11 @@ final class SupplantedLogs {
         board,
         supplanted);
     List<ServerId> others = board.roster().stream().filter(id -> !id.equals(supplanted)).toList();
-    requireThatStatusNames(supplanted, name, others.get(0));
-    if (context.random.oneIn(2) && context.disks.allowsLosing(supplanted)) {
+    Answer status = fleet.ask(new Command.Status(), others.get(0));
+    requireThatStatusNames(supplanted, name, status);
+    // A cluster that is not founded yet takes no command, and asks for the wipe.
+    boolean wipes = status instanceof Answer.Refused || context.random.oneIn(2);
+    if (wipes && context.disks.allowsLosing(supplanted)) {
       fleet.wipe(supplanted);
       fleet.restart(supplanted);
     } else {
@@ -83,16 +87,17 @@ final class SupplantedLogs {
     require(awaitedBy(board).isEmpty(), PROMISE, "%s", board.describeReplicas());
   }
 
-  private void requireThatStatusNames(ServerId supplanted, String board, ServerId via) {
-    var status = fleet.ask(new Command.Status(), via);
+  private void requireThatStatusNames(ServerId supplanted, String board, Answer status) {
     require(
-        status instanceof Report.Fleet report
-            && report.troubles().stream()
-                .anyMatch(
-                    trouble ->
-                        trouble.board().equals(board)
-                            && trouble.problem().equals("supplanted")
-                            && trouble.waitingFor().contains(supplanted.name())),
+        status instanceof Answer.Refused refused
+            ? refused.message().contains("waits for " + List.of(supplanted))
+            : status instanceof Report.Fleet report
+                && report.troubles().stream()
+                    .anyMatch(
+                        trouble ->
+                            trouble.board().equals(board)
+                                && trouble.problem().equals("supplanted")
+                                && trouble.waitingFor().contains(supplanted.name())),
         PROMISE,
         "%s waits for %s, but the status is %s",
         board,

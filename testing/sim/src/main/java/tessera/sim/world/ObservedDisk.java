@@ -1,6 +1,5 @@
 package tessera.sim.world;
 
-import tessera.runtime.BootMark;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import tessera.base.ServerId;
+import tessera.runtime.BootMark;
 import tessera.runtime.Disk;
 
 /**

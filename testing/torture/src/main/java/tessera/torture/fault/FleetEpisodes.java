@@ -156,7 +156,10 @@ final class FleetEpisodes {
     outage.end();
   }
 
-  /** Of three replicas one stays dead and another restarts. The board goes on, until that one loses its power too. Then it waits for the operator. */
+  /**
+   * Of three replicas one stays dead and another restarts. The board goes on, until that one loses
+   * its power too. Then it waits for the operator.
+   */
   void vouch() throws IOException, InterruptedException {
     health.requireWhole();
     var placement = health.placement();
