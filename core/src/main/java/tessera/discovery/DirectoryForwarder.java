@@ -1,5 +1,6 @@
 package tessera.discovery;
 
+import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -19,7 +20,7 @@ import tessera.runtime.Clock;
 
 /**
  * Forwards to a keeper the requests that need the whole directory, when this server has only an
- * excerpt.
+ * excerpt. A lane asks its lane 0, which either is a keeper or knows best how to reach one.
  */
 public final class DirectoryForwarder {
   /**
@@ -28,15 +29,15 @@ public final class DirectoryForwarder {
    */
   private static final int MAX_FALLBACK_KEEPERS = 6;
 
-  private final MirrorSubscriber mirrorSubscriber;
+  private final Siblings<DirectoryForwarder> lanes;
+ private final MirrorSubscriber mirrorSubscriber;
   private final Router router;
   private final Clock clock;
   private final Counter referred;
 
-  public DirectoryForwarder(
-      MirrorSubscriber mirrorSubscriber, Router router, Clock clock, Metrics metrics) {
+  public DirectoryForwarder(Siblings<DirectoryForwarder> lanes, MirrorSubscriber mirrorSubscriber, Router router, Clock clock, Metrics metrics) {
     this.mirrorSubscriber = mirrorSubscriber;
-    this.router = router;
+    this.lanes = lanes; this.router = router;
     this.clock = clock;
     this.referred = metrics.counter("referrals_total", "Requests and questions taken to a keeper.");
   }
@@ -56,16 +57,26 @@ public final class DirectoryForwarder {
           if (first instanceof Answer.Refused refused
               && refused.reason() != Answer.Refused.Reason.OVERLOADED
               && hasTimeUntil(deadlineNanos)) {
-            List<ServerId> others =
-                mirrorSubscriber.keepers().stream()
-                    .filter(keeper -> !feeder.contains(keeper))
-                    .limit(MAX_FALLBACK_KEEPERS)
-                    .toList();
-            ask(others, request, deadlineNanos, answer);
+            askOthers(feeder, request, deadlineNanos, answer);
           } else {
             answer.accept(first);
           }
         });
+  }
+
+  private void askOthers(List<ServerId> feeder, Request request, long deadlineNanos, Consumer<Answer> answer) {
+    if (lanes.own() > 0) {
+      long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
+      Consumer<Answer> back = lanes.callbackFrom(0, answer);
+      lanes.tell(0, first -> first.refer(request, first.clock.nanos() + timeoutNanos, back));
+      return;
+    }
+    List<ServerId> others =
+        mirrorSubscriber.keepers().stream()
+            .filter(keeper -> !feeder.contains(keeper))
+            .limit(MAX_FALLBACK_KEEPERS)
+            .toList();
+    ask(others, request, deadlineNanos, answer);
   }
 
   /**

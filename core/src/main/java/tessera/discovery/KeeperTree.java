@@ -49,26 +49,23 @@ record KeeperTree(DirectoryMirror mirror) {
     return Stream.concat(
             keepers.stream().filter(keeper -> isIn(zone, keeper)).limit(KEEPERS_TRIED),
             keepers.stream().filter(keeper -> !isIn(zone, keeper)).limit(KEEPERS_TRIED))
-        .sorted(nearestFirst(leaf))
+        .sorted(Comparator.comparing(this::isMember))
         .toList();
   }
 
   /**
    * Returns the keepers that are not known to be down, ordered by rendezvous hashing. They thus
-   * share the work evenly, and few servers switch when a keeper is added or removed.
+   * share the work evenly, and few servers switch when a keeper is added or removed. The
+   * directory's members come last.
    */
   List<ServerId> keepersFor(ServerId server) {
     return Stream.concat(mirror.keepers().stream(), mirror.directory().roster().servers().stream())
         .distinct()
         .filter(keeper -> !keeper.equals(server) && isUp(keeper))
-        .sorted(nearestFirst(server).thenComparingLong(keeper -> weightOf(server, keeper)))
+        .sorted(
+            Comparator.comparing(this::isMember)
+                .thenComparingLong(keeper -> weightOf(server, keeper)))
         .toList();
-  }
-
-  /** A lane's own server comes first, and the directory's other members come last. */
-  private Comparator<ServerId> nearestFirst(ServerId lane) {
-    return Comparator.<ServerId, Boolean>comparing(keeper -> !keeper.sameHost(lane))
-        .thenComparing(this::isMember);
   }
 
   private static long weightOf(ServerId server, ServerId keeper) {

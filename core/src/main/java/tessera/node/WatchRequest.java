@@ -86,7 +86,7 @@ final class WatchRequest implements Service.Watch {
       return;
     }
     Board replica = boards.get(route.group());
-    if (route.roster().rankOf(self) < 0) {
+    if (route.roster().laneOn(self) == null) {
       answer(
           new Answer.Invalid(
               Answer.Invalid.Reason.NOT_A_REPLICA,
@@ -95,7 +95,9 @@ final class WatchRequest implements Service.Watch {
                   + route.board()
                   + "; ask one of "
                   + route.roster().servers()));
-    } else if (replica != null
+    } else if (!route.roster().contains(self)) {
+ answer(RoutingRefusals.catchingUp(self + " is rebuilding its replica of " + route.board()));
+ } else if (replica != null
         && (isMirrorCaughtUp || replica.group().status() != Group.Status.CATCHING_UP)) {
       setSource(replica.watch(after, event -> onLocalEvent(route.board(), event)));
       answer(new Answer.Watching());
