@@ -1,6 +1,5 @@
 package tessera.discovery;
 
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.api.Siblings;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -30,14 +30,20 @@ public final class DirectoryForwarder {
   private static final int MAX_FALLBACK_KEEPERS = 6;
 
   private final Siblings<DirectoryForwarder> lanes;
- private final MirrorSubscriber mirrorSubscriber;
+  private final MirrorSubscriber mirrorSubscriber;
   private final Router router;
   private final Clock clock;
   private final Counter referred;
 
-  public DirectoryForwarder(Siblings<DirectoryForwarder> lanes, MirrorSubscriber mirrorSubscriber, Router router, Clock clock, Metrics metrics) {
+  public DirectoryForwarder(
+      Siblings<DirectoryForwarder> lanes,
+      MirrorSubscriber mirrorSubscriber,
+      Router router,
+      Clock clock,
+      Metrics metrics) {
     this.mirrorSubscriber = mirrorSubscriber;
-    this.lanes = lanes; this.router = router;
+    this.lanes = lanes;
+    this.router = router;
     this.clock = clock;
     this.referred = metrics.counter("referrals_total", "Requests and questions taken to a keeper.");
   }
@@ -64,7 +70,8 @@ public final class DirectoryForwarder {
         });
   }
 
-  private void askOthers(List<ServerId> feeder, Request request, long deadlineNanos, Consumer<Answer> answer) {
+  private void askOthers(
+      List<ServerId> feeder, Request request, long deadlineNanos, Consumer<Answer> answer) {
     if (lanes.own() > 0) {
       long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
       Consumer<Answer> back = lanes.callbackFrom(0, answer);

@@ -1,6 +1,5 @@
 package tessera.discovery;
 
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tessera.api.Answer;
 import tessera.api.Request;
+import tessera.api.Siblings;
 import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
@@ -103,7 +103,7 @@ public final class DirectoryUplink {
   }
 
   private final Siblings<DirectoryUplink> lanes;
- private final MirrorSubscriber mirrorSubscriber;
+  private final MirrorSubscriber mirrorSubscriber;
   private final Router router;
   private final Liveness liveness;
   private final TimeoutQueue deadlines;
@@ -120,14 +120,17 @@ public final class DirectoryUplink {
   private int failures;
   private long failedNanos;
 
-  public DirectoryUplink(Siblings<DirectoryUplink> lanes, MirrorSubscriber mirrorSubscriber,
+  public DirectoryUplink(
+      Siblings<DirectoryUplink> lanes,
+      MirrorSubscriber mirrorSubscriber,
       Router router,
       Liveness liveness,
       TimeoutQueue deadlines,
       Clock clock,
       RandomGenerator random) {
     this.mirrorSubscriber = mirrorSubscriber;
-    this.lanes = lanes; this.router = router;
+    this.lanes = lanes;
+    this.router = router;
     this.liveness = liveness;
     this.deadlines = deadlines;
     this.clock = clock;
@@ -135,11 +138,15 @@ public final class DirectoryUplink {
     this.backoff = new Backoff(INTERVAL_NANOS, MAX_PAUSE_NANOS, random);
   }
 
-  /** Submits one of this server's own requests, and answers exactly once, by the deadline. All lanes share the batches of lane 0. */
- void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
+  /**
+   * Submits one of this server's own requests, and answers exactly once, by the deadline. All lanes
+   * share the batches of lane 0.
+   */
+  void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
     Consumer<Answer> back = lanes.callbackFrom(0, answer);
-    lanes.tell(0, first -> first.enqueue(request, first.clock.nanos() + timeoutNanos, ATTEMPTS, back));
+    lanes.tell(
+        0, first -> first.enqueue(request, first.clock.nanos() + timeoutNanos, ATTEMPTS, back));
   }
 
   /** Passes a child's batch on. The answer also allows the child to send its next batch. */

@@ -96,8 +96,8 @@ final class WatchRequest implements Service.Watch {
                   + "; ask one of "
                   + route.roster().servers()));
     } else if (!route.roster().contains(self)) {
- answer(RoutingRefusals.catchingUp(self + " is rebuilding its replica of " + route.board()));
- } else if (replica != null
+      answer(RoutingRefusals.catchingUp(self + " is rebuilding its replica of " + route.board()));
+    } else if (replica != null
         && (isMirrorCaughtUp || replica.group().status() != Group.Status.CATCHING_UP)) {
       setSource(replica.watch(after, event -> onLocalEvent(route.board(), event)));
       answer(new Answer.Watching());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What {@link Metrics} showed at one moment. It does not change, so any thread may read it. */
 public final class MetricValues {
@@ -17,20 +18,32 @@ public final class MetricValues {
    * A counter or a gauge.
    *
    * @param servers those that it counts, if it counts servers
+   * @param lanes the value on each lane, if those are kept apart
    */
   public record Value(
-      String name, String help, long value, Metrics.Merge merge, Set<ServerId> servers) {
+      String name,
+      String help,
+      long value,
+      Metrics.Merge merge,
+      Set<ServerId> servers,
+      List<Long> lanes) {
     private Value with(Value other) {
       var both = new HashSet<>(servers);
       both.addAll(other.servers);
       long merged =
           switch (merge) {
-            case SUM -> value + other.value;
+            case SUM, BY_LANE -> value + other.value;
             case MAX -> Math.max(value, other.value);
             case MIN -> Math.min(value, other.value);
             case SERVERS -> both.size();
           };
-      return new Value(name, help, merged, merge, both);
+      return new Value(
+          name,
+          help,
+          merged,
+          merge,
+          both,
+          Stream.concat(lanes.stream(), other.lanes.stream()).toList());
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,7 +27,9 @@ public final class Metrics {
     MAX,
     MIN,
     /** A server counts once, however many lanes count it. */
-    SERVERS
+    SERVERS,
+    /** A sum whose terms are exported, with a label for the lane. */
+    BY_LANE
   }
 
   /** A metric and the function that reads its value. */
@@ -93,8 +96,14 @@ public final class Metrics {
 
   private MetricValues.Value read(Metric metric) {
     Set<ServerId> servers = countedServers.getOrDefault(metric.name(), Set::of).get();
+    long value = metric.value().getAsLong();
     return new MetricValues.Value(
-        metric.name(), metric.help(), metric.value().getAsLong(), metric.merge(), servers);
+        metric.name(),
+        metric.help(),
+        value,
+        metric.merge(),
+        servers,
+        metric.merge() == Merge.BY_LANE ? List.of(value) : List.of());
   }
 
   public Collection<Metric> all() {

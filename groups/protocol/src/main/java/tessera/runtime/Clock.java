@@ -15,6 +15,7 @@ public final class Clock {
   private long wallMillis;
   private long resumedNanos;
   private long timersSet;
+  private long busyNanos;
   private LongSupplier stopwatch = () -> 0;
 
   /** Monotonic time since this server started. */
@@ -45,6 +46,15 @@ public final class Clock {
 
   public void setStopwatch(LongSupplier nanos) {
     stopwatch = nanos;
+  }
+
+  /** How long the event loop has worked, as opposed to waiting or polling, if it measures that. */
+  public long busyNanos() {
+    return busyNanos;
+  }
+
+  public void addBusyNanos(long turnNanos) {
+    busyNanos += turnNanos;
   }
 
   public Timer timer(Runnable action) {

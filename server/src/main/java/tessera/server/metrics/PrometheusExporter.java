@@ -42,7 +42,10 @@ public final class PrometheusExporter {
   private static String textOf(MetricValues sample) {
     List<MetricSnapshot> all = new ArrayList<>();
     for (MetricValues.Value each : sample.values()) {
-      all.add(Snapshots.of(PREFIX + each.name(), each.help(), (double) each.value()));
+      all.add(
+          each.lanes().isEmpty()
+              ? Snapshots.of(PREFIX + each.name(), each.help(), (double) each.value())
+              : Snapshots.counterByLane(PREFIX + each.name(), each.help(), each.lanes()));
     }
     for (MetricValues.Buckets each : sample.histograms()) {
       all.add(

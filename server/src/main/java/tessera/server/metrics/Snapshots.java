@@ -7,7 +7,9 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.List;
 import tessera.base.DurationHistogram;
 
 /** Converts values to the data model of the Prometheus library. */
@@ -19,9 +21,7 @@ final class Snapshots {
   /** Returns a counter if the name ends in {@code _total}, and otherwise a gauge. */
   static MetricSnapshot of(String name, String help, double value) {
     if (name.endsWith(COUNTER_SUFFIX)) {
-      return CounterSnapshot.builder()
-          .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
-          .help(help)
+      return counter(name, help)
           .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
           .build();
     }
@@ -30,6 +30,24 @@ final class Snapshots {
         .help(help)
         .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
         .build();
+  }
+
+  static MetricSnapshot counterByLane(String name, String help, List<Long> values) {
+    CounterSnapshot.Builder counter = counter(name, help);
+    for (int lane = 0; lane < values.size(); lane++) {
+      counter.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .labels(Labels.of("lane", Integer.toString(lane)))
+              .value(values.get(lane).doubleValue())
+              .build());
+    }
+    return counter.build();
+  }
+
+  private static CounterSnapshot.Builder counter(String name, String help) {
+    return CounterSnapshot.builder()
+        .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
+        .help(help);
   }
 
   static MetricSnapshot histogram(String name, String help, long[] counts, double sumSeconds) {

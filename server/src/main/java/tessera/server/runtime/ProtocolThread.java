@@ -13,7 +13,6 @@ import tessera.admission.BatchingPolicy;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
-import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.io.EventLoopHooks;
 import tessera.io.GroupServer;
@@ -98,17 +97,17 @@ final class ProtocolThread implements ServiceLane {
   /** Adds the requests of clients to each turn. */
   private final class ClientWork implements EventLoopHooks {
     private final Node node;
-    private final Counter busyNanos;
     private int datagrams;
     private int requests;
 
     ClientWork(Node node) {
       this.node = node;
-      this.busyNanos =
-          node.metrics()
-              .counter(
-                  "protocol_busy_nanos_total",
-                  "Time that the protocol thread has worked, without its idle polling.");
+      node.metrics()
+          .gauge(
+              "protocol_busy_nanos_total",
+              "Time that the protocol thread has worked, without its idle polling.",
+              Metrics.Merge.BY_LANE,
+              node.stack().clock()::busyNanos);
     }
 
     @Override
@@ -129,7 +128,7 @@ final class ProtocolThread implements ServiceLane {
       afterTurn.clear();
       long endNanos = turnEndNanos + System.nanoTime() - beganNanos;
       long turnNanos = endNanos - turnStartNanos;
-      busyNanos.add(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
+      node.stack().clock().addBusyNanos(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
       batching.onTurn(datagrams + requests, clientWakeUps, turnNanos, endNanos);
       node.stack().links().setGap(batching.linkGapNanos());
       if (gatewayIntervalNanos != batching.gatewayIntervalNanos()) {
