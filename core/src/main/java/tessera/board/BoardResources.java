@@ -1,8 +1,9 @@
 package tessera.board;
 
+import java.util.function.Consumer;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
-import tessera.board.history.HistoryBudget;
+import tessera.board.history.HistoryStore;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.log.Log;
@@ -18,5 +19,6 @@ record BoardResources(
     StepSender stepSender,
     BoardCounters counters,
     BoardMemory memory,
-    HistoryBudget historyBudget,
+    HistoryStore histories,
+    Consumer<Board> historyListener,
     SnapshotPacer snapshots) {}

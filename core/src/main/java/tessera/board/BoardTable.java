@@ -1,5 +1,7 @@
 package tessera.board;
 
+import tessera.board.history.HistoryBudget;
+import tessera.archive.Archive;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ import tessera.app.App;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
-import tessera.board.history.HistoryBudget;
+import tessera.board.history.HistoryStore;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.group.api.EraAware;
@@ -35,12 +37,14 @@ public final class BoardTable {
   private final List<Consumer<Board>> listeners = new ArrayList<>();
   private final List<Runnable> openListeners = new ArrayList<>();
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
+  private Consumer<Board> historyListener = board -> {};
   private BooleanSupplier isFenced = () -> false;
 
   public BoardTable(
       ServerId self,
       List<App> apps,
       Log log,
+      Archive archive,
       Liveness liveness,
       StepSender stepSender,
       ServerHeap heap,
@@ -59,7 +63,8 @@ public final class BoardTable {
             BoardCounters.in(metrics),
             new BoardMemory(
                 heap, liveness, clock, metrics, this::forgetOldOutcomes, tellLanesOfHeap),
-            new HistoryBudget(heap),
+            new HistoryStore(archive, log, new HistoryBudget(heap), clock),
+            board -> historyListener.accept(board),
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), clock));
   }
 
@@ -71,6 +76,7 @@ public final class BoardTable {
   public void recover(Runnable recovery) {
     BoardMemory memory = resources.memory();
     memory.recover(new HeapRecord(resources.log(), memory.heapBytes()), recovery);
+    resources.histories().onRecovered();
   }
 
   /**
@@ -160,6 +166,15 @@ public final class BoardTable {
   /** The listener is called after a board has left the table. */
   public void addCloseListener(Consumer<GroupId> listener) {
     closeListeners.add(listener);
+  }
+
+  /** The listener is called when the edits that a history lacks change, even within a restore. */
+  void setHistoryListener(Consumer<Board> listener) {
+    historyListener = listener;
+  }
+
+  Archive archive() {
+    return resources.histories().archive();
   }
 
   private void forgetOldOutcomes() {

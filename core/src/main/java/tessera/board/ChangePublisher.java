@@ -4,15 +4,11 @@ import tessera.app.StateHash;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.BoardWatchers;
 import tessera.board.history.EditHistory;
-import tessera.board.history.HistoryRecord;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.EditPart;
 
 /** Passes each change of a board's content to its history and its watchers. */
 final class ChangePublisher implements BoardContent.Observer {
-  /** The approximate size of a message, excluding its operations. */
-  private static final int ENVELOPE_BYTES = 64;
-
   private final EditHistory history;
   private final BoardWatchers watchers;
   private final BoardCounters counters;
@@ -37,19 +33,12 @@ final class ChangePublisher implements BoardContent.Observer {
 
   @Override
   public void onApplied(BoardContent content, EditPart part) {
-    // A record that is kept or compared must be the one that any earlier delivery made.
+    // An edit that is recorded must have the hash that any earlier delivery gave it.
     StateHash hash =
-        history.isSuperseded(content.seq()) ? content.state().hash() : content.hashAsLogged();
-    var record =
-        new HistoryRecord(
-            part.position(),
-            ENVELOPE_BYTES + part.opsJson().length,
-            view,
-            hash,
-            history.lacksMessageOf(part) ? part : null);
-    history.onApplied(content.seq(), record);
+        history.isBeingImported(content.seq()) ? content.state().hash() : content.hashAsLogged();
+    history.onApplied(content.seq(), hash, view, part);
     if (watchers.size() > 0) {
-      watchers.onEdit(record.toEvent(content.name(), content.seq(), part));
+      watchers.onEdit(part.toEvent(content.name(), content.seq(), hash, view));
     }
   }
 

@@ -1,5 +1,8 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import tessera.archive.Ranges;
+import tessera.archive.Archive;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,15 +17,15 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.board.history.CopiedHistory;
+import tessera.board.history.EditHistory;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
 /**
- * Copies all the history that a board's peers keep, once a replica that was filled from a snapshot
- * has joined its group. Without that, the history would be gone when every replica has been
- * replaced. A copy is never given up, and goes on after a restart where it had stopped.
+ * Copies from a board's peers the edits that its history lacks, because the replica was filled from
+ * a snapshot or its archive was damaged. Without that, the history would be gone when every replica
+ * has been replaced. A copy is never given up, and goes on after a restart where it had stopped.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  */
@@ -44,11 +47,13 @@ public final class HistoryCopier {
   private static final long PAGE_NANOS = MINUTES.toNanos(2);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long WRITE_NANOS = MILLISECONDS.toNanos(50);
 
   /** The wait after a failure doubles so many times. Then a silent peer may be passed over. */
   private static final int PATIENT_FAILURES = 4;
 
   private final ServerId self;
+  private final Archive archive;
   private final Sender sender;
   private final Clock clock;
   private final Clock.Timer starter;
@@ -60,10 +65,12 @@ public final class HistoryCopier {
   /** Create it before any listener of the table that asks whether it {@link #isBusy}. */
   public HistoryCopier(ServerId self, BoardTable boards, Sender sender, Clock clock) {
     this.self = self;
+    this.archive = boards.archive();
     this.sender = sender;
     this.clock = clock;
     this.starter = clock.timer(this::startSome);
     boards.addListener(this::onChanged);
+    boards.setHistoryListener(this::onChanged);
     boards.addCloseListener(unfinished::remove);
   }
 
@@ -78,7 +85,7 @@ public final class HistoryCopier {
 
   private void onChanged(Board board) {
     GroupId id = board.group().id();
-    if (board.copiedHistory().isUnfinished()
+    if (board.editHistory().isIncomplete()
         && board.group().status() != Group.Status.CATCHING_UP
         && !unfinished.containsKey(id)) {
       var copy = new Copy(board);
@@ -102,7 +109,7 @@ public final class HistoryCopier {
   /** The copying of one board's history. It counts edits by their ordinals, which have no gaps. */
   private final class Copy {
     private final Board board;
-    private final CopiedHistory store;
+    private final EditHistory history;
 
     /** In the order in which they are asked. */
     private final List<ServerId> peers = new ArrayList<>();
@@ -112,54 +119,62 @@ public final class HistoryCopier {
 
     Copy(Board board) {
       this.board = board;
-      this.store = board.copiedHistory();
+      this.history = board.editHistory();
     }
 
     void resume() {
-      if (isCurrent()) {
-        copyAfter(store.last());
+      if (!isCurrent()) {
+        return;
       }
-    }
-
-    private void copyAfter(long after) {
-      long ordinal = board.jumps().ordinalOf(board.seq());
-      store.endAtUnlessKnown(ordinal);
-      long wanted = Math.min(store.wanted(), ordinal);
-      if (after >= wanted) {
-        store.onFinished();
+      Ranges.Range range = history.nextToCopy(board.seq());
+      if (!history.isIncomplete()) {
         unfinished.remove(board.group().id());
         makeWay();
         listener.run();
-        return;
+      } else if (range == null) {
+        // Usually all has been copied, and is on its way to the disk.
+        archive.hurry();
+        clock.timer(() -> enqueue(this)).setWithin(WRITE_NANOS);
+        makeWay();
+      } else if (board.needsWholeHistory()) {
+        copy(range);
+      } else {
+        giveUp(range.after(), range.last());
       }
+    }
+
+    private void copy(Ranges.Range range) {
       fetch(
-          after,
-          (int) Math.min(pageEdits, wanted - after),
+          range.after(),
+          (int) Math.min(pageEdits, range.last() - range.after()),
           page -> {
             if (page.isEmpty()) {
-              search(after, wanted);
-            } else if (store.add(page)) {
+              search(range.after(), range.after(), range.last());
+            } else {
+              history.addCopies(page);
               failures = 0;
               pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
-              // A disk that is slower than the link must not keep the other boards waiting.
-              store.afterSync(this::resume);
-            } else {
-              retryLater();
+              archive.afterRoom(this::resume);
             }
           });
     }
 
-    /** Goes on from a point between these at which the peers' history begins. */
-    private void search(long gone, long kept) {
+    private void giveUp(long after, long last) {
+      history.giveUp(Ranges.of(after, last));
+      resume();
+    }
+
+    /** Goes on from a point between {@code gone} and {@code kept} at which the peers' history begins. */
+    private void search(long after, long gone, long kept) {
       if (kept - gone <= 1) {
-        copyAfter(kept);
+        giveUp(after, kept);
         return;
       }
       long middle = gone + (kept - gone) / 2;
       fetch(
           middle,
           1,
-          page -> search(page.isEmpty() ? middle : gone, page.isEmpty() ? kept : middle));
+          page -> search(after, page.isEmpty() ? middle : gone, page.isEmpty() ? kept : middle));
     }
 
     private void fetch(long after, int count, Consumer<List<Event.Edit>> taker) {

@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.board.history.HistoryPage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -195,7 +196,6 @@ final class ReadHandler {
     } else if (history.isCrowded()) {
       refusePage(id);
     } else {
-      boolean wasCopying = history.copied().isUnfinished();
       long deadlineNanos = clock.nanos() + HISTORY_PATIENCE_NANOS;
       history.read(
           board.name(),
@@ -207,17 +207,17 @@ final class ReadHandler {
             }
             return waiting.containsKey(id);
           },
-          events -> {
-            if (!board.canAnswer()) {
-              finish(id, board.refusal());
-            } else if (!events.isEmpty()) {
-              finish(id, new Answer.Edits(events));
-            } else {
-              finish(
-                  id, wasCopying || history.copied().isUnfinished() ? ifNotCopied : gone(request));
-            }
-          });
+          page -> finish(id, board.canAnswer() ? answerOf(page, request, ifNotCopied) : board.refusal()));
     }
+  }
+
+  private Answer answerOf(HistoryPage page, Request.History request, Answer ifNotCopied) {
+    return switch (page.outcome()) {
+      case FOUND -> new Answer.Edits(page.events());
+      case GONE -> gone(request);
+      case MISSING -> ifNotCopied;
+      case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");
+    };
   }
 
   /** Counts the edits that follow this {@code seq} without a gap. */

@@ -14,7 +14,6 @@ import tessera.api.Event;
 import tessera.app.App;
 import tessera.base.Decoder;
 import tessera.board.history.EditHistory;
-import tessera.board.history.HistoryRecord;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -214,8 +213,7 @@ public final class Salvage {
 
     @Override
     public void onApplied(BoardContent content, EditPart part) {
-      var record = new HistoryRecord(part.position(), 0, view, content.state().hash());
-      edits.accept(record.toEvent(content.name(), content.seq(), part));
+      edits.accept(part.toEvent(content.name(), content.seq(), content.state().hash(), view));
     }
 
     @Override

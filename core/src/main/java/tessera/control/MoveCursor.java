@@ -9,7 +9,7 @@ import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.Report.Tally;
 import tessera.api.Request;
-import tessera.board.history.HistoryPageReader;
+import tessera.board.history.HistoryPage;
 import tessera.board.machine.MoveTally;
 
 /**
@@ -33,7 +33,7 @@ final class MoveCursor {
   private long count;
   private long sum;
   private int window = FIRST_WINDOW;
-  private int widestWindow = HistoryPageReader.MAX_EDITS;
+  private int widestWindow = HistoryPage.MAX_EDITS;
 
   MoveCursor(BoardCaller caller, String board, String partner, List<Tally.Run> runs) {
     this.caller = caller;

@@ -218,7 +218,7 @@ class BoardTest {
     assertThat(brief(edit)).containsExactly("unknown");
     assertThat(brief(read)).containsExactly("catching_up");
     assertThat(seen).containsExactly("ended");
-    assertThat(replica.notes.records).isEmpty();
+    assertThat(replica.notes.state()).isNull();
     assertThat(replica.boards.all()).isEmpty();
   }
 

@@ -1,8 +1,9 @@
 package tessera.board;
 
+import static tessera.board.Answers.brief;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.board.history.EditHistory.RECORDS_PER_BATCH;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import tessera.group.api.Application;
 
 /** Tests the history of a board whose hash has changed since its edits were logged. */
 class Format7HistoryTest {
+  private static final int RECORDS_PER_BATCH = 16;
   private static final int EDITS = 3 * RECORDS_PER_BATCH + 5;
   private static final byte[] ONE = "1".getBytes(UTF_8);
 
@@ -33,15 +35,33 @@ class Format7HistoryTest {
     replica.restart();
     replica.redeliverAfter(0);
     replica.settle();
-    assertThat(history()).isEqualTo(formerHashes());
+    assertThat(history(0)).isEqualTo(formerHashes());
 
     byte[] checkpoint = replica.board.snapshot();
     replica.restart();
     replica.board.restore(checkpoint);
     replica.settle();
     replica.applyEdits(RECORDS_PER_BATCH, "1");
-    assertThat(history()).startsWith(formerHashes().toArray(StateHash[]::new));
-    assertThat(history()).endsWith(replica.board.hash());
+    assertThat(history(0)).startsWith(formerHashes().toArray(StateHash[]::new));
+    assertThat(history(0)).endsWith(replica.board.hash());
+  }
+
+  @Test
+  void theHistoryLeavesTheLogOnceItIsInTheArchiveAndAnEditWithoutItsMessageIsGone() {
+    logInFormat7();
+    replica.restart();
+    replica.redeliverAfter(0);
+    replica.logged.headMap(replica.position() - EDITS + 4).clear();
+
+    for (int i = 0; i < 3; i++) {
+      replica.settle();
+      replica.pass(Duration.ofSeconds(1));
+    }
+    assertThat(replica.notes.records).isEmpty();
+    replica.logged.clear();
+
+    assertThat(brief(replica.ask(new Request.History("north", 2, 100)))).isEqualTo("gone");
+    assertThat(history(3)).isEqualTo(formerHashes().subList(3, EDITS));
   }
 
   @Test
@@ -52,7 +72,7 @@ class Format7HistoryTest {
     replica.restart();
     replica.redeliverAfter(0);
 
-    assertThat(history()).isEqualTo(formerHashes());
+    assertThat(history(0)).isEqualTo(formerHashes());
   }
 
   @Test
@@ -60,7 +80,7 @@ class Format7HistoryTest {
     replica.deliver(new BoardMessage.Asked(prepare(1)).toBytes(), Application.NO_TICKET);
     replica.ask(prepare(2));
 
-    assertThat(history()).containsExactly(new StateHash(8, 1), new StateHash(0, 2));
+    assertThat(history(0)).containsExactly(new StateHash(8, 1), new StateHash(0, 2));
   }
 
   private MultiBoardStep.Commit prepare(int n) {
@@ -87,6 +107,7 @@ class Format7HistoryTest {
         batch.clear();
       }
     }
+    replica.notes.erase();
     for (int i = 0; i < batches.size(); i++) {
       replica.notes.append(i + 1, batches.get(i));
     }
@@ -96,8 +117,8 @@ class Format7HistoryTest {
     return LongStream.rangeClosed(1, EDITS).mapToObj(n -> new StateHash(8, n)).toList();
   }
 
-  private List<StateHash> history() {
-    Answer page = replica.ask(new Request.History("north", 0, 100));
+  private List<StateHash> history(long after) {
+    Answer page = replica.ask(new Request.History("north", after, 100));
     assertThat(page).isInstanceOf(Answer.Edits.class);
     return ((Answer.Edits) page).events().stream().map(Event.Edit::hash).toList();
   }

@@ -1,5 +1,7 @@
 package tessera.board;
 
+import java.time.Duration;
+import tessera.archive.Ranges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.board.Answers.brief;
@@ -14,14 +16,10 @@ import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
-import tessera.base.Encoder;
-import tessera.board.history.EditHistory;
-import tessera.board.history.HistoryPageReader;
+import tessera.board.history.HistoryPage;
 import tessera.group.api.Group.Status;
 
 class HistoryTest {
-  private static final int SHEET = EditHistory.RECORDS_PER_BATCH;
-
   private final ScriptedReplica replica = ScriptedReplica.created();
 
   @Test
@@ -43,19 +41,11 @@ class HistoryTest {
   }
 
   @Test
-  void aPageIsBoundedByItsLimitByItsBytesAndInItsReadsAtOnce() {
+  void aPageIsBoundedByItsLimitAndByItsBytes() {
     replica.applyEdits(300, "1");
-    replica.applyEdits(10, "1" + " ".repeat(HistoryPageReader.MAX_BYTES / 4));
+    replica.applyEdits(10, "1" + " ".repeat(HistoryPage.MAX_BYTES / 4));
 
-    var answers = replica.submit(new Request.History("north", 20, 200));
-    int mostReads = 0;
-    while (answers.isEmpty()) {
-      replica.diskReads.removeLast().run();
-      mostReads = Math.max(mostReads, replica.diskReads.size());
-    }
-
-    assertThat(brief(answers)).containsExactly("edits 21 to 220");
-    assertThat(mostReads).isEqualTo(HistoryPageReader.MAX_READS_IN_FLIGHT);
+    assertThat(brief(replica.ask(new Request.History("north", 20, 200)))).isEqualTo("edits 21 to 220");
     assertThat(history(300)).isEqualTo("edits 301 to 304");
     assertThat(history(310)).isEqualTo("no edits");
   }
@@ -72,30 +62,19 @@ class HistoryTest {
   }
 
   @Test
-  void anEditIsGoneWithItsNoteOrWithItsMessage() {
-    replica.applyEdits(SHEET + 6, "1");
-    replica.notes.records.remove(1L);
-    replica.logged.remove(replica.position() - 1);
-
-    assertThat(history(SHEET - 1)).isEqualTo("gone");
-    assertThat(history(SHEET)).isEqualTo("edits 17 to 20");
-    assertThat(history(SHEET + 4)).isEqualTo("gone");
-  }
-
-  @Test
-  void recoveryKeepsTheNotesAndWritesOnlyThoseThatWereLost() {
+  void aRestartKeepsTheEditsInPacksBeforeTheCheckpointAndAfterIt() {
+    replica.applyEdits(3, "1");
+    writePack();
     replica.applyEdits(3, "1");
     byte[] checkpoint = replica.board.snapshot();
     long position = replica.position();
-    replica.applyEdits(3 * SHEET, "1");
-    replica.notes.records.remove(3L);
+    replica.applyEdits(45, "1");
 
     replica.restart();
     replica.board.restore(checkpoint);
     replica.redeliverAfter(position);
 
     assertThat(history(0)).isEqualTo("edits 1 to 51");
-    assertThat(replica.notes.appends).isEqualTo(4);
   }
 
   @Test
@@ -103,7 +82,7 @@ class HistoryTest {
     var peer = ScriptedReplica.created();
     peer.applyEdits(1, "1");
     peer.applyEdits(2, "-7");
-    replica.applyEdits(2 * SHEET, "7");
+    replica.applyEdits(32, "7");
 
     replica.become(Status.DIVERGED);
     replica.installSnapshotOf(peer);
@@ -111,46 +90,27 @@ class HistoryTest {
     replica.ask(replica.edit(1, "1"));
 
     assertThat(history(0)).isEqualTo("catching_up");
-    replica.board.copiedHistory().onFinished();
+    replica.board.editHistory().giveUp(Ranges.of(0, replica.board.seq()));
     assertThat(history(0)).isEqualTo("gone");
     var page = (Answer.Edits) replica.ask(new Request.History("north", 1, 10));
     assertThat(page.events()).extracting(Event.Edit::hash).containsExactly(replica.board.hash());
   }
 
   @Test
-  void notesOfALifeThatDivergedAndCrashedUnnoticedAreErased() {
+  void theHashesOfALifeThatDivergedAndCrashedUnnoticedAreReplaced() {
     byte[] checkpoint = replica.board.snapshot();
     long position = replica.position();
     replica.board.state().apply("1000".getBytes(UTF_8), 0);
-    replica.applyEdits(SHEET + 3, "1");
+    replica.applyEdits(3, "1");
+    writePack();
 
     replica.restart();
     replica.board.restore(checkpoint);
     replica.redeliverAfter(position);
 
-    assertThat(history(0)).isEqualTo("gone");
-  }
-
-  @Test
-  void batchesOfFormat7AreKeptAlthoughAReplayComputesOtherHashes() {
-    byte[] checkpoint = replica.board.snapshot();
-    long position = replica.position();
-    replica.applyEdits(SHEET + 3, "1");
-    var former = new Encoder();
-    for (int edit = 1; edit <= SHEET; edit++) {
-      former.number(position + edit).number(65).number(1).fixed64(8).fixed64(edit);
-    }
-    replica.notes.records.put(1L, former.toBytes());
-
-    replica.restart();
-    replica.board.restore(checkpoint);
-    replica.redeliverAfter(position);
-    assertThat(history(0)).isEqualTo("edits 1 to 19");
-
-    checkpoint = replica.board.snapshot();
-    replica.restart();
-    replica.board.restore(checkpoint);
-    assertThat(history(0)).isEqualTo("edits 1 to 19");
+    assertThat(tallies()).containsExactly(1L, 2L, 3L);
+    writePack();
+    assertThat(tallies()).containsExactly(1L, 2L, 3L);
   }
 
   @Test
@@ -162,7 +122,7 @@ class HistoryTest {
     replica.logged.clear();
     replica.ask(new MultiBoardStep.Commit("north", id, 1, 1));
 
-    for (int edits : List.of(1, SHEET)) {
+    for (int edits : List.of(1, 16)) {
       replica.applyEdits(edits, "1");
       byte[] checkpoint = replica.board.snapshot();
       replica.restart();
@@ -186,8 +146,8 @@ class HistoryTest {
   }
 
   @Test
-  void aRestartLosesNoNoteOfTheOpenSheet() {
-    replica.applyEdits(SHEET + 3, "1");
+  void aRestartLosesNoEditThatWasInNoPackYet() {
+    replica.applyEdits(19, "1");
     byte[] checkpoint = replica.board.snapshot();
 
     replica.restart();
@@ -197,16 +157,38 @@ class HistoryTest {
   }
 
   @Test
-  void sheetsThatDoNotLeadUpToAPeersSnapshotAreErased() {
+  void aPeersSnapshotLeavesOnlyTheEditsUpToTheLastCheckpoint() {
     var peer = ScriptedReplica.created();
-    peer.applyEdits(SHEET + 1, "1");
-    replica.applyEdits(SHEET + 1, "7");
+    peer.applyEdits(9, "1");
+    replica.applyEdits(3, "1");
+    replica.board.snapshot();
+    replica.board.onCheckpointLogged();
+    replica.applyEdits(3, "7");
 
-    replica.restart();
     replica.installSnapshotOf(peer);
-    replica.settle();
 
-    assertThat(replica.notes.records).isEmpty();
+    assertThat(history(0)).isEqualTo("edits 1 to 3");
+    assertThat(history(3)).isEqualTo("catching_up");
+    replica.restart();
+    replica.board.restore(peer.board.snapshot());
+    assertThat(history(0)).isEqualTo("edits 1 to 3");
+    assertThat(replica.board.editHistory().nextToCopy(9)).isEqualTo(new Ranges.Range(3, 9));
+  }
+
+  @Test
+  void aSnapshotFromAfterALossLeavesNoEditOfTheEraBeforeIt() {
+    var survivor = ScriptedReplica.created();
+    survivor.applyEdits(1, "1");
+    survivor.decree();
+    survivor.installView();
+    survivor.applyEdits(3, "1");
+    replica.applyEdits(3, "7");
+    replica.board.snapshot();
+    replica.board.onCheckpointLogged();
+
+    replica.installSnapshotOf(survivor);
+
+    assertThat(history(survivor.board.seq() - 3)).isEqualTo("catching_up");
   }
 
   @Test
@@ -241,6 +223,17 @@ class HistoryTest {
 
     assertThat(lagging.board.seq()).isGreaterThan(3);
     assertThat(copier.isBusy()).isFalse();
+  }
+
+  private void writePack() {
+    replica.pass(Duration.ofMinutes(1));
+    replica.settle();
+    assertThat(replica.metric("archive_backlog_bytes")).isZero();
+  }
+
+  private List<Long> tallies() {
+    var page = (Answer.Edits) replica.ask(new Request.History("north", 0, 10));
+    return page.events().stream().map(edit -> edit.hash().low()).toList();
   }
 
   private String history(long after) {

@@ -1,5 +1,7 @@
 package tessera.board;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,23 +16,27 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 
 /**
- * An in-memory log with one ledger, on the history shelf. Methods that a board must not call throw.
+ * An in-memory log that is also the history ledger of one group. Methods that a board must not call throw.
  */
 final class MemoryHistory implements Log, Ledger {
   /** A real read ends early too, as at the end of a segment. */
   private static final int MAX_RECORDS_PER_READ = 50;
 
   final TreeMap<Long, byte[]> records = new TreeMap<>();
-  int appends;
+  private final Map<Integer, Ledger> ledgers = new HashMap<>();
+  private byte @Nullable [] state;
   private final Queue<Runnable> later;
 
-  MemoryHistory(Queue<Runnable> later) {
+  MemoryHistory(int number, Queue<Runnable> later) {
+    ledgers.put(number, this);
     this.later = later;
   }
 
   @Override
   public Ledger ledger(Namespace namespace, int number) {
-    return number < 0 ? new MemoryHistory(later) : this; // Nothing is copied from peers.
+    return namespace == Namespace.HISTORY
+        ? ledgers.computeIfAbsent(number, unused -> new MemoryHistory(number, later))
+        : new MemoryHistory(number, later);
   }
 
   @Override
@@ -50,7 +56,6 @@ final class MemoryHistory implements Log, Ledger {
       records.clear();
     }
     records.put(index, record);
-    appends++;
   }
 
   @Override
@@ -79,12 +84,13 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public void erase() {
+    state = null;
     records.clear();
   }
 
   @Override
   public List<Integer> ledgers(Namespace namespace) {
-    throw new UnsupportedOperationException();
+    return ledgers.keySet().stream().filter(number -> ledger(namespace, number).lastIndex() > 0).toList();
   }
 
   @Override
@@ -99,7 +105,7 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public boolean isDiskFull() {
-    throw new UnsupportedOperationException();
+    return false;
   }
 
   @Override
@@ -109,7 +115,17 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public boolean reserve(long bytes) {
-    throw new UnsupportedOperationException();
+    return true;
+  }
+
+  @Override
+  public Runnable keepNewSegments() {
+    return () -> {};
+  }
+
+  @Override
+  public Runnable keepAllSegments() {
+    return () -> {};
   }
 
   @Override
@@ -134,11 +150,13 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public byte @Nullable [] state() {
-    return null;
+    return state;
   }
 
   @Override
-  public void putState(byte[] state) {}
+  public void putState(byte[] state) {
+    this.state = state;
+  }
 
   @Override
   public void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
@@ -213,7 +231,8 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public void reduceTo(byte[] state) {
-    throw new UnsupportedOperationException();
+    erase();
+    putState(state);
   }
 
   @Override
@@ -223,6 +242,6 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
-    throw new UnsupportedOperationException();
+    this.records.values().forEach(records);
   }
 }

@@ -50,9 +50,8 @@ class ReaderBudgetTest {
     IntStream.range(0, 100).forEach(i -> replica.submit(history()));
     List<Answer> answers = south.submit(history());
 
-    replica.diskReads.remove().run();
-    replica.diskReads.remove().run();
-    south.settle();
+    // Two pages were being read already. Then come one more of the flood, and this one.
+    IntStream.range(0, 4).forEach(page -> replica.diskReads.remove().run());
 
     assertThat(answers).singleElement().isInstanceOf(Answer.Edits.class);
   }
@@ -91,7 +90,7 @@ class ReaderBudgetTest {
         new ArrayList<>(LongStream.rangeClosed(1, 9).mapToObj(i -> "edit " + i).toList());
     expected.add(5, "view 2");
     assertThat(seen).containsOnly(expected);
-    assertThat(reads).isGreaterThan(2 * seen.size());
+    assertThat(reads).isGreaterThan(seen.size());
   }
 
   @Test

@@ -1,5 +1,8 @@
 package tessera.board;
 
+import tessera.archive.ArchiveSettings;
+import tessera.archive.Archive;
+import java.util.SplittableRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +49,9 @@ final class ScriptedReplica implements Group {
   final Clock clock = new Clock();
   final SkewedClocks clocks = new SkewedClocks(clock);
   final ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
-  final MemoryHistory notes = new MemoryHistory(diskReads);
+  final MemoryHistory notes = new MemoryHistory(7, diskReads);
+  private final MemoryFolder folder = new MemoryFolder(diskReads);
+  private final SplittableRandom random = new SplittableRandom(1);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   final TreeMap<Long, byte[]> logged = new TreeMap<>();
@@ -131,6 +136,7 @@ final class ScriptedReplica implements Group {
             A,
             apps,
             notes,
+            new Archive(folder, ArchiveSettings.forHeap(4L << 30), notes, clock, random, metrics),
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
             new ServerHeap(heapBytes),
@@ -152,6 +158,7 @@ final class ScriptedReplica implements Group {
     roster = peer.roster;
     logged.clear();
     undelivered.clear();
+    board.onMessagesSkipped();
     board.restore(peer.board.snapshot());
   }
 
@@ -410,11 +417,6 @@ final class ScriptedReplica implements Group {
   @Override
   public boolean hasOnlyViews() {
     return false;
-  }
-
-  @Override
-  public boolean keepsMessage(long position) {
-    return logged.containsKey(position);
   }
 
   @Override

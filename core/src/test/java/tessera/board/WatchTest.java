@@ -15,7 +15,7 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Service;
 import tessera.board.history.BoardWatcher;
 import tessera.board.history.BoardWatchers;
-import tessera.board.history.HistoryPageReader;
+import tessera.board.history.HistoryPage;
 import tessera.group.api.Group.Status;
 import tessera.group.api.Group.Traffic;
 
@@ -82,12 +82,12 @@ class WatchTest {
 
   @Test
   void aWatcherCatchesUpWithABoardThatMovesOnDuringEveryRead() {
-    replica.applyEdits(HistoryPageReader.MAX_EDITS + 100, "1");
+    replica.applyEdits(HistoryPage.MAX_EDITS + 100, "1");
     var seen = replica.watch(OptionalLong.of(10));
     replica.clock.runDueTimers();
 
     for (int reads = 0; !replica.diskReads.isEmpty(); reads++) {
-      assertThat(reads).isLessThan(2 * HistoryPageReader.MAX_EDITS);
+      assertThat(reads).isLessThan(2 * HistoryPage.MAX_EDITS);
       replica.diskReads.remove().run();
       replica.applyEdits(1, "1");
     }
@@ -116,8 +116,13 @@ class WatchTest {
 
   @Test
   void whereTheHistoryEndsASnapshotTakesOver() {
-    replica.applyEdits(4, "1");
-    replica.logged.remove(replica.position() - 1);
+    var peer = ScriptedReplica.created();
+    peer.applyEdits(4, "1");
+    replica.applyEdits(2, "1");
+    replica.board.snapshot();
+    replica.board.onCheckpointLogged();
+    replica.applyEdits(2, "1");
+    replica.installSnapshotOf(peer);
     var seen = replica.watch(OptionalLong.of(0));
 
     replica.settle();
@@ -149,7 +154,7 @@ class WatchTest {
 
     while (!replica.diskReads.isEmpty()) {
       replica.diskReads.remove().run();
-      replica.applyEdits(2 * (replica.board.seq() - 100) < seen.size() ? 1 : 0, large);
+      replica.applyEdits((int) (100 + seen.size() / 2 - replica.board.seq()), large);
     }
 
     assertThat(replica.board.seq()).isGreaterThan(164);

@@ -229,7 +229,7 @@ public final class BoardWatcher {
               seq,
               catchUp.throughSeq - seq,
               () -> phase == catchUp,
-              page -> onPage(catchUp, page));
+              page -> onPage(catchUp, page.events()));
     } else {
       enter(Simple.LIVE);
       catchUp.views.forEach(this::send);

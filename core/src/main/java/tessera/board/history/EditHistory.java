@@ -1,13 +1,18 @@
 package tessera.board.history;
 
+import tessera.archive.EntryPage;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.app.StateHash;
+import tessera.archive.ArchiveStream;
+import tessera.archive.Entry;
+import tessera.archive.Ranges;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.board.history.HistoryPage.Outcome;
 import tessera.board.machine.EditPart;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
@@ -15,263 +20,268 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 
 /**
- * The history of one replica's applied edits, kept for as long as its disk has room. The group has
- * already logged each edit, so the history adds only a {@link HistoryRecord}. If either has been
- * discarded, the edit is no longer available. A part of a multi-board edit can outlive its message
- * while it is held, and its record then has the whole part.
+ * The history of one replica's applied edits, which is a stream in the node's archive. An edit's
+ * place in it is its {@linkplain SeqJumps#ordinalOf ordinal}.
  *
- * <p>Records are written to the log in batches. But for such parts, the open batch is the same on
- * every replica. It is part of the board's snapshot, so a restart loses none of it.
+ * <p>Only the edits up to the last checkpoint are trusted, because a peer has confirmed that
+ * checkpoint's hash. A replica that had diverged may have recorded wrong hashes since. So a restart
+ * records the later edits again as it replays them, and a replica that takes a peer's snapshot
+ * copies them from its peers, together with those that it has skipped.
  */
 public final class EditHistory {
-  /** The ledger entry at index 1 holds the records of edits 1 to 16, and so on. */
-  public static final int RECORDS_PER_BATCH = 16;
-
-  private static final int MAX_PLAIN_BYTES = RECORDS_PER_BATCH * HistoryRecord.MAX_BYTES;
+  /** Is missing from when a peer's snapshot is logged until it is known where that ends. */
+  private static final long OPEN_END = Long.MAX_VALUE;
 
   private final Group group;
-  private final Log log;
-  private final HistoryBudget budget;
+  private final HistoryStore store;
   private final BoardCounters counters;
-  private final CopiedHistory copied;
-  private Ledger batches;
+  private final ArchiveStream.Owner owner;
+  private final ArchiveStream stream;
+  private @Nullable HistoryImport upgrade;
 
   // This is replicated state.
-  private Encoder openBatch = new Encoder(0);
   private final SeqJumps jumps = new SeqJumps();
-  private long fullBatches;
-  private long lastBatchChecksum;
 
-  /** Counts erasures, so that a read that straddles one can be discarded. */
-  private int generation;
+  private long lastInSnapshot;
+  private long lastTrusted;
 
-  public EditHistory(Group group, Log log, HistoryBudget budget, BoardCounters counters) {
-    this.budget = budget;
+  public EditHistory(
+      Group group, HistoryStore store, BoardCounters counters, ArchiveStream.Owner owner) {
     this.group = group;
-    this.log = log;
+    this.store = store;
     this.counters = counters;
-    this.copied = new CopiedHistory(log, group, jumps);
-    this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
+    this.owner = owner;
+    Ledger ledger = store.log().ledger(Log.Namespace.HISTORY, group.id().number());
+    this.stream = store.archive().open(ledger, owner);
+    store.claim(group.id().number());
+    if (store.claim(LoggedHistory.copiesLedgerOf(group)) || ledger.lastIndex() > 0) {
+      beginImport();
+    }
+  }
+
+  private HistoryImport beginImport() {
+    if (upgrade == null) {
+      var source = new LoggedHistory(group, store.log());
+      upgrade = new HistoryImport(source, stream, store.archive(), store.log());
+      store.schedule(upgrade, this::onImported);
+    }
+    return upgrade;
+  }
+
+  private void onImported() {
+    upgrade = null;
+    owner.onMissingChanged();
   }
 
   public SeqJumps jumps() {
     return jumps;
   }
 
-  public CopiedHistory copied() {
-    return copied;
+  /** Returns whether an earlier release has recorded this edit, so that a replay need not. */
+  public boolean isBeingImported(long seq) {
+    return upgrade != null && upgrade.covers(jumps.ordinalOf(seq));
   }
 
-  /**
-   * Returns whether this edit's batch and a later one are on disk, so that the record which a
-   * replay makes of it is neither written nor compared.
-   */
-  public boolean isSuperseded(long seq) {
-    return jumps.ordinalOf(seq) <= (batches.lastIndex() - 1) * RECORDS_PER_BATCH;
-  }
-
-  /** Whether a snapshot has replaced the message of a part while that was held. */
-  public boolean lacksMessageOf(EditPart part) {
-    return !part.with().isEmpty() && !group.keepsMessage(part.position());
-  }
-
-  public void onApplied(long seq, HistoryRecord record) {
-    record.write(openBatch);
-    long ordinal = jumps.ordinalOf(seq);
-    if (ordinal % RECORDS_PER_BATCH == 0) {
-      long index = ordinal / RECORDS_PER_BATCH;
-      byte[] batch = openBatch.toBytes();
-      long checksum = checksumOf(batch);
-      fullBatches = index;
-      lastBatchChecksum = checksum;
-      writeBatch(index, batch, checksum);
-      // A buffer that has grown for a part would keep its size.
-      openBatch = batch.length > MAX_PLAIN_BYTES ? new Encoder(0) : openBatch.clear();
+  public void onApplied(long seq, StateHash hash, long view, EditPart part) {
+    if (!isBeingImported(seq)) {
+      stream.append(jumps.ordinalOf(seq), 0, ArchivedEdit.write(hash, view, part, store.scratch()));
     }
   }
 
-  /**
-   * Writes a full batch. Recovery redelivers edits, and most of their batches are already on disk.
-   */
-  private void writeBatch(long index, byte[] batch, long checksum) {
-    long last = batches.lastIndex();
-    if (index > last) {
-      // Parts can be large, and must not use up the reserve of a full disk.
-      boolean isTooLarge = batch.length > MAX_PLAIN_BYTES && log.isDiskFull();
-      batches.append(
-          index, HistoryRecord.marked(isTooLarge ? HistoryRecord.withoutParts(batch) : batch));
-    } else if (index == last) {
-      verifyLast(checksum);
-    }
-  }
-
-  /**
-   * Restarts the history at the {@code seq} to which the board was restored or jumped. The filler
-   * records use position 0, which no message has.
-   */
+  /** Begins the history after the {@code seq} to which the board was restored or has jumped. */
   public void startAt(long seq) {
-    openBatch.clear();
-    fullBatches = seq / RECORDS_PER_BATCH;
-    for (long lost = seq % RECORDS_PER_BATCH; lost > 0; lost--) {
-      new HistoryRecord(0, 0, 0, StateHash.ZERO).write(openBatch);
-    }
+    stream.giveUp(Ranges.of(0, jumps.ordinalOf(seq)));
   }
 
-  public void write(Encoder out) {
-    out.number(fullBatches).number(lastBatchChecksum).bytes(openBatch.toBytes());
+  /** Writes the history's part of a snapshot at this {@code seq}, which may become a checkpoint. */
+  public void write(Encoder out, long seq) {
+    lastInSnapshot = jumps.ordinalOf(seq);
+    stream.protect();
     jumps.write(out);
   }
 
-  public void restore(Decoder in, long format) {
-    fullBatches = in.number();
-    lastBatchChecksum = in.number();
-    openBatch.clear();
-    HistoryRecord.readAll(in.bytes()).forEach(record -> record.write(openBatch));
-    readJumps(in, format, jumps);
-  }
-
-  /** Passes over what {@link #write} wrote, and returns only the jumps. */
-  public static SeqJumps skip(Decoder in, long format) {
-    in.number();
-    in.number();
-    in.bytes();
-    var jumps = new SeqJumps();
-    readJumps(in, format, jumps);
-    return jumps;
-  }
-
-  private static void readJumps(Decoder in, long format, SeqJumps jumps) {
-    jumps.restore(in, format);
-    if (format == 10) {
-      in.number(); // The view of the last edit.
-    }
+  /** Any snapshot since the one that was logged was for a peer, and so was confirmed too. */
+  public void onCheckpointLogged() {
+    lastTrusted = lastInSnapshot;
   }
 
   /** Records, before a peer's snapshot is logged, that the edits in it are to be copied. */
   public void onMessagesSkipped() {
-    copied.want(CopiedHistory.ALL);
-  }
-
-  /**
-   * Is called after {@link #restore}. At a start, batches from before it are kept if they lead up
-   * to the snapshot.
-   *
-   * @param seq the last edit that peers may have to supply, or 0 for none
-   * @param hadPast whether the snapshot replaces a state. The history then refers to messages that
-   *     the group has dropped, and may have diverged
-   */
-  public void onRestored(long seq, boolean hadPast) {
-    if (hadPast || copied.wanted() == CopiedHistory.ALL) {
-      copied.want(jumps.ordinalOf(seq));
-    }
-    if (hadPast || batches.lastIndex() < fullBatches) {
+    // The snapshot takes the place of the messages that an import reads.
+    if (lastTrusted == 0 || upgrade != null) {
       erase();
-    } else if (batches.lastIndex() == fullBatches) {
-      verifyLast(lastBatchChecksum);
     }
+    stream.setLineage(lineage());
+    stream.want(Ranges.of(lastTrusted, OPEN_END));
   }
 
-  /**
-   * Erases the history if its last batch has the wrong checksum. The incarnation that wrote the
-   * batches may have diverged, and crashed before it could erase them.
-   */
-  private void verifyLast(long expected) {
-    if (isEmpty()) {
-      return;
+  /** Reads the history's part of a snapshot at this {@code seq}. */
+  public void restore(Decoder in, long format, long seq) {
+    OpenBatch old = read(in, format, jumps);
+    long ordinal = jumps.ordinalOf(seq);
+    if (stream.missing().contains(OPEN_END) && stream.lineage() != lineage()) {
+      erase(); // After a loss, the same ordinals may be those of other edits.
+    } else if (old != null && stream.isBlank() && ordinal > 0) {
+      beginImport().source().addOpenBatch(old.fullBatches, old.records);
     }
-    int asked = generation;
-
-    batches.read(
-        batches.lastIndex(),
-        1,
-        records -> {
-          boolean agrees = !records.isEmpty() && agrees(records.get(0), expected);
-          if (asked == generation && !agrees) {
-            erase();
-          }
-        });
+    if (upgrade != null) {
+      upgrade.onRestored(ordinal);
+    }
+    if (stream.isBlank()) {
+      stream.want(Ranges.of(0, upgrade == null ? ordinal : upgrade.source().lastWanted()));
+    }
+    stream.endAt(ordinal);
+    lastInSnapshot = ordinal;
+    lastTrusted = ordinal;
   }
 
-  /**
-   * A batch of disk format 7 or earlier cannot be checked. Its hashes may be {@link
-   * tessera.app.Format7Hash former ones}, which a replay does not compute.
-   */
-  private static boolean agrees(byte[] stored, long expected) {
-    return !HistoryRecord.isMarked(stored) || checksumOf(stored) == expected;
+  /** Passes over what {@link #write} wrote, and returns only the jumps. */
+  public static SeqJumps skip(Decoder in, long format) {
+    var jumps = new SeqJumps();
+    read(in, format, jumps);
+    return jumps;
   }
 
-  /** Erases what is on the disk. */
+  /** What a snapshot of disk format 10 or earlier has of its {@link LoggedHistory}. */
+  private record OpenBatch(long fullBatches, byte[] records) {}
+
+  private static @Nullable OpenBatch read(Decoder in, long format, SeqJumps jumps) {
+    OpenBatch old = null;
+    if (format <= 10) {
+      long fullBatches = in.number();
+      in.number(); // The checksum of the last full batch.
+      old = new OpenBatch(fullBatches, in.bytes());
+    }
+    jumps.restore(in, format);
+    if (format == 10) {
+      in.number(); // The view of the last edit.
+    }
+    return old;
+  }
+
+  /** Returns a number that every accepted loss changes. */
+  private long lineage() {
+    return jumps.skippedUpTo(Long.MAX_VALUE);
+  }
+
   public void erase() {
-    generation++;
-    if (batches.lastIndex() > 0) {
-      batches.erase();
-      batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
+    if (upgrade != null) {
+      upgrade.cancel();
+      upgrade = null;
     }
+    lastTrusted = 0;
+    stream.erase();
+  }
+
+  /** Returns whether edits have yet to be copied from peers, or to reach the disk after that. */
+  public boolean isIncomplete() {
+    return !stream.missing().isEmpty();
+  }
+
+  /** Returns the first ordinals up to this {@code seq} that should be copied now, if any. */
+  public Ranges.@Nullable Range nextToCopy(long seq) {
+    if (stream.missing().contains(OPEN_END)) {
+      // The snapshot was lost to a crash. The copy must not chase a busy board's edits for ever.
+      stream.endAt(jumps.ordinalOf(seq));
+    }
+    Ranges wanted = stream.wanted().within(Ranges.of(0, jumps.ordinalOf(seq)));
+    return wanted.isEmpty() || upgrade != null ? null : wanted.ranges().get(0);
+  }
+
+  /** Adds consecutive edits that a peer has sent. */
+  public void addCopies(List<Event.Edit> events) {
+    stream.supply(
+        events.stream().map(it -> ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it)).toList());
+  }
+
+  /** Stops waiting for those of these ordinals that are missing, because no peer has them. */
+  public void giveUp(Ranges ordinals) {
+    stream.giveUp(ordinals.within(stream.wanted()));
   }
 
   /**
    * Reads a page of up to {@code count} edits from {@code after + 1} on, all of which must have
-   * been applied. The callback runs later, with an empty list if the first edit is no longer kept.
+   * been applied. The callback runs later.
    *
    * @param isWanted is asked when the read's turn comes. If it says no, the callback never runs
    * @return what withdraws the read while it waits for its turn
    */
   public Runnable read(
-      String board,
-      long after,
-      long count,
-      BooleanSupplier isWanted,
-      Consumer<List<Event.Edit>> done) {
-    int asked = generation;
-    Consumer<List<Event.Edit>> checked =
-        events -> {
-          if (asked == generation && !events.isEmpty()) {
-            done.accept(events);
-          } else {
-            counters.historyMisses().increment();
-            done.accept(List.of());
-          }
-        };
-    HistoryBudget.Read read =
-        () -> {
-          if (!isWanted.getAsBoolean()) {
-            return false;
-          }
-          if (asked != generation) {
-            checked.accept(List.of());
-            return false;
-          }
-          Consumer<List<Event.Edit>> last = checked.andThen(unused -> budget.onPageRead());
-          if (copied.has(after + 1)) {
-            copied.read(after, count, last);
-            return true;
-          }
-          var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
-          new HistoryPageReader(
-                  group, batches, open, board, after, jumps.skippedUpTo(after), count, last)
-              .read();
-          return true;
-        };
-    budget.add(this, read);
-    return () -> budget.remove(this, read);
+      String board, long after, long count, BooleanSupplier isWanted, Consumer<HistoryPage> done) {
+    var read = new PageRead(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isWanted, done);
+    budget().add(this, read);
+    return () -> budget().remove(this, read);
   }
 
   /** Returns whether so many reads wait on this server that a request should be refused. */
   public boolean isCrowded() {
-    return budget.isCrowded(this);
+    return budget().isCrowded(this);
   }
 
   HistoryBudget budget() {
-    return budget;
+    return store.budget();
   }
 
-  private boolean isEmpty() {
-    return batches.firstIndex() > batches.lastIndex();
-  }
+  private final class PageRead implements HistoryBudget.Read {
+    private final String board;
+    private final long afterSeq;
+    private final long after;
+    private final EntryPage page;
+    private final BooleanSupplier isWanted;
+    private final Consumer<HistoryPage> done;
+    private final long askedLineage = lineage();
 
-  private static long checksumOf(byte[] batch) {
-    var crc = new CRC32C();
-    crc.update(HistoryRecord.withoutParts(batch));
-    return crc.getValue();
+    PageRead(
+        String board, long afterSeq, int count, BooleanSupplier isWanted, Consumer<HistoryPage> done) {
+      this.board = board;
+      this.afterSeq = afterSeq;
+      this.after = jumps.ordinalOf(afterSeq);
+      this.page = new EntryPage(after, after + count, HistoryPage.MAX_BYTES);
+      this.isWanted = isWanted;
+      this.done = done;
+    }
+
+    @Override
+    public boolean start() {
+      if (!isWanted.getAsBoolean()) {
+        return false;
+      }
+      readMore();
+      return true;
+    }
+
+    /** A page may begin in the log of an earlier release, and go on in the archive. */
+    private void readMore() {
+      if (upgrade != null && upgrade.covers(page.last() + 1) && !page.isFull()) {
+        upgrade.read(page, this::readMore, this::readArchive);
+      } else {
+        readArchive();
+      }
+    }
+
+    private void readArchive() {
+      stream.read(page, this::onRead, () -> finish(HistoryPage.empty(Outcome.UNREADABLE)));
+    }
+
+    private void onRead() {
+      List<Entry> entries = page.entries();
+      if (askedLineage != lineage()) {
+        finish(HistoryPage.empty(Outcome.UNREADABLE)); // The edits may have other numbers now.
+      } else if (entries.isEmpty()) {
+        counters.historyMisses().increment();
+        finish(HistoryPage.empty(stream.isGone(after + 1) ? Outcome.GONE : Outcome.MISSING));
+      } else {
+        List<Event.Edit> events =
+            entries.stream()
+                .map(it -> ArchivedEdit.toEvent(it, board, afterSeq + it.ordinal() - after))
+                .toList();
+        finish(new HistoryPage(events, Outcome.FOUND));
+      }
+    }
+
+    private void finish(HistoryPage page) {
+      done.accept(page);
+      budget().onPageRead();
+    }
   }
 }

@@ -17,7 +17,7 @@ import tessera.api.ServerHeap;
  */
 public final class HistoryBudget {
   /** The most heap that a page takes while it is read: its operations, and an event for each. */
-  private static final int PAGE_BYTES = 3 * HistoryPageReader.MAX_BYTES;
+  private static final int PAGE_BYTES = 3 * HistoryPage.MAX_BYTES;
 
   /** Pages are decoded between the edits of every board, so a large heap allows no more. */
   private static final int MAX_PAGES = 4;

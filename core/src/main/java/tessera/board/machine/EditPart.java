@@ -1,5 +1,7 @@
 package tessera.board.machine;
 
+import tessera.app.StateHash;
+import tessera.api.Event;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,11 @@ public record EditPart(EditId id, byte[] opsJson, List<String> with, long positi
     var with = new ArrayList<>(ask.boards());
     with.remove(ask.board());
     return new EditPart(ask.id(), ask.opsJson(), with, position);
+  }
+
+  /** Returns the event of this part, once it has been applied. */
+  public Event.Edit toEvent(String board, long seq, StateHash hash, long view) {
+    return new Event.Edit(board, seq, hash, view, id.subject(), id.client(), id.n(), opsJson, with);
   }
 
   public static EditPart read(Decoder in) {

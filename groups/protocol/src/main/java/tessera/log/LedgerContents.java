@@ -180,14 +180,6 @@ final class LedgerContents {
     inBase = true;
   }
 
-  /**
-   * Drops the history before a segment that is still on the disk. A history ledger keeps its last
-   * record, or its owner would not know that there is something to erase.
-   */
-  void forgetHistory(long segment, long oldestSegment, boolean isHistory) {
-    records.dropBefore(segment, oldestSegment, isHistory ? records.last() - 1 : checkpointIndex);
-  }
-
   RecordIndex records() {
     return records;
   }

@@ -63,6 +63,15 @@ public interface Log {
   /** Works like {@link #reserve}, for a write that takes the place of a ledger's move. */
   boolean reserveForMove(long bytes);
 
+  /**
+   * Keeps the segments of all later changes, and so the records of the history's namespace in them,
+   * until the returned action is run. A full disk frees them all the same.
+   */
+  Runnable keepNewSegments();
+
+  /** Works like {@link #keepNewSegments}, for the present segments too. */
+  Runnable keepAllSegments();
+
   /** Counts the bytes of the records that have been appended to any ledger since the start. */
   long recordBytes();
 

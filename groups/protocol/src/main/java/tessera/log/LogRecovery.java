@@ -133,8 +133,6 @@ final class LogRecovery implements LogScanner.Listener {
   }
 
   private final Set<Long> segments;
-  private final long oldestSegment;
-  private final IndexHorizon horizon;
   private final Long2ObjectHashMap<Recovered> ledgers = new Long2ObjectHashMap<>();
   private final List<LedgerOperation> parts = new ArrayList<>();
   private long changeStart = LogOffset.NONE;
@@ -144,17 +142,12 @@ final class LogRecovery implements LogScanner.Listener {
   private boolean headMissing;
   private boolean tornTail;
 
-  LogRecovery(List<Long> segments, IndexHorizon horizon) {
-    this.horizon = horizon;
-    this.oldestSegment = segments.isEmpty() ? 0 : segments.get(0);
+  LogRecovery(List<Long> segments) {
     this.segments = Set.copyOf(segments);
   }
 
   @Override
   public void onFrame(LogFrame frame, long position) {
-    if (frame.kind() == Kind.RECORD && !frame.has(LogFrame.CONTINUES)) {
-      count(position);
-    }
     if (frame.has(LogFrame.OPENS)) {
       abandonChange(); // A crash interrupted any change that is still open.
       if (frame.has(LogFrame.CLOSES)) {
@@ -171,15 +164,6 @@ final class LogRecovery implements LogScanner.Listener {
     if (frame.has(LogFrame.CLOSES)) {
       ledger(frame.key()).onChange(parts, changeStart);
       abandonChange();
-    }
-  }
-
-  private void count(long position) {
-    horizon.onRecord(position);
-    if (horizon.takeMove()) {
-      for (Recovered ledger : ledgers.values()) {
-        ledger.contents.forgetHistory(horizon.segment(), oldestSegment, ledger.isHistory());
-      }
     }
   }
 

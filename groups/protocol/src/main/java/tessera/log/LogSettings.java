@@ -16,7 +16,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param reclaimPauseNanos the time between two small steps of reclamation
  * @param retryNanos the delay before a retry after the disk was full or an owner made no checkpoint
  * @param maxBatchDelayNanos how long a busy log may rest after it has begun a write
- * @param indexedRecords about how many of the newest records stay readable as history
  */
 public record LogSettings(
     int segmentBytes,
@@ -27,14 +26,10 @@ public record LogSettings(
     long lingerNanos,
     long reclaimPauseNanos,
     long retryNanos,
-    long maxBatchDelayNanos,
-    long indexedRecords) {
+    long maxBatchDelayNanos) {
 
   private static final int MIN_BATCH_BYTES = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
-
-  private static final int HEAP_PER_INDEX = 16;
-  private static final int INDEX_BYTES_PER_RECORD = 9;
 
   static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
 
@@ -61,7 +56,7 @@ public record LogSettings(
     }
   }
 
-  /** Creates settings with the usual delay between batches, and no limit on the index. */
+  /** Creates settings with the usual delay between batches. */
   public LogSettings(
       int segmentBytes,
       int batchBytes,
@@ -80,8 +75,7 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        MILLISECONDS.toNanos(2),
-        Long.MAX_VALUE);
+        MILLISECONDS.toNanos(2));
   }
 
   /**
@@ -110,23 +104,7 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        maxBatchDelayNanos,
-        indexedRecords);
-  }
-
-  /** Limits the index of the log's history to a sixteenth of this heap. */
-  public LogSettings forHeap(long heapBytes) {
-    return new LogSettings(
-        segmentBytes,
-        batchBytes,
-        spareSegments,
-        budgetBytes,
-        backlogBytes,
-        lingerNanos,
-        reclaimPauseNanos,
-        retryNanos,
-        maxBatchDelayNanos,
-        heapBytes / HEAP_PER_INDEX / INDEX_BYTES_PER_RECORD);
+        maxBatchDelayNanos);
   }
 
   /** Returns the share of one of so many logs that have one disk and one heap between them. */
@@ -141,8 +119,7 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        maxBatchDelayNanos,
-        indexedRecords / logs);
+        maxBatchDelayNanos);
   }
 
   public LogSettings withMaxBatchDelayNanos(long nanos) {
@@ -155,7 +132,6 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        nanos,
-        indexedRecords);
+        nanos);
   }
 }

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * higher indexes are later in the log.
  *
  * <p>The locations are kept in small chunks. A single array would be copied whenever it grew, first
- * by this class and then by the garbage collector, and a server's indexes total a hundred
- * megabytes.
+ * by this class and then by the garbage collector.
  */
 final class RecordIndex {
   private static final int CHUNK = 32;
@@ -84,14 +83,8 @@ final class RecordIndex {
 
   /** Drops the records that start before the segment. None starts before {@code oldest}. */
   void dropBefore(long segment, long oldest) {
-    dropBefore(segment, oldest, Long.MAX_VALUE);
-  }
-
-  /** Drops only those up to the given index. */
-  void dropBefore(long segment, long oldest, long lastDropped) {
     long kept = first;
     while (has(kept)
-        && kept <= lastDropped
         && LogOffset.segment(FrameLocation.position(firstPlaceOf(kept), oldest)) < segment) {
       kept++;
     }

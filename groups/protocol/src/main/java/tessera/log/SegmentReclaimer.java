@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,9 @@ final class SegmentReclaimer {
    */
   private final ArrayDeque<StoredLedger> round = new ArrayDeque<>();
 
+  /** Counts, for each segment, those who keep it and all later ones. */
+  private final TreeMap<Long, Integer> keepers = new TreeMap<>();
+
   private long nextRoundNanos;
   private long nextShrinkNanos = Clock.NEVER;
 
@@ -82,8 +86,24 @@ final class SegmentReclaimer {
     }
   }
 
+  /** See {@link Log#keepNewSegments}. */
+  Runnable keepFrom(long segment) {
+    keepers.merge(segment, 1, Integer::sum);
+    return () -> {
+      keepers.computeIfPresent(segment, (unused, count) -> count == 1 ? null : count - 1);
+      wake();
+    };
+  }
+
+  private boolean isOldestKept() {
+    return !keepers.isEmpty()
+        && keepers.firstKey() <= segments.oldest()
+        && !segments.isFull()
+        && !segments.isRetrying();
+  }
+
   private void step() {
-    if (!segments.hasTooMany()) {
+    if (!segments.hasTooMany() || isOldestKept()) {
       return;
     }
     long oldest = segments.oldest();

@@ -23,7 +23,6 @@ public final class SegmentedLog implements Log {
 
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
-  private final IndexHorizon horizon;
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
   private final LogReader reader;
@@ -35,12 +34,10 @@ public final class SegmentedLog implements Log {
   private SegmentedLog(
       Disk disk,
       LogTail tail,
-      IndexHorizon horizon,
       LogSettings settings,
       Clock clock,
       Metrics metrics) {
     this.settings = settings;
-    this.horizon = horizon;
     segments =
         new SegmentAllocator(disk, tail, settings, this::moveCosts, this::wakeReclaimer, clock);
     writer =
@@ -49,7 +46,6 @@ public final class SegmentedLog implements Log {
             segments,
             tail,
             settings,
-            horizon,
             pins::oldestSegment,
             this::onSynced,
             clock,
@@ -76,8 +72,7 @@ public final class SegmentedLog implements Log {
    */
   public static SegmentedLog recover(
       Disk disk, LogSettings settings, Clock clock, RandomGenerator random, Metrics metrics) {
-    var horizon = new IndexHorizon(settings.indexedRecords());
-    var recovery = new LogRecovery(disk.segments(), horizon);
+    var recovery = new LogRecovery(disk.segments());
     var scanner = new LogScanner(disk, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
     for (long sector : scanner.spoiledAhead()) {
@@ -86,7 +81,7 @@ public final class SegmentedLog implements Log {
       byte[] zeros = new byte[Math.min(disk.sectorBytes(), tail.segmentBytes() - offset)];
       disk.write(LogOffset.segment(sector), offset, zeros, () -> {});
     }
-    var log = new SegmentedLog(disk, tail, horizon, settings, clock, metrics);
+    var log = new SegmentedLog(disk, tail, settings, clock, metrics);
     log.start(recovery.finish(metrics));
     return log;
   }
@@ -176,6 +171,16 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public Runnable keepNewSegments() {
+    return reclaimer.keepFrom(LogOffset.segment(writer.end()));
+  }
+
+  @Override
+  public Runnable keepAllSegments() {
+    return reclaimer.keepFrom(segments.oldest());
+  }
+
+  @Override
   public long recordBytes() {
     return writer.recordBytes();
   }
@@ -190,9 +195,6 @@ public final class SegmentedLog implements Log {
     reader.flush();
     writer.flush();
     segments.flush();
-    if (horizon.takeMove()) {
-      ledgers.values().forEach(ledger -> ledger.forgetHistoryBefore(horizon.segment()));
-    }
     if (hasDueRoomWaiters()) {
       List<Runnable> due = List.copyOf(roomWaiters);
       roomWaiters.clear();

@@ -402,12 +402,6 @@ final class StoredLedger implements Ledger {
     }
   }
 
-  /** See {@link IndexHorizon}. */
-  void forgetHistoryBefore(long segment) {
-    forgetReclaimed();
-    contents.forgetHistory(segment, oldestSegment, isHistory());
-  }
-
   boolean isBlank() {
     forgetReclaimed();
     return state() == null

@@ -101,7 +101,7 @@ final class SalvageCommand implements Callable<Integer> {
   }
 
   private static Log recover(Disk disk) {
-    LogSettings settings = LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory());
+    LogSettings settings = LogSettings.DEFAULT;
     return SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
   }
 

@@ -6,16 +6,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import tessera.kept.Worker;
 
-/** The thread that replays kept copies. It is given one task at a time. */
+/** A thread that does slow work for a protocol thread, in the order in which it was given. */
 public final class WorkerThread implements Worker {
   private final Executor protocolThread;
-  private final ThreadPoolExecutor pool =
-      new ThreadPoolExecutor(
-          1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), WorkerThread::newThread);
+  private final ThreadPoolExecutor pool;
 
   /** Starts the thread now. Later it would inherit the protocol thread's own core. */
-  public WorkerThread(Executor protocolThread) {
+  public WorkerThread(String name, Executor protocolThread) {
     this.protocolThread = protocolThread;
+    this.pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), loop -> newThread(loop, name));
     pool.prestartCoreThread();
   }
 
@@ -28,8 +27,8 @@ public final class WorkerThread implements Worker {
         });
   }
 
-  private static Thread newThread(Runnable loop) {
-    var thread = new Thread(loop, "copy-reader");
+  private static Thread newThread(Runnable loop, String name) {
+    var thread = new Thread(loop, name);
     thread.setDaemon(true);
     return thread;
   }

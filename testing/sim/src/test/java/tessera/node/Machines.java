@@ -202,7 +202,7 @@ final class Machines {
       var stack =
           new GroupNode(
               config.forGroupNode(), this, disk, world.newRandom(), wallMillis(), lastWords::add);
-      this.node = new Node(config, stack);
+      this.node = new Node(config, stack, disk.openArchive(stack, Runnable::run));
       world.after(0, this::turn);
     }
 

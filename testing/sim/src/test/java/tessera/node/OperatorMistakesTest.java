@@ -196,11 +196,10 @@ class OperatorMistakesTest {
               List.of(new BerthPlanApp()),
               LogSettings.small(),
               GroupSettings.DEFAULT);
-      this.node =
-          new Node(
-              config,
+      var stack =
               new GroupNode(
-                  config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add));
+                  config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
+      this.node = new Node(config, stack, disk.openArchive(stack, Runnable::run));
       running.put(address, this);
       world.after(0, this::turn);
     }

@@ -139,6 +139,12 @@ public interface Application {
   default void onMessagesSkipped() {}
 
   /**
+   * Reports that one of this application's snapshots has become the log's checkpoint. Another
+   * member has had the same hash, so the deliveries up to it had the right effect.
+   */
+  default void onCheckpointLogged() {}
+
+  /**
    * Reports that the replica has abandoned its undelivered multicasts, because the group is making
    * no progress and the server needs the memory, or because the replica has {@linkplain
    * Group#isFrozen frozen}. Every outstanding ticket becomes invalid, as after a restore. A message

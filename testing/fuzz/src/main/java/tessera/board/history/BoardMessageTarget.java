@@ -1,5 +1,7 @@
 package tessera.board.history;
 
+import tessera.base.Decoder;
+import tessera.api.Event;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -24,7 +26,11 @@ public final class BoardMessageTarget implements Target {
   private final Codec<BoardMessage> messages =
       new Codec<>(BoardMessage::read, BoardMessage::toBytes);
   private final Codec<List<HistoryRecord>> historyRecords =
-      new Codec<>(HistoryRecord::readAll, BoardMessageTarget::encodeHistory);
+      new Codec<>(HistoryRecord::readAll, BoardMessageTarget::encodeAsFormat10);
+  private final Codec<Event.Edit> archivedEdits =
+      new Codec<>(
+          bytes -> ArchivedEdit.read(new Decoder(bytes), "n", 1),
+          edit -> ArchivedEdit.toEntry(1, edit).content().rest());
 
   /**
    * Returns messages that leave a board with both kinds of outcome, a hold, a fence and a committed
@@ -65,9 +71,15 @@ public final class BoardMessageTarget implements Target {
     return ("[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]").getBytes(UTF_8);
   }
 
-  private static byte[] encodeHistory(List<HistoryRecord> notes) {
+  private static byte[] encodeAsFormat10(List<HistoryRecord> notes) {
     var out = new Encoder();
-    notes.forEach(note -> note.write(out));
+    for (HistoryRecord note : notes) {
+      if (note.part() != null) {
+        note.part().write(out.number(-2));
+      }
+      out.number(note.position()).number(note.messageBytes()).number(note.view());
+      out.fixed64(note.hash().high()).fixed64(note.hash().low());
+    }
     return out.toBytes();
   }
 
@@ -77,12 +89,12 @@ public final class BoardMessageTarget implements Target {
             history().stream().map(messages::write),
             Stream.of(
                 messages.write(new BoardMessage.Create("n", "json", new byte[2])),
-                encodeHistory(List.of(new HistoryRecord(1, 2, 3, StateHash.ZERO)))))
+                encodeAsFormat10(List.of(new HistoryRecord(1, 2, 3, StateHash.ZERO, null)))))
         .toList();
   }
 
   @Override
   public boolean feed(byte[] input) {
-    return Codec.feedAll(input, messages, historyRecords);
+    return Codec.feedAll(input, messages, historyRecords, archivedEdits);
   }
 }

@@ -83,8 +83,7 @@ final class SimulatedMachine {
   }
 
   private Node start(SplittableRandom random) {
-    return new Node(
-        config,
+    var stack =
         new GroupNode(
             config.forGroupNode(),
             this::send,
@@ -93,7 +92,8 @@ final class SimulatedMachine {
             HonestErrors.EPOCH_MILLIS + bornNanos / MILLIS,
             line -> {
               throw new Violation("no simulated fault is fatal", config.name() + ": " + line);
-            }));
+            });
+    return new Node(config, stack, disk.openArchive(stack, Runnable::run));
   }
 
   /** Makes the machine's work take time from now on. */

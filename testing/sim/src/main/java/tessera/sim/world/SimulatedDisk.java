@@ -1,5 +1,9 @@
 package tessera.sim.world;
 
+import tessera.group.GroupNode;
+import tessera.archive.ArchiveSettings;
+import tessera.archive.ArchiveFolder;
+import tessera.archive.Archive;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.base.Invariants.invariant;
 
@@ -34,6 +38,7 @@ public final class SimulatedDisk implements Disk {
   public static final class Image {
     private final TreeMap<Long, File> files = new TreeMap<>();
     private final Map<Integer, byte[]> marks = new TreeMap<>();
+    private final Map<String, byte[]> archive = new TreeMap<>();
     private final Extent lastWrite;
     private final Set<Long> damaged;
 
@@ -70,7 +75,9 @@ public final class SimulatedDisk implements Disk {
   private final OperationQueue writes = new OperationQueue();
   private final OperationQueue directory = new OperationQueue();
   private final OperationQueue reads = new OperationQueue();
-  private final List<OperationQueue> queues = List.of(writes, directory, reads);
+  private final OperationQueue archiveWork = new OperationQueue();
+  private final List<OperationQueue> queues = List.of(writes, directory, reads, archiveWork);
+  private final SimulatedArchive archive = new SimulatedArchive(this::freeBytes, () -> this.capacityBytes);
   private Extent lastWrite = Extent.NONE;
   private LongConsumer lossListener = segment -> {};
   private long crashes;
@@ -78,7 +85,7 @@ public final class SimulatedDisk implements Disk {
   private long extraNanos;
   private boolean full;
   private boolean alwaysGarbles;
-  private long capacityBytes = Long.MAX_VALUE;
+  private long capacityBytes = 1L << 40;
 
   /** The segments that a fault has changed, and that the log has not deleted since. */
   private final Set<Long> damaged = new TreeSet<>();
@@ -129,7 +136,7 @@ public final class SimulatedDisk implements Disk {
 
   private boolean allocate(long segment, int bytes, byte[] trailer) {
     invariant(!files.containsKey(segment), "a segment is created once");
-    if (full || usedBytes() + bytes > capacityBytes) {
+    if (bytes > freeBytes()) {
       return false;
     }
     var file = new File(bytes + trailer.length, bytes);
@@ -339,7 +346,7 @@ public final class SimulatedDisk implements Disk {
     this.full = full;
   }
 
-  /** Limits the segments' total size. Unlike with {@link #setFull}, deleting one makes room. */
+  /** Limits the size of all files. Unlike with {@link #setFull}, deleting one makes room. */
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
   }
@@ -349,7 +356,34 @@ public final class SimulatedDisk implements Disk {
     this.extraNanos = extraNanos;
   }
 
-  /** Leaves out the trailers, which are next to nothing of a real segment. */
+  public SimulatedArchive archive() {
+    return archive;
+  }
+
+  /** Opens the archive's folder for a process, which takes its callbacks through the inbox. */
+  public ArchiveFolder openArchiveFolder(Consumer<Runnable> inbox) {
+    return archive.open(
+        (work, done) ->
+            archiveWork.add(
+                () -> {
+                  work.run();
+                  inbox.accept(done);
+                },
+                () -> archive.interrupt(work, random)));
+  }
+
+  /** Opens a process's archive. It has tiny packs if its log has tiny segments. */
+  public Archive openArchive(GroupNode stack, Consumer<Runnable> inbox) {
+    ArchiveSettings settings =
+        sectorBytes < SECTOR_BYTES ? ArchiveSettings.small() : ArchiveSettings.forHeap(4L << 30);
+    return new Archive(openArchiveFolder(inbox), settings, stack.log(), stack.clock(), stack.random(), stack.metrics());
+  }
+
+  private long freeBytes() {
+    return full ? 0 : Math.max(0, capacityBytes - usedBytes() - archive.usedBytes());
+  }
+
+  /** Returns the size of the segments without their trailers, which are next to nothing. */
   public long usedBytes() {
     long bytes = 0;
     for (File file : files.values()) {
@@ -477,6 +511,7 @@ public final class SimulatedDisk implements Disk {
   public Image image() {
     var image = new Image(files, lastWrite, damaged);
     image.marks.putAll(marks);
+    image.archive.putAll(archive.image());
     return image;
   }
 
@@ -486,6 +521,7 @@ public final class SimulatedDisk implements Disk {
     image.files.forEach((number, file) -> files.put(number, file.copy()));
     marks.putAll(image.marks);
     syncedMarks.putAll(marks);
+    archive.restore(image.archive);
     lastWrite = image.lastWrite;
     damaged.clear();
     damaged.addAll(image.damaged);
@@ -495,6 +531,7 @@ public final class SimulatedDisk implements Disk {
   public void wipe() {
     crash();
     files.clear();
+    archive.restore(Map.of());
     marks.clear();
     syncedMarks.clear();
     damaged.clear();

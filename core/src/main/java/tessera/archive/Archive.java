@@ -1,0 +1,278 @@
+package tessera.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Counter;
+import tessera.base.Encoder;
+import tessera.base.Metrics;
+import tessera.log.Ledger;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+
+/**
+ * A node's archive. It gathers the new entries of all its {@link ArchiveStream}s in one batch,
+ * while the batch before it is written.
+ *
+ * <p>The archive never holds up the log. While it cannot write, it keeps what fits in memory and
+ * leaves out the rest, which the streams later report as missing.
+ */
+public final class Archive {
+  /** The ledgers of the two batches, in the history's namespace. No group's number gives these. */
+  public static final List<Integer> LEDGERS = List.of(Integer.MIN_VALUE, Integer.MIN_VALUE + 1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+
+  /** A batch for which somebody waits is written this many times sooner than others. */
+  private static final int HURRY_FACTOR = 100;
+
+  private final ArchiveSettings settings;
+  private final Log log;
+  private final RandomGenerator random;
+  private final PackStore store;
+  private final Upkeep upkeep;
+  private final Clock.Timer flushTimer;
+  private final Counter added;
+  private final Counter leftOut;
+  private final Set<ArchiveStream> streams = new LinkedHashSet<>();
+  private final List<Runnable> roomWaiters = new ArrayList<>();
+  private final Encoder scratch = new Encoder();
+  private Batch open;
+
+  /** Is empty, unless it is being written or could not be. */
+  private Batch sealed;
+
+  private boolean hasStarted;
+  private boolean isWriting;
+  private boolean isFailing;
+  private boolean isOpenDue;
+
+  /** Reads no file of the archive, so its size does not delay a start. */
+  public Archive(
+      ArchiveFolder folder,
+      ArchiveSettings settings,
+      Log log,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
+    this.settings = settings;
+    this.log = log;
+    this.random = random;
+    this.store = new PackStore(folder, settings.blockBytes());
+    this.open = new Batch(log, LEDGERS.get(0));
+    this.sealed = new Batch(log, LEDGERS.get(1));
+    this.upkeep = new Upkeep(store, this::surveyItems, settings, clock, metrics);
+    this.flushTimer = clock.timer(this::flush);
+    this.added = metrics.counter("archive_edits_total", "Edits that were added to the history.");
+    this.leftOut =
+        metrics.counter(
+            "archive_edits_left_out_total", "Edits that could not be, and are copied from peers.");
+    metrics.gauge("archive_backlog_bytes", "History that waits to be written.", this::backlogBytes);
+    metrics.gauge("archive_failing", "1 while it cannot be written.", () -> isFailing ? 1 : 0);
+  }
+
+  /** Opens the stream that the state of this ledger describes, or else an empty one. */
+  public ArchiveStream open(Ledger ledger, ArchiveStream.Owner owner) {
+    return new ArchiveStream(this, ledger, owner);
+  }
+
+  /**
+   * Ends the recovery, after all streams have been opened. The entries of others will be deleted.
+   * Until now full batches were written on the caller's thread, which takes no callbacks yet.
+   */
+  public void start() {
+    hasStarted = true;
+    upkeep.start();
+    if (backlogBytes() > 0) {
+      flushTimer.setWithin(settings.flushNanos());
+    }
+  }
+
+  /** Returns whether entries come faster than they are written, so that work should be refused. */
+  public boolean isBehind() {
+    return !isFailing && backlogBytes() > settings.backlogBytes() / 2;
+  }
+
+  /** Runs the action, possibly at once, when the open batch has room. */
+  public void afterRoom(Runnable action) {
+    if (open.buffer().bytes() >= settings.bufferBytes()) {
+      roomWaiters.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Runs the action, possibly at once, when all entries so far are in synced packs. */
+  public void afterWritten(Runnable action) {
+    if (!open.buffer().isEmpty()) {
+      open.afterWritten(action);
+    } else if (!sealed.buffer().isEmpty()) {
+      sealed.afterWritten(action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Writes the entries so far soon, for somebody who waits. */
+  public void hurry() {
+    if (!isFailing) {
+      flushTimer.setWithin(settings.flushNanos() / HURRY_FACTOR);
+    }
+  }
+
+  /** Looks for expired and missing entries soon. */
+  public void surveySoon() {
+    upkeep.surveySoon();
+  }
+
+  long newStreamId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  void register(ArchiveStream stream) {
+    streams.add(stream);
+  }
+
+  void forget(ArchiveStream stream) {
+    streams.remove(stream);
+  }
+
+  /** Adds an entry unless the backlog is at its limit. */
+  void offer(long stream, long ordinal, long millis, Encoder content) {
+    if (backlogBytes() < settings.backlogBytes()) {
+      add(stream, ordinal, millis, content.buffer(), 0, content.size());
+    } else {
+      leftOut.increment();
+      surveySoon();
+    }
+  }
+
+  void add(long stream, long ordinal, long millis, byte[] bytes, int offset, int length) {
+    WriteBuffer buffer = open.buffer();
+    if (buffer.isEmpty()) {
+      flushTimer.setWithin(settings.flushNanos());
+    }
+    buffer.add(stream, ordinal, millis, bytes, offset, length);
+    added.increment();
+    if (buffer.bytes() >= settings.bufferBytes() && !isFailing) {
+      flush();
+    }
+  }
+
+  /** The reserve of a full disk is not for history. */
+  boolean mayUseLog() {
+    return !log.isDiskFull();
+  }
+
+  void protect(long stream) {
+    if (mayUseLog()) {
+      sealed.protect(stream, scratch);
+      open.protect(stream, scratch);
+    }
+  }
+
+  void read(long stream, EntryPage page, long last, Runnable done, Runnable failed) {
+    var buffered = new TreeMap<Long, Entry>();
+    for (Batch batch : List.of(sealed, open)) {
+      for (Entry entry : batch.buffer().entriesOf(stream, WriteBuffer.START, page.last(), last)) {
+        buffered.put(entry.ordinal(), entry);
+      }
+    }
+    long lastPacked = buffered.isEmpty() ? last : buffered.firstKey() - 1;
+    var rest = new EntryPage(lastPacked, last, page.maxBytes());
+    buffered.values().forEach(rest::offer);
+    store.submit(
+        () -> {
+          store.read(stream, page, lastPacked);
+          rest.entries().forEach(page::offer);
+          return page;
+        },
+        unused -> done.run(),
+        unused -> failed.run());
+  }
+
+  private Map<ArchiveStream, Survey.Item> surveyItems() {
+    var items = new LinkedHashMap<ArchiveStream, Survey.Item>();
+    for (ArchiveStream stream : streams) {
+      Ranges inSealed = Ranges.of(sealed.buffer().entriesOf(stream.id()));
+      Ranges inOpen = Ranges.of(open.buffer().entriesOf(stream.id()));
+      items.put(stream, stream.toSurvey(inSealed.plus(inOpen)));
+    }
+    return items;
+  }
+
+  private long backlogBytes() {
+    return open.buffer().bytes() + sealed.buffer().bytes();
+  }
+
+  private void flush() {
+    isOpenDue = !open.buffer().isEmpty();
+    writeIfDue();
+  }
+
+  private void writeIfDue() {
+    if (isWriting) {
+      return;
+    }
+    if (isOpenDue && sealed.buffer().isEmpty()) {
+      Batch emptied = sealed;
+      sealed = open;
+      open = emptied;
+      isOpenDue = false;
+      flushTimer.cancel();
+    }
+    WriteBuffer buffer = sealed.buffer();
+    if (buffer.isEmpty()) {
+      return;
+    }
+    isWriting = true;
+    if (log.isDiskFull()) {
+      // A pack would take the room of a segment that the log has freed in order to make a new one.
+      onFailure(new IOException("the disk is full"));
+    } else if (hasStarted) {
+      store.submit(() -> store.add(buffer), unused -> onWritten(), this::onFailure);
+    } else {
+      store.attempt(() -> store.add(buffer), unused -> onWritten(), this::onFailure).run();
+    }
+  }
+
+  private void onWritten() {
+    if (isFailing) {
+      LOG.info("The history is being written again.");
+      isFailing = false;
+    }
+    sealed.onWritten();
+    isWriting = false;
+    writeIfDue();
+    tellRoomWaiters();
+    if (hasStarted) {
+      upkeep.wake();
+    }
+  }
+
+  private void onFailure(IOException failure) {
+    if (!isFailing) {
+      LOG.warn("The history cannot be written, and waits in memory: {}", failure.getMessage());
+      isFailing = true;
+    }
+    isWriting = false;
+    sealed.releaseSegments();
+    open.releaseSegments();
+    flushTimer.setAfter(settings.upkeepNanos() / 4);
+  }
+
+  private void tellRoomWaiters() {
+    List<Runnable> due = List.copyOf(roomWaiters);
+    roomWaiters.clear();
+    due.forEach(this::afterRoom);
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.archive;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The files of one archive, and the thread that works on them. All methods but {@link #run} block.
+ * They are called from that thread, or before it has been given any work.
+ */
+public interface ArchiveFolder {
+  /**
+   * The room on the disk, in bytes.
+   *
+   * @param allowed how large this archive may be within the server's share of the disk
+   */
+  record Space(long allowed, long free, long total) {}
+
+  /** A file that is being written. After a crash it exists whole or not at all. */
+  interface NewFile {
+    void append(byte[] bytes, int length) throws IOException;
+
+    /** Syncs the file, and durably puts it in the place of any file of its name. */
+    void commit() throws IOException;
+
+    /** Removes the file, unless it has been committed. */
+    void abandon();
+  }
+
+  /**
+   * Runs {@code work} on the folder's thread after all earlier work, and then {@code done} on the
+   * protocol thread. Neither runs within this call.
+   */
+  void run(Runnable work, Runnable done);
+
+  /** Returns the names of the committed files, and removes what a crash has left of others. */
+  List<String> list() throws IOException;
+
+  long sizeOf(String name) throws IOException;
+
+  /**
+   * Reads from a file. Bytes that are lost, even with their whole file, are returned as zeros.
+   *
+   * @throws IOException if a later try may succeed, as when the process has no descriptor left
+   */
+  byte[] read(String name, long offset, int length) throws IOException;
+
+  NewFile create(String name) throws IOException;
+
+  /** Removes the file if it exists. A crash may bring it back. */
+  void delete(String name) throws IOException;
+
+  /** Returns the room for an archive that has this size now. */
+  Space space(long usedBytes) throws IOException;
+}

@@ -1,0 +1,46 @@
+package tessera.archive;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The sizes and timing of an archive.
+ *
+ * @param bufferBytes the size at which new entries are written as a pack
+ * @param backlogBytes how much may wait to be written. At half of it the archive {@linkplain
+ *     Archive#isBehind is behind}, and at all of it new entries are left out
+ * @param blockBytes how much is compressed together, and so has to be read for one entry
+ * @param packBytes about the largest pack that a merge makes
+ * @param fanIn how many packs of one generation are merged into one
+ * @param flushNanos the longest that a new entry waits to be written
+ * @param upkeepNanos the time between two looks at the room on the disk
+ * @param surveyNanos the time between two searches for entries that have expired or are missing
+ */
+public record ArchiveSettings(
+    int bufferBytes,
+    long backlogBytes,
+    int blockBytes,
+    long packBytes,
+    int fanIn,
+    long flushNanos,
+    long upkeepNanos,
+    long surveyNanos) {
+
+  public static ArchiveSettings forHeap(long heapBytes) {
+    return new ArchiveSettings(
+        (int) Math.min(heapBytes / 128, 8 << 20),
+        Math.min(heapBytes / 12, 256 << 20),
+        32 << 10,
+        128 << 20,
+        32,
+        SECONDS.toNanos(10),
+        SECONDS.toNanos(5),
+        HOURS.toNanos(1));
+  }
+
+  /** Returns tiny sizes, so that a short simulation writes, merges and surveys many packs. */
+  public static ArchiveSettings small() {
+    return new ArchiveSettings(
+        8 << 10, 64 << 20, 1 << 10, 256 << 10, 4, SECONDS.toNanos(1), SECONDS.toNanos(2), SECONDS.toNanos(20));
+  }
+}

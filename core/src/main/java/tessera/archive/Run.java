@@ -1,0 +1,55 @@
+package tessera.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * What a pack's index says of consecutive entries of one stream that are in one block.
+ *
+ * @param after the ordinal before the first entry's
+ * @param lastMillis the time of the last entry
+ * @param start where the first entry is in the block's content
+ * @param storedBytes about how much of the file the entries take, with this record
+ */
+record Run(
+    long stream, long after, int count, long lastMillis, Pack.Block block, int start, int storedBytes) {
+
+  long last() {
+    return after + count;
+  }
+
+  Ranges ordinals() {
+    return Ranges.of(after, last());
+  }
+
+  /** Appends an entry to a block's content. In a run's first, the previous time is 0. */
+  static void writeEntry(Entry entry, long previousMillis, Encoder content) {
+    content.number(entry.millis() - previousMillis).number(entry.length());
+    content.raw(entry.bytes(), entry.offset(), entry.length());
+  }
+
+  List<Entry> entriesIn(byte[] content) {
+    var entries = new ArrayList<Entry>(Math.min(count, content.length));
+    var in = new Decoder(content, start, content.length - start);
+    long millis = 0;
+    for (int i = 0; i < count; i++) {
+      millis += in.number();
+      int length = in.skipBytes();
+      entries.add(new Entry(after + 1 + i, millis, content, in.offset() - length, length));
+    }
+    return entries;
+  }
+
+  void write(Encoder out) {
+    out.fixed64(stream).number(after).number(count).number(lastMillis);
+    block.write(out);
+    out.number(start).number(storedBytes);
+  }
+
+  static Run read(Decoder in) {
+    return new Run(
+        in.fixed64(), in.number(), in.int31(), in.number(), Pack.Block.read(in), in.int31(), in.int31());
+  }
+}

@@ -1,0 +1,161 @@
+package tessera.archive;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.runtime.Clock;
+
+/**
+ * Chooses the archive's background work, one {@link Task} at a time: a {@link Survey} with its
+ * {@link Sweep}, or else a {@link Merge}, or else a step of the {@link Scrub}.
+ */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+
+  /** What a look at the packs has shown. */
+  private record Look(Room room, long lastBatch, long damagedPacks, Optional<Merge> merge) {}
+
+  private final PackStore store;
+  private final Supplier<Map<ArchiveStream, Survey.Item>> items;
+  private final ArchiveSettings settings;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Counter damaged;
+  private final Counter cut;
+  private Room room = Room.UNKNOWN;
+  private long damagedPacks;
+  private boolean isBusy;
+  private long surveyDueNanos;
+  private long scrubDueNanos;
+  private @Nullable Scrub scrub;
+  private boolean hasWarnedOfRoom;
+
+  Upkeep(
+      PackStore store,
+      Supplier<Map<ArchiveStream, Survey.Item>> items,
+      ArchiveSettings settings,
+      Clock clock,
+      Metrics metrics) {
+    this.store = store;
+    this.items = items;
+    this.settings = settings;
+    this.clock = clock;
+    this.timer = clock.timer(this::wake);
+    this.damaged =
+        metrics.counter("archive_damaged_files_total", "Files of history that failed a checksum.");
+    this.cut =
+        metrics.counter(
+            "archive_edits_cut_total", "Edits that left the history early, for lack of room.");
+    metrics.gauge("archive_bytes", "The size of the history on disk.", () -> room.usedBytes());
+    metrics.gauge("archive_limit_bytes", "The most that it may take.", () -> room.limitBytes());
+  }
+
+  /** Leaves a server that has just started its disk and its processor for a moment. */
+  void start() {
+    surveyDueNanos = clock.nanos() + settings.upkeepNanos();
+    rest();
+  }
+
+  /** Brings the next survey forward, because entries may be missing or have expired. */
+  void surveySoon() {
+    surveyDueNanos = Math.min(surveyDueNanos, clock.nanos() + settings.upkeepNanos());
+  }
+
+  void wake() {
+    if (!isBusy) {
+      isBusy = true;
+      look(true);
+    }
+  }
+
+  private void look(boolean maySurvey) {
+    store.submit(
+        () -> {
+          Room now = store.room();
+          return new Look(now, store.lastBatch(), store.damagedPacks(), Merge.due(store, settings, now));
+        },
+        look -> choose(look, maySurvey),
+        this::onFailure);
+  }
+
+  private void choose(Look look, boolean maySurvey) {
+    room = look.room;
+    if (look.damagedPacks > damagedPacks) {
+      LOG.warn("A file of the history was damaged. Its edits will be copied from other servers.");
+      damaged.add(look.damagedPacks - damagedPacks);
+      damagedPacks = look.damagedPacks;
+      surveyDueNanos = clock.nanos();
+    }
+    if (maySurvey && (room.isShort() || clock.nanos() >= surveyDueNanos)) {
+      survey(look.lastBatch);
+    } else if (look.merge.isPresent()) {
+      run(look.merge.get(), () -> look(true));
+    } else if (scrub != null && clock.nanos() >= scrubDueNanos) {
+      scrubDueNanos = clock.nanos() + settings.upkeepNanos();
+      store.submit(scrub::step, this::onScrubbed, this::onFailure);
+    } else {
+      rest();
+    }
+  }
+
+  private void survey(long lastBatch) {
+    surveyDueNanos = clock.nanos() + settings.surveyNanos();
+    scrub = scrub == null ? new Scrub(store) : scrub;
+    long targetBytes = room.isShort() ? room.targetBytes() : Long.MAX_VALUE;
+    Map<ArchiveStream, Survey.Item> asked = items.get();
+    var survey = new Survey(store, asked.values(), lastBatch, targetBytes);
+    run(
+        survey,
+        () -> {
+          asked.forEach(ArchiveStream::onSurveyed);
+          onCut(survey.entriesCut());
+          run(new Sweep(store, survey, targetBytes), () -> look(false));
+        });
+  }
+
+  private void onCut(long entries) {
+    cut.add(entries);
+    if (entries > 0 && !hasWarnedOfRoom) {
+      hasWarnedOfRoom = true;
+      LOG.warn(
+          "The history has filled the {} MB that it may take of this disk. The boards with the most"
+              + " history now lose their oldest edits early.",
+          room.limitBytes() / 1_000_000);
+    }
+  }
+
+  private void onScrubbed(boolean isFinished) {
+    scrub = isFinished ? null : scrub;
+    look(false);
+  }
+
+  private void run(Task task, Runnable then) {
+    store.submit(
+        task::step,
+        isFinished -> {
+          if (isFinished) {
+            then.run();
+          } else {
+            run(task, then);
+          }
+        },
+        this::onFailure);
+  }
+
+  private void onFailure(IOException failure) {
+    LOG.debug("The upkeep of the archive will be tried again", failure);
+    surveySoon();
+    rest();
+  }
+
+  private void rest() {
+    isBusy = false;
+    timer.setAfter(settings.upkeepNanos());
+  }
+}

@@ -1,0 +1,27 @@
+package tessera.board.history;
+
+import java.util.List;
+import tessera.api.Event;
+
+/** The result of reading a replica's history: consecutive edits, or why there are none. */
+public record HistoryPage(List<Event.Edit> events, Outcome outcome) {
+  public static final int MAX_EDITS = 4_096;
+
+  /** A page ends with the edit that brings it to this size. */
+  public static final int MAX_BYTES = 1 << 20;
+
+  /** What has become of the first edit that was asked for. */
+  public enum Outcome {
+    FOUND,
+    /** It is no longer kept. */
+    GONE,
+    /** This replica has yet to copy it from another. */
+    MISSING,
+    /** The disk cannot be read just now. */
+    UNREADABLE
+  }
+
+  static HistoryPage empty(Outcome outcome) {
+    return new HistoryPage(List.of(), outcome);
+  }
+}

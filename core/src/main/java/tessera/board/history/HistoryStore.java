@@ -1,0 +1,77 @@
+package tessera.board.history;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import tessera.archive.Archive;
+import tessera.base.Encoder;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+
+/** What the histories of all a node's replicas share. */
+public final class HistoryStore {
+  private final Archive archive;
+  private final Log log;
+  private final HistoryBudget budget;
+  private final Encoder scratch = new Encoder();
+
+  /** The ledgers that the log had at the start, and that no replica has claimed yet. */
+  private final Set<Integer> unclaimed;
+
+  private final Queue<Runnable> imports = new ArrayDeque<>();
+  private final Clock.Timer nextImport;
+
+  public HistoryStore(Archive archive, Log log, HistoryBudget budget, Clock clock) {
+    this.archive = archive;
+    this.log = log;
+    this.budget = budget;
+    this.unclaimed = new TreeSet<>(log.ledgers(Log.Namespace.HISTORY));
+    this.nextImport = clock.timer(() -> imports.element().run());
+    Archive.LEDGERS.forEach(unclaimed::remove);
+  }
+
+  /** Erases what a crash has left of erased replicas, once all others have been opened. */
+  public void onRecovered() {
+    unclaimed.forEach(number -> log.ledger(Log.Namespace.HISTORY, number).erase());
+    unclaimed.clear();
+    archive.start();
+  }
+
+  public Archive archive() {
+    return archive;
+  }
+
+  Log log() {
+    return log;
+  }
+
+  HistoryBudget budget() {
+    return budget;
+  }
+
+  /** Returns an empty encoder, which is valid until the next call. */
+  Encoder scratch() {
+    return scratch.clear();
+  }
+
+  /** Keeps a ledger from being erased, and returns whether the log had it at the start. */
+  boolean claim(int ledgerNumber) {
+    return unclaimed.remove(ledgerNumber);
+  }
+
+  /** Runs the import later, after those that came before it. */
+  void schedule(HistoryImport work, Runnable onOver) {
+    imports.add(() -> work.run(this::onImportRead, onOver));
+    if (imports.size() == 1) {
+      nextImport.setAfter(0);
+    }
+  }
+
+  private void onImportRead() {
+    imports.remove();
+    if (!imports.isEmpty()) {
+      nextImport.setAfter(0);
+    }
+  }
+}

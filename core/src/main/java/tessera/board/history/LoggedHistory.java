@@ -1,0 +1,169 @@
+package tessera.board.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.archive.Entry;
+import tessera.base.Decoder;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.EditPart;
+import tessera.group.api.Group;
+import tessera.log.Ledger;
+import tessera.log.Log;
+
+/**
+ * Reads a replica's history as disk formats up to 10 kept it, in two ledgers of the log. One has a
+ * {@link HistoryRecord} for each edit that the replica applied, in batches. The other has the whole
+ * events that it copied from its peers, at their ordinals.
+ */
+final class LoggedHistory {
+  /** The batch at index 1 has the records of edits 1 to 16, and so on. */
+  static final int RECORDS_PER_BATCH = 16;
+
+  private static final int MAX_READS_IN_FLIGHT = 256;
+  private static final int USUAL_RECORD_BYTES = 24;
+
+  /** The edits that were found among those up to {@code last}, in ascending order. */
+  record Found(List<Entry> entries, long last) {}
+
+  private final Group group;
+  private final Ledger batches;
+  private final Ledger copies;
+
+  LoggedHistory(Group group, Log log) {
+    this.group = group;
+    this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
+    this.copies = log.ledger(Log.Namespace.HISTORY, copiesLedgerOf(group));
+  }
+
+  static int copiesLedgerOf(Group group) {
+    return ~group.id().number();
+  }
+
+  /** Logs the unfinished batch of an old checkpoint, which the next checkpoint will not have. */
+  void addOpenBatch(long fullBatches, byte[] batch) {
+    if (batches.lastIndex() <= fullBatches) {
+      batches.append(fullBatches + 1, batch);
+    }
+  }
+
+  /** Returns the ordinal before the first edit that may be here, or the highest number. */
+  long after() {
+    return Math.min(
+        isEmpty(batches) ? Long.MAX_VALUE : (batches.firstIndex() - 1) * RECORDS_PER_BATCH,
+        isEmpty(copies) ? Long.MAX_VALUE : copies.firstIndex() - 1);
+  }
+
+  /** Returns an ordinal beyond which no edit is here. */
+  long last() {
+    return Math.max(batches.lastIndex() * RECORDS_PER_BATCH, copies.lastIndex());
+  }
+
+  /** Returns the last ordinal of the batches that are known to be full. */
+  long lastInFullBatches() {
+    return Math.max(0, batches.lastIndex() - 1) * RECORDS_PER_BATCH;
+  }
+
+  /** Returns the ordinal up to which the replica was still copying from its peers, or 0. */
+  long lastWanted() {
+    byte[] state = copies.state();
+    if (batches.wasDamaged() || copies.wasDamaged()) {
+      return Long.MAX_VALUE;
+    }
+    return state == null ? 0 : new Decoder(state).number();
+  }
+
+  /** Looks for some of the edits in a range, beginning with its first. The callback runs later. */
+  void read(long after, long last, Consumer<Found> done) {
+    if (copies.firstIndex() <= after + 1 && after < copies.lastIndex()) {
+      readCopies(after, last, done);
+      return;
+    }
+    long end = !isEmpty(copies) && after + 1 < copies.firstIndex() ? Math.min(last, copies.firstIndex() - 1) : last;
+    long index = after / RECORDS_PER_BATCH + 1;
+    batches.read(
+        index,
+        MAX_READS_IN_FLIGHT * USUAL_RECORD_BYTES,
+        read -> {
+          List<HistoryRecord> records =
+              read.stream()
+                  .flatMap(batch -> HistoryRecord.readAll(batch).stream())
+                  .skip(after % RECORDS_PER_BATCH)
+                  .limit(Math.min(end - after, MAX_READS_IN_FLIGHT))
+                  .toList();
+          if (records.isEmpty()) {
+            long lackingBatches = Math.max(index, batches.firstIndex() - 1);
+            done.accept(new Found(List.of(), Math.min(end, lackingBatches * RECORDS_PER_BATCH)));
+          } else {
+            new MessageReads(after, done).start(records);
+          }
+        });
+  }
+
+  private void readCopies(long after, long last, Consumer<Found> done) {
+    copies.read(
+        after + 1,
+        HistoryPage.MAX_BYTES,
+        events -> {
+          var entries = new ArrayList<Entry>();
+          for (int i = 0; i < Math.min(events.size(), last - after); i++) {
+            var in = new Decoder(events.get(i));
+            entries.add(
+                ArchivedEdit.toEntry(after + 1 + i, ArchivedEdit.read(in, in.string(), in.number())));
+          }
+          done.accept(new Found(entries, after + Math.max(1, entries.size())));
+        });
+  }
+
+  /** Erases the copies. The batches share their ledger with the replica's stream. */
+  void eraseCopies() {
+    copies.erase();
+  }
+
+  private static boolean isEmpty(Ledger ledger) {
+    return ledger.firstIndex() > ledger.lastIndex();
+  }
+
+  /** Reads the messages of up to a page of records, all at once. */
+  private final class MessageReads {
+    private final Consumer<Found> done;
+    private final TreeMap<Long, Entry> found = new TreeMap<>();
+    private long last;
+    private int unfinished = 1;
+
+    MessageReads(long after, Consumer<Found> done) {
+      this.last = after;
+      this.done = done;
+    }
+
+    void start(List<HistoryRecord> records) {
+      long bytes = 0;
+      for (int i = 0; i < records.size() && bytes < HistoryPage.MAX_BYTES; i++) {
+        HistoryRecord record = records.get(i);
+        long ordinal = ++last;
+        bytes += record.messageBytes();
+        unfinished++;
+        group.readMessage(
+            record.position(),
+            message -> {
+              EditPart part =
+                  record.part() != null || message == null
+                      ? record.part()
+                      : EditPart.in(BoardMessage.read(message), record.position());
+              if (part != null) {
+                found.put(ordinal, ArchivedEdit.toEntry(ordinal, 0, record.hash(), record.view(), part));
+              }
+              finishOne();
+            });
+      }
+      finishOne();
+    }
+
+    private void finishOne() {
+      if (--unfinished == 0) {
+        done.accept(new Found(List.copyOf(found.values()), last));
+      }
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package tessera.sim.world;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import tessera.archive.ArchiveFolder;
+
+/** The archive's files on a {@link SimulatedDisk}. It outlives the processes that use it. */
+public final class SimulatedArchive {
+  /** Ends the work that a power loss interrupts. */
+  private static final class PowerLoss extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A file's bytes never change, so images share them. */
+  private final TreeMap<String, byte[]> files = new TreeMap<>();
+
+  private final LongSupplier freeBytes;
+  private final LongSupplier totalBytes;
+  private long allowedBytes = Long.MAX_VALUE;
+  private long usedBytes;
+  private long changesBeforePowerLoss = Long.MAX_VALUE;
+  private boolean isUnavailable;
+
+  SimulatedArchive(LongSupplier freeBytes, LongSupplier totalBytes) {
+    this.freeBytes = freeBytes;
+    this.totalBytes = totalBytes;
+  }
+
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+
+  /** Sets the archive's share, which is otherwise half of the disk. */
+  public void allow(long bytes) {
+    allowedBytes = bytes;
+  }
+
+  /** Sets whether no file can be opened, as in a process without a free descriptor. */
+  public void setUnavailable(boolean isUnavailable) {
+    this.isUnavailable = isUnavailable;
+  }
+
+  /** Flips a bit of the file, cuts it short or removes it. */
+  public void damage(String name, RandomGenerator random) {
+    byte[] bytes = files.getOrDefault(name, new byte[0]).clone();
+    int kind = random.nextInt(4);
+    if (kind == 0 || bytes.length == 0) {
+      remove(name);
+    } else if (kind == 1) {
+      put(name, Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+    } else {
+      bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      put(name, bytes);
+    }
+  }
+
+  Map<String, byte[]> image() {
+    return new TreeMap<>(files);
+  }
+
+  void restore(Map<String, byte[]> image) {
+    names().forEach(this::remove);
+    image.forEach(this::put);
+  }
+
+  /** Does the work up to a point at which the power fails. */
+  void interrupt(Runnable work, RandomGenerator random) {
+    changesBeforePowerLoss = random.nextInt(4);
+    try {
+      work.run();
+    } catch (PowerLoss expected) {
+      // The process is gone, so nothing else needs to be undone.
+    }
+    changesBeforePowerLoss = Long.MAX_VALUE;
+  }
+
+  private void put(String name, byte[] bytes) {
+    remove(name);
+    files.put(name, bytes);
+    usedBytes += bytes.length;
+  }
+
+  private void remove(String name) {
+    if (changesBeforePowerLoss-- <= 0) {
+      throw new PowerLoss();
+    }
+    byte[] former = files.remove(name);
+    usedBytes -= former == null ? 0 : former.length;
+  }
+
+  private void requireAvailable() throws IOException {
+    if (isUnavailable) {
+      throw new IOException("Too many open files");
+    }
+  }
+
+  /** Opens the folder for one process, whose thread for it is {@code worker}. */
+  ArchiveFolder open(BiConsumer<Runnable, Runnable> worker) {
+    return new ArchiveFolder() {
+      @Override
+      public void run(Runnable work, Runnable done) {
+        worker.accept(work, done);
+      }
+
+      @Override
+      public List<String> list() throws IOException {
+        requireAvailable();
+        return names();
+      }
+
+      @Override
+      public long sizeOf(String name) {
+        return files.getOrDefault(name, new byte[0]).length;
+      }
+
+      @Override
+      public byte[] read(String name, long offset, int length) throws IOException {
+        requireAvailable();
+        byte[] file = files.getOrDefault(name, new byte[0]);
+        int start = (int) Math.min(offset, file.length);
+        return Arrays.copyOfRange(file, start, start + length);
+      }
+
+      @Override
+      public NewFile create(String name) throws IOException {
+        requireAvailable();
+        return new UnfinishedFile(name);
+      }
+
+      @Override
+      public void delete(String name) {
+        remove(name);
+      }
+
+      @Override
+      public Space space(long unused) {
+        long total = totalBytes.getAsLong();
+        return new Space(Math.min(allowedBytes, total / 2), freeBytes.getAsLong(), total);
+      }
+    };
+  }
+
+  private final class UnfinishedFile implements ArchiveFolder.NewFile {
+    private final String name;
+    private final ByteArrayOutputStream content = new ByteArrayOutputStream();
+
+    UnfinishedFile(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void append(byte[] bytes, int length) throws IOException {
+      if ((long) content.size() + length > freeBytes.getAsLong()) {
+        throw new IOException("No space left on device");
+      }
+      content.write(bytes, 0, length);
+    }
+
+    @Override
+    public void commit() {
+      put(name, content.toByteArray());
+    }
+
+    @Override
+    public void abandon() {}
+  }
+}

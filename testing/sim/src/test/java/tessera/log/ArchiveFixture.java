@@ -1,0 +1,151 @@
+package tessera.log;
+
+import tessera.archive.EntryPage;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.archive.Archive;
+import tessera.archive.ArchiveSettings;
+import tessera.archive.ArchiveStream;
+import tessera.archive.Entry;
+import tessera.archive.Ranges;
+import tessera.base.Encoder;
+import tessera.base.Metrics;
+import tessera.sim.world.SimulatedArchive;
+
+/** An archive beside a log on a simulated disk, with owners that know what they have appended. */
+final class ArchiveFixture {
+  final LogFixture rig;
+  final SimulatedArchive folder;
+  final List<Owner> owners;
+  private Archive archive;
+  private Metrics metrics;
+
+  ArchiveFixture(long seed, int streams) {
+    rig = new LogFixture(seed, LogSettings.small());
+    folder = rig.disk.archive();
+    owners = IntStream.range(0, streams).mapToObj(Owner::new).toList();
+    restart();
+  }
+
+  /** Cuts the power. Each owner goes back to its checkpoint, and replays what came after it. */
+  void restart() {
+    rig.restart();
+    metrics = new Metrics();
+    archive =
+        new Archive(
+            rig.disk.openArchiveFolder(Runnable::run),
+            ArchiveSettings.small(),
+            rig.log,
+            rig.clock(),
+            rig.random,
+            metrics);
+    owners.forEach(Owner::recover);
+    archive.start();
+  }
+
+  /** Runs for long enough that a survey, a scrub and whatever they lead to have happened. */
+  void awaitUpkeep() {
+    rig.runFor(SECONDS.toNanos(45));
+  }
+
+  long metric(String name) {
+    return metrics.value(name);
+  }
+
+  @SuppressWarnings("NullAway.Init") // A restart opens the stream.
+  final class Owner implements ArchiveStream.Owner {
+    private final int number;
+    final List<Entry> entries = new ArrayList<>();
+    ArchiveStream stream;
+    long expiredBeforeMillis;
+    private int checkpoint;
+
+    Owner(int number) {
+      this.number = number;
+    }
+
+    private void recover() {
+      stream = archive.open(rig.history(number), this);
+      stream.endAt(checkpoint);
+      entries.subList(checkpoint, entries.size()).forEach(this::append);
+    }
+
+    /** Appends entries that cannot be compressed. The time of each is its ordinal. */
+    void append(int count, int bytes) {
+      for (int i = 0; i < count; i++) {
+        byte[] content = new byte[bytes];
+        rig.random.nextBytes(content);
+        var entry = new Entry(entries.size() + 1, entries.size() + 1, content);
+        entries.add(entry);
+        append(entry);
+        rig.runFor(MILLISECONDS.toNanos(1));
+      }
+    }
+
+    private void append(Entry entry) {
+      stream.append(entry.ordinal(), entry.millis(), new Encoder().raw(entry.bytes(), 0, entry.length()));
+    }
+
+    /** Forgets the entries after the checkpoint, so that others get their ordinals. */
+    void rewind() {
+      entries.subList(checkpoint, entries.size()).clear();
+      stream.endAt(checkpoint);
+    }
+
+    void checkpoint() {
+      stream.protect();
+      rig.sync();
+      checkpoint = entries.size();
+    }
+
+    void erase() {
+      stream.erase();
+      rig.sync();
+      entries.clear();
+      checkpoint = 0;
+    }
+
+    void mend() {
+      for (Ranges.Range range : stream.wanted().ranges()) {
+        stream.supply(entries.subList((int) range.after(), (int) range.last()));
+      }
+    }
+
+    /** Reads a page, and checks that it has the right entries. */
+    List<Entry> read(long after, int count) {
+      var page = new EntryPage(after, after + count, 4 << 10);
+      boolean[] isRead = {false};
+      stream.read(page, () -> isRead[0] = true, () -> fail("the disk can be read"));
+      rig.runUntil(() -> isRead[0]);
+      int index = (int) after;
+      for (Entry entry : page.entries()) {
+        assertThat(entry.ordinal()).isEqualTo(index + 1).isEqualTo(entry.millis());
+        assertThat(entry.content().rest()).isEqualTo(entries.get(index++).bytes());
+      }
+      return page.entries();
+    }
+
+    void assertHoldsAllFrom(long first) {
+      assertThat(stream.first()).isEqualTo(first);
+      for (long after = first - 1; after < entries.size(); ) {
+        List<Entry> page = read(after, 100);
+        assertThat(page).as("stream %d after %d", number, after).isNotEmpty();
+        after += page.size();
+      }
+    }
+
+    @Override
+    public long expiredBeforeMillis() {
+      return expiredBeforeMillis;
+    }
+
+    @Override
+    public void onMissingChanged() {}
+  }
+}
