@@ -150,6 +150,8 @@ export interface Applied<Op> extends Held<Op> {
   readonly seq: number;
   readonly hash: string;
   readonly view: number;
+  /** When the board applied it, in Unix milliseconds. Edits of earlier releases have none. */
+  readonly time?: number;
   /** The other boards of a multi-board edit. */
   readonly with: readonly string[];
 }

@@ -13,7 +13,12 @@ public sealed interface Event {
   record Snapshot(String board, long seq, String hash, long view, String state, String pending)
       implements Event {}
 
-  /** One edit's operations on this board, the hash after them, and the edit's other boards. */
+  /**
+   * One edit's operations on this board, the hash after them, and the edit's other boards.
+   *
+   * @param time when the board applied it, in Unix milliseconds, or 0 if a release that recorded no
+   *     times did
+   */
   record Applied(
       String board,
       long seq,
@@ -23,8 +28,14 @@ public sealed interface Event {
       String client,
       long n,
       String ops,
-      List<String> with)
-      implements Event {}
+      List<String> with,
+      long time)
+      implements Event {
+    /** Makes an edit without a time. */
+    public Applied(String board, long seq, String hash, long view, String subject, String client, long n, String ops, List<String> with) {
+      this(board, seq, hash, view, subject, client, n, ops, with, 0);
+    }
+  }
 
   /** A view that was installed after edit {@code seq}. */
   record View(String board, long view, long seq, List<String> members) implements Event {}

@@ -75,7 +75,7 @@ final class ServerMessage {
   }
 
   Event.Applied toApplied() {
-    return new Event.Applied(board, seq, hash, view, subject, client, n, ops, with);
+    return new Event.Applied(board, seq, hash, view, subject, client, n, ops, with, timeMillis);
   }
 
   private static ServerMessage object(JsonReader in) {

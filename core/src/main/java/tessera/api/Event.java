@@ -43,7 +43,11 @@ public sealed interface Event {
     }
   }
 
-  /** One applied edit: this board's part, the hash after it, and the edit's other boards. */
+  /**
+   * One applied edit: this board's part, the hash after it, and the edit's other boards.
+   *
+   * @param timeMillis the board's time when it was applied, or 0 if a release without times did so
+   */
   record Edit(
       String board,
       long seq,
@@ -53,10 +57,12 @@ public sealed interface Event {
       String client,
       long n,
       byte[] opsJson,
-      List<String> with)
+      List<String> with,
+      long timeMillis)
       implements Event {
-    public Edit at(long otherSeq) {
-      return new Edit(board, otherSeq, hash, view, subject, client, n, opsJson, with);
+    /** Returns the same edit under another name and number. */
+    public Edit at(String otherBoard, long otherSeq) {
+      return new Edit(otherBoard, otherSeq, hash, view, subject, client, n, opsJson, with, timeMillis);
     }
   }
 

@@ -72,13 +72,14 @@ public final class EventCodec {
         in.list(EventCodec::readHeld));
   }
 
-  public static void writeEdit(Event.Edit edit, Encoder out) {
+  static void writeEdit(Event.Edit edit, Encoder out) {
     writeHash(edit.hash(), out.string(edit.board()).number(edit.seq()));
     out.number(edit.view()).string(edit.subject()).string(edit.client());
     out.number(edit.n()).bytes(edit.opsJson()).list(edit.with(), (board, to) -> to.string(board));
+    out.number(edit.timeMillis());
   }
 
-  public static Event.Edit readEdit(Decoder in) {
+  static Event.Edit readEdit(Decoder in) {
     return new Event.Edit(
         in.string(),
         in.number(),
@@ -88,7 +89,7 @@ public final class EventCodec {
         in.string(),
         in.number(),
         in.bytes(),
-        in.list(Decoder::string));
+        in.list(Decoder::string), in.number());
   }
 
   static void writeHash(StateHash hash, Encoder out) {

@@ -36,9 +36,9 @@ final class ChangePublisher implements BoardContent.Observer {
     // An edit that is recorded must have the hash that any earlier delivery gave it.
     StateHash hash =
         history.isBeingImported(content.seq()) ? content.state().hash() : content.hashAsLogged();
-    history.onApplied(content.seq(), hash, view, part);
+    history.onApplied(content.seq(), content.timeMillis(), hash, view, part);
     if (watchers.size() > 0) {
-      watchers.onEdit(part.toEvent(content.name(), content.seq(), hash, view));
+      watchers.onEdit(part.toEvent(content.name(), content.seq(), hash, view, content.timeMillis()));
     }
   }
 

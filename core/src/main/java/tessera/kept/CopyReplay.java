@@ -131,17 +131,7 @@ final class CopyReplay {
     marks.add(CopySummary.Mark.of(applied));
     long seq = renumbering.applyAsLong(applied.seq());
     if (seq > pageAfter) {
-      page.add(
-          new Event.Edit(
-              name,
-              seq,
-              applied.hash(),
-              applied.view(),
-              applied.subject(),
-              applied.client(),
-              applied.n(),
-              applied.opsJson(),
-              applied.with()));
+      page.add(applied.at(name, seq));
     }
   }
 

@@ -330,7 +330,7 @@ class DirectoryTest {
               "c",
               seq,
               change.toJson(),
-              List.of()));
+              List.of(), 1_800_000_000_000L));
     }
     return rejection.map(Rejection::reason).orElse("applied");
   }

@@ -31,17 +31,17 @@ final class ArchivedEdit {
   static Entry toEntry(long ordinal, Event.Edit edit) {
     var id = new EditId(edit.subject(), edit.client(), edit.n());
     var part = new EditPart(id, edit.opsJson(), edit.with(), 0);
-    return toEntry(ordinal, 0, edit.hash(), edit.view(), part);
+    return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.view(), part);
   }
 
   static Event.Edit toEvent(Entry entry, String board, long seq) {
-    return read(entry.content(), board, seq);
+    return read(entry.content(), board, seq, entry.millis());
   }
 
-  static Event.Edit read(Decoder in, String board, long seq) {
+  static Event.Edit read(Decoder in, String board, long seq, long timeMillis) {
     var hash = new StateHash(in.fixed64(), in.fixed64());
     long view = in.number();
     var part = new EditPart(EditId.read(in), in.bytes(), in.list(Decoder::string), 0);
-    return part.toEvent(board, seq, hash, view);
+    return part.toEvent(board, seq, hash, view, timeMillis);
   }
 }

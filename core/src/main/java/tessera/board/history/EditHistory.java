@@ -82,9 +82,9 @@ public final class EditHistory {
     return upgrade != null && upgrade.covers(jumps.ordinalOf(seq));
   }
 
-  public void onApplied(long seq, StateHash hash, long view, EditPart part) {
+  public void onApplied(long seq, long timeMillis, StateHash hash, long view, EditPart part) {
     if (!isBeingImported(seq)) {
-      stream.append(jumps.ordinalOf(seq), 0, ArchivedEdit.write(hash, view, part, store.scratch()));
+      stream.append(jumps.ordinalOf(seq), timeMillis, ArchivedEdit.write(hash, view, part, store.scratch()));
     }
   }
 

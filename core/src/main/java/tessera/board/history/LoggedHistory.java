@@ -110,7 +110,7 @@ final class LoggedHistory {
           for (int i = 0; i < Math.min(events.size(), last - after); i++) {
             var in = new Decoder(events.get(i));
             entries.add(
-                ArchivedEdit.toEntry(after + 1 + i, ArchivedEdit.read(in, in.string(), in.number())));
+                ArchivedEdit.toEntry(after + 1 + i, ArchivedEdit.read(in, in.string(), in.number(), 0)));
           }
           done.accept(new Found(entries, after + Math.max(1, entries.size())));
         });

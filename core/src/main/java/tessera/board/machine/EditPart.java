@@ -44,8 +44,8 @@ public record EditPart(EditId id, byte[] opsJson, List<String> with, long positi
   }
 
   /** Returns the event of this part, once it has been applied. */
-  public Event.Edit toEvent(String board, long seq, StateHash hash, long view) {
-    return new Event.Edit(board, seq, hash, view, id.subject(), id.client(), id.n(), opsJson, with);
+  public Event.Edit toEvent(String board, long seq, StateHash hash, long view, long timeMillis) {
+    return new Event.Edit(board, seq, hash, view, id.subject(), id.client(), id.n(), opsJson, with, timeMillis);
   }
 
   public static EditPart read(Decoder in) {

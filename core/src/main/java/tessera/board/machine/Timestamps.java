@@ -15,16 +15,26 @@ import tessera.base.Encoder;
  *     {@link #PRESENT_FORMAT}
  * @param namedDays for how long before the floor {@link ForgottenEdits} keep their clients' names.
  *     It is 0 in formats 6 and 7
+ * @param timeMillis the time that a majority's clocks have reached. It is 0 if they are unknown,
+ *     and before disk format 11
  */
 public record Timestamps(
-    long floorMillis, long seenTick, long agedTick, int format, int namedDays) {
-  /** The mark that disk formats 10 and 11 write. Their rules for an edit began before 10 did. */
-  static final int PRESENT_FORMAT = 9;
+    long floorMillis, long seenTick, long agedTick, int format, int namedDays, long timeMillis) {
+  /** Stands for disk formats 10 and 11 too, whose rules for an edit began before 10 did. */
+  public static final int PRESENT_FORMAT = 9;
+
+  /** Marks the present format, followed by a time. */
+  private static final int TIMED_MARK = 4;
 
   /** For a message that carries none, as the steps of formats 6 and 7 did. */
   static final Timestamps NONE = new Timestamps(0, 0, 0, 7, 0);
 
-  /** Makes the timestamps of a message that is logged now. */
+  /** Makes timestamps without a time. */
+  public Timestamps(long floorMillis, long seenTick, long agedTick, int format, int namedDays) {
+    this(floorMillis, seenTick, agedTick, format, namedDays, 0);
+  }
+
+  /** Makes timestamps of the present format, without a time. */
   public Timestamps(long floorMillis, long seenTick, long agedTick, int namedDays) {
     this(floorMillis, seenTick, agedTick, PRESENT_FORMAT, namedDays);
   }
@@ -38,24 +48,35 @@ public record Timestamps(
   static Timestamps read(Decoder in) {
     long first = in.number();
     long second = in.number();
-    int format = first == 0 && second >= 1 && second <= 3 ? 6 + (int) second : 6;
+    int mark = first == 0 && second >= 1 && second <= TIMED_MARK ? (int) second : 0;
+    int format = Math.min(6 + mark, PRESENT_FORMAT);
     boolean isFormat6 = format == 6;
     long floorMillis = isFormat6 ? first : in.number();
     long seenTick = isFormat6 ? first - second : in.number();
     long agedTick = seenTick - in.number();
-    return new Timestamps(
-        floorMillis, seenTick, agedTick, format, format >= PRESENT_FORMAT ? in.int31() : 0);
+    int namedDays = format >= PRESENT_FORMAT ? in.int31() : 0;
+    long timeMillis = mark == TIMED_MARK ? usualTimeAt(floorMillis) + in.number() : 0;
+    return new Timestamps(floorMillis, seenTick, agedTick, format, namedDays, timeMillis);
+  }
+
+  /** The floor follows the time closely, so their difference takes one byte. */
+  private static long usualTimeAt(long floorMillis) {
+    return floorMillis + DedupTable.RESEND_WINDOW_MILLIS;
   }
 
   void write(Encoder out) {
     if (isFormat6()) {
       out.number(floorMillis).number(floorMillis - seenTick);
     } else {
-      out.number(0).number(format - 6).number(floorMillis).number(seenTick);
+      out.number(0).number(timeMillis != 0 ? TIMED_MARK : format - 6);
+      out.number(floorMillis).number(seenTick);
     }
     out.number(seenTick - agedTick);
     if (format >= PRESENT_FORMAT) {
       out.number(namedDays);
+    }
+    if (timeMillis != 0) {
+      out.number(timeMillis - usualTimeAt(floorMillis));
     }
   }
 }

@@ -119,6 +119,9 @@ public final class ResponseJson {
     if (event instanceof Event.Edit edit) {
       json.field("type", "edit").field("board", edit.board()).field("seq", edit.seq());
       json.field("hash", edit.hash()).field("view", edit.view());
+      if (edit.timeMillis() != 0) {
+        json.field("time", edit.timeMillis());
+      }
       json.field("client", edit.client()).field("n", edit.n()).field("subject", edit.subject());
       json.rawField("ops", edit.opsJson()).name("with").beginArray();
       for (int i = 0; i < edit.with().size(); i++) {

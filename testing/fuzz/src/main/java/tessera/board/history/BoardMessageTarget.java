@@ -29,7 +29,7 @@ public final class BoardMessageTarget implements Target {
       new Codec<>(HistoryRecord::readAll, BoardMessageTarget::encodeAsFormat10);
   private final Codec<Event.Edit> archivedEdits =
       new Codec<>(
-          bytes -> ArchivedEdit.read(new Decoder(bytes), "n", 1),
+          bytes -> ArchivedEdit.read(new Decoder(bytes), "n", 1, 0),
           edit -> ArchivedEdit.toEntry(1, edit).content().rest());
 
   /**

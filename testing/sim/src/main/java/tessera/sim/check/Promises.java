@@ -37,6 +37,7 @@ public final class Promises {
         new TrueAnswers(reference),
         new GaplessWatches(reference),
         new OneEditPerSeq(reference),
+        new AgreedTimes(),
         errors,
         new TimelyAnswers(nanos));
   }

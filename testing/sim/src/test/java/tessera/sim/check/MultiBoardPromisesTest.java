@@ -398,6 +398,6 @@ final class MultiBoardPromisesTest {
         edit.client(),
         edit.n(),
         ReferenceHistory.opsOn(NORTH, edit),
-        with);
+        with, 1_800_000_000_000L);
   }
 }

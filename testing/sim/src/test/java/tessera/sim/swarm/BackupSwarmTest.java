@@ -75,7 +75,7 @@ class BackupSwarmTest {
         e.client(),
         e.n(),
         e.opsJson(),
-        List.of());
+        List.of(), 1_800_000_000_000L);
   }
 
   /** Leaves each board as it was copied. */
