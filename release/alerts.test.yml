@@ -220,3 +220,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: tessera, instance: s1}
             exp_annotations: {summary: "The certificate of s1 expires within two weeks, or has expired"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_archive_full_percent{job="tessera", instance="s1"}', values: '70 80x30'}
+      - {series: 'tessera_archive_full_percent{job="tessera", instance="s2"}', values: '70x30'}
+    alert_rule_test:
+      - alertname: TesseraHistoryNearlyFull
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "The history on s1 is running out of room, and the largest boards lose theirs early"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_archive_failing{job="tessera", instance="s1"}', values: '0 1x30'}
+      - {series: 'tessera_archive_failing{job="tessera", instance="s2"}', values: '0 1 0x30'}
+    alert_rule_test:
+      - alertname: TesseraHistoryAtRisk
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "s1 cannot write its history, or has found damage in it"}

@@ -119,6 +119,22 @@ groups:
         annotations:
           summary: "Under a tenth of the disk of {{ $labels.instance }} is free"
 
+      - alert: TesseraHistoryNearlyFull
+        expr: tessera_archive_full_percent > 75
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The history on {{ $labels.instance }} is running out of room, and the largest boards lose theirs early"
+
+      - alert: TesseraHistoryAtRisk
+        expr: >
+          tessera_archive_failing == 1
+          or increase(tessera_archive_damaged_files_total[1h]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its history, or has found damage in it"
+
       - alert: TesseraCertificateExpiring
         expr: (tessera_certificate_expiry_time_seconds > 0) - time() < 14 * 86400
         labels: {severity: ticket}

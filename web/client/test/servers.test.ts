@@ -69,6 +69,8 @@ async function agree<State, Op>(
   await eventually(() => expect(board.current()).toMatchObject({ seq, hash }));
   expect(board.current().mismatches, `seed ${seed}`).toBe(0);
   expect((await board.history(0)).at(-1)).toMatchObject({ seq, hash, subject: "ines" });
+  expect((await board.history(0, 1))[0]?.time).toBeGreaterThan(0);
+  expect(await board.retention()).toEqual({ retainDays: 7, oldestSeq: 1 });
 }
 
 test("a berth plan's copy gives the server's verdict on each edit, and its hash", () =>

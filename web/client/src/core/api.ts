@@ -86,6 +86,9 @@ export interface Board<State, Op> extends Observable<BoardView<State, Op>> {
   /** A page of the edits after a `seq`. Only an empty page means the end. */
   history(after: number, limit?: number): Promise<readonly Applied<Op>[]>;
 
+  /** Tells for how long the history is kept, and where it begins. */
+  retention(): Promise<Retention>;
+
   /** Resolves with the first view that has a state. Rejects if the board fails or is closed. */
   ready(): Promise<BoardView<State, Op>>;
   close(): void;
@@ -142,6 +145,13 @@ export interface Held<Op> {
   readonly n: number;
   readonly subject: string;
   readonly ops: readonly Op[];
+}
+
+export interface Retention {
+  /** For how long an edit is kept, unless the servers run short of room. */
+  readonly retainDays: number;
+  /** The oldest edit that the answering replica keeps, or the next if it keeps none. */
+  readonly oldestSeq: number;
 }
 
 /** An edit in a board's history. */

@@ -1,4 +1,4 @@
-import type { Applied, Board, Client, Edit, Outcome, Part } from "./api.ts";
+import type { Applied, Board, Client, Edit, Outcome, Part, Retention } from "./api.ts";
 import { Credentials, type TokenSource } from "./credentials.ts";
 import type { Environment } from "./environment.ts";
 import { CLOSED, Fleet } from "./fleet.ts";
@@ -101,6 +101,7 @@ export class Session implements Client {
       check: (...ops) => live.replica.rebased().shown.check(this.#outbox.withVersions(id, ops)),
       announce: (data) => live.presence.announce(data),
       history: (after, limit) => this.#history(id, after, limit),
+      retention: () => this.#retention(id),
       ready: () => live.ready(),
       close: () => {
         if (isOpen && --entry.users === 0) {
@@ -211,5 +212,11 @@ export class Session implements Client {
     const answer = await this.#fleet.askWithRetries<{ events: Applied<Op>[] }>(board, request);
     if (answer.status !== "ok") throw new TesseraError(answer);
     return answer.events;
+  }
+
+  async #retention(board: string): Promise<Retention> {
+    const answer = await this.#fleet.askWithRetries<Retention>(board, { type: "retention", board });
+    if (answer.status !== "ok") throw new TesseraError(answer);
+    return { retainDays: answer.retainDays, oldestSeq: answer.oldestSeq };
   }
 }

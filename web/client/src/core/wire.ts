@@ -3,7 +3,16 @@
 import type { Applied, Held } from "./api.ts";
 
 export interface Request {
-  readonly type: "hello" | "ping" | "cluster" | "edit" | "read" | "history" | "watch" | "presence";
+  readonly type:
+    | "hello"
+    | "ping"
+    | "cluster"
+    | "edit"
+    | "read"
+    | "history"
+    | "retention"
+    | "watch"
+    | "presence";
   readonly [field: string]: unknown;
 }
 

@@ -98,6 +98,11 @@ final class Queries {
             });
   }
 
+  CompletableFuture<Retention> retention(String board, String method, String body) {
+    return http(board, method, "/v1/boards/" + board + "/retention", body)
+        .thenApply(answer -> new Retention((int) answer.retainDays, answer.oldestSeq));
+  }
+
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
     return http(board, "PUT", "/v1/boards/" + board, spec.toJson()).thenAccept(created -> {});
   }

@@ -36,6 +36,9 @@ final class ServerMessage {
   List<String> with = List.of();
   List<String> members = List.of();
 
+  long retainDays;
+  long oldestSeq;
+
   String name = "";
   String url = "";
 
@@ -116,6 +119,8 @@ final class ServerMessage {
       case "pending" -> pending = in.verbatim();
       case "with" -> with = strings(in);
       case "members" -> members = strings(in);
+      case "retainDays" -> retainDays = in.integer();
+      case "oldestSeq" -> oldestSeq = in.integer();
       case "name" -> name = in.string();
       case "url" -> url = in.string();
       case "events", "servers" -> parts = objects(in);

@@ -157,6 +157,18 @@ public final class Session implements AutoCloseable {
     return query(() -> queries.history(board, after, limit));
   }
 
+  /** Tells for how long the board's history is kept, and where it begins. */
+  public CompletableFuture<Retention> retention(String board) {
+    Json.boardId(board);
+    return query(() -> queries.retention(board, "GET", ""));
+  }
+
+  /** Has the board's edits kept for so many days, which needs an admin token. */
+  public CompletableFuture<Retention> retain(String board, int days) {
+    Json.boardId(board);
+    return query(() -> queries.retention(board, "PUT", "{\"retainDays\":" + days + '}'));
+  }
+
   /**
    * Creates a board, which needs an admin token. Completes once the board accepts edits, including
    * when it already exists with the same settings.

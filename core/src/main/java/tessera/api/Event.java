@@ -60,6 +60,10 @@ public sealed interface Event {
       List<String> with,
       long timeMillis)
       implements Event {
+    public Edit at(long otherSeq) {
+      return at(board, otherSeq);
+    }
+
     /** Returns the same edit under another name and number. */
     public Edit at(String otherBoard, long otherSeq) {
       return new Edit(otherBoard, otherSeq, hash, view, subject, client, n, opsJson, with, timeMillis);

@@ -12,6 +12,7 @@ public sealed interface Request
         Request.Barrier,
         Request.History,
         Request.HistoryCopy,
+        Request.Retention,
         Request.CreateBoard,
         Request.FoundCluster,
         Request.Referral,
@@ -85,6 +86,29 @@ public sealed interface Request
    * page means that the other is still copying the history itself.
    */
   record HistoryCopy(int era, History page) implements Request {}
+
+  /**
+   * Asks for how many days a board's history is kept, and first sets that unless it is 0.
+   *
+   * @param isFirstWish whether it comes with the making of the board. That needs no admin and may
+   *     be repeated, so it can neither undo a later change nor shorten a history that has begun
+   */
+  record Retention(String board, int days, boolean isFirstWish) implements Request {
+    public static final int DEFAULT_DAYS = 7;
+    public static final int MAX_DAYS = 36_500;
+
+    public Retention(String board, int days) {
+      this(board, days, false);
+    }
+
+    public Retention asFirstWish() {
+      return new Retention(board, days, true);
+    }
+
+    public boolean isChange() {
+      return days != 0;
+    }
+  }
 
   /**
    * Creates a board.

@@ -23,7 +23,8 @@ public final class RequestCodec {
     ARCHIVAL,
     REFERRAL,
     BATCH,
-    HISTORY_COPY
+    HISTORY_COPY,
+    RETENTION
   }
 
   private RequestCodec() {}
@@ -43,6 +44,9 @@ public final class RequestCodec {
       writeHistory(history, out.choice(Kind.HISTORY));
     } else if (request instanceof Request.HistoryCopy copy) {
       writeHistory(copy.page(), out.choice(Kind.HISTORY_COPY).number(copy.era()));
+    } else if (request instanceof Request.Retention retention) {
+      out.choice(Kind.RETENTION).string(retention.board()).number(retention.days());
+      out.flag(retention.isFirstWish());
     } else if (request instanceof Request.CreateBoard create) {
       out.choice(Kind.CREATE_BOARD).string(create.board()).string(create.app());
       out.number(create.replicas()).string(create.affinity());
@@ -84,6 +88,7 @@ public final class RequestCodec {
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);
       case HISTORY_COPY -> new Request.HistoryCopy(in.int31(), readHistory(in));
+      case RETENTION -> new Request.Retention(in.string(), in.int31(), in.flag());
       case CREATE_BOARD ->
           new Request.CreateBoard(
               in.string(),

@@ -1,5 +1,6 @@
 package tessera.archive;
 
+import tessera.base.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.base.Decoder;
@@ -49,7 +50,11 @@ record Run(
   }
 
   static Run read(Decoder in) {
-    return new Run(
+    var run = new Run(
         in.fixed64(), in.number(), in.int31(), in.number(), Pack.Block.read(in), in.int31(), in.int31());
+    if (run.after < 0 || run.last() <= run.after) {
+      throw new MalformedException("a run has no entries, or impossible ordinals");
+    }
+    return run;
   }
 }

@@ -53,7 +53,7 @@ final class Upkeep {
         metrics.counter(
             "archive_edits_cut_total", "Edits that left the history early, for lack of room.");
     metrics.gauge("archive_bytes", "The size of the history on disk.", () -> room.usedBytes());
-    metrics.gauge("archive_limit_bytes", "The most that it may take.", () -> room.limitBytes());
+    metrics.gauge("archive_full_percent", "How much of its room it takes. Above 93, edits give way early.", Metrics.Merge.MAX, () -> 100 * room.usedBytes() / Math.max(1, room.limitBytes()));
   }
 
   /** Leaves a server that has just started its disk and its processor for a moment. */

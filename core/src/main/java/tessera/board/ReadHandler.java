@@ -252,9 +252,9 @@ final class ReadHandler {
     }
   }
 
-  private static Answer gone(Request.History request) {
+  private Answer gone(Request.History request) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.GONE,
-        "edit " + (request.after() + 1) + " is no longer kept; read the board instead");
+        "edit " + (request.after() + 1) + " is no longer kept; read the board instead. Its oldestSeq is " + history.oldestSeq());
   }
 }

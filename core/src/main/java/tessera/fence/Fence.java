@@ -128,6 +128,7 @@ public final class Fence implements DirectoryMirror.Listener {
     return request instanceof Request.Edit
         || request instanceof Request.ReadCut
         || request instanceof Request.CreateBoard
+        || request instanceof Request.Retention
         || request instanceof BackupRequest
         || request instanceof Command.Resize;
   }

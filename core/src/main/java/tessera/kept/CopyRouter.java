@@ -176,6 +176,8 @@ public record CopyRouter(
       return read.board();
     } else if (request instanceof Request.History history) {
       return history.board();
+    } else if (request instanceof Request.Retention retention) {
+      return retention.board();
     } else if (request instanceof Request.CreateBoard create) {
       return create.board();
     } else if (request instanceof Command.Delete delete) {

@@ -102,6 +102,8 @@ final class LocalReplicaHandler {
       board.read(read, answer);
     } else if (request instanceof Request.History history) {
       board.history(history, answer);
+    } else if (request instanceof Request.Retention retention) {
+      board.retention(retention, answer);
     } else if (request instanceof Request.Barrier) {
       barrier(board, answer);
     } else if (request instanceof BackupRequest archival) {
@@ -163,6 +165,8 @@ final class LocalReplicaHandler {
       return read.board().equals(name);
     } else if (request instanceof Request.History history) {
       return history.board().equals(name);
+    } else if (request instanceof Request.Retention retention) {
+      return retention.board().equals(name);
     } else if (request instanceof Request.Barrier barrier) {
       return barrier.board().equals(name);
     }

@@ -173,6 +173,11 @@ public final class EditHistory {
     stream.erase();
   }
 
+  /** Returns the {@code seq} of the oldest edit that is kept, or of the next edit if none is. */
+  public long oldestSeq() {
+    return jumps.seqOf(stream.first());
+  }
+
   /** Returns whether edits have yet to be copied from peers, or to reach the disk after that. */
   public boolean isIncomplete() {
     return !stream.missing().isEmpty();

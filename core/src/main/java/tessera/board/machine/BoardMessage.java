@@ -25,7 +25,8 @@ public sealed interface BoardMessage {
     IMPORT,
     FORGET,
     REBASE,
-    CARRIER;
+    CARRIER,
+    RETAIN;
 
     private static final Kind[] ALL = values();
   }
@@ -65,6 +66,7 @@ public sealed interface BoardMessage {
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
+      case RETAIN -> new Retain(in.int31());
       case IMPORT -> Imported.read(in);
       case EDIT -> Edit.read(in).withEnding(in);
       case DECIDE -> Decide.read(in);
@@ -109,6 +111,14 @@ public sealed interface BoardMessage {
       var out = new Encoder().choice(Kind.FORGET);
       timestamps.write(out);
       return out.toBytes();
+    }
+  }
+
+  /** Sets for how many days the board's history is kept. */
+  record Retain(int days) implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      return new Encoder().choice(Kind.RETAIN).number(days).toBytes();
     }
   }
 

@@ -76,6 +76,8 @@ public record AdminAction(
       action = new AdminAction(subject, "delete", delete.board(), "");
     } else if (request instanceof Command.Resize resize) {
       action = new AdminAction(subject, "resize", resize.board(), "replicas=" + resize.replicas());
+    } else if (request instanceof Request.Retention retention && retention.isChange()) {
+      action = new AdminAction(subject, "retain", retention.board(), "days=" + retention.days());
     } else if (request instanceof Command.Drain drain) {
       action = new AdminAction(subject, "drain", drain.server().name(), "");
     } else if (request instanceof Command.Undrain undrain) {

@@ -62,10 +62,12 @@ public final class BoardCommands {
               defaultValue = "{}",
               description = "What it starts with.")
           String init,
+      @Option(names = "--retain-days", paramLabel = "DAYS", description = "How long its history is kept; 7.")
+          @Nullable Integer retainDays,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
     ObjectNode body = RemoteOptions.object().put("app", app).put("replicas", replicas);
-    body.put("affinity", affinity).putPOJO("servers", servers);
+    body.put("affinity", affinity).putPOJO("servers", servers).put("retainDays", retainDays);
     try {
       body.set("init", JsonMapper.shared().readTree(init));
     } catch (JacksonException e) {
@@ -107,6 +109,24 @@ public final class BoardCommands {
       @Mixin RemoteOptions remote)
       throws InterruptedException {
     new BoardWatch(remote, RemoteOptions.name(board), after).run();
+  }
+
+  @Command(description = "Shows how long a board's history is kept and where it begins, or sets how long.")
+  void retain(
+      @Parameters(paramLabel = "BOARD") String board,
+      @Option(names = "--days", paramLabel = "DAYS", description = "Keeps each edit for so long.")
+          @Nullable Integer days,
+      @Mixin RemoteOptions remote)
+      throws InterruptedException {
+    String path = pathOf(board) + "/retention";
+    JsonNode answer =
+        days == null
+            ? remote.get(path)
+            : remote.send("PUT", path, RemoteOptions.object().put("retainDays", days));
+    remote.say(
+        answer,
+        "%s keeps its edits for %d days. Its history begins at seq %d."
+            .formatted(board, answer.path("retainDays").asInt(), answer.path("oldestSeq").asLong()));
   }
 
   @Command(description = "Gives a board another number of replicas, while it is in use.")

@@ -1,5 +1,6 @@
 package tessera.server.process;
 
+import tessera.client.Retention;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +87,9 @@ final class JavaClientTest {
         .singleElement()
         .extracting(Event.Applied::with)
         .isEqualTo(List.of("south"));
+    assertThat(ines.history("south", 0, 1).get().get(0).time()).isPositive();
+    ines.retain("north", 30).get();
+    assertThat(ines.retention("north").get()).isEqualTo(new Retention(30, 1));
     assertThatThrownBy(
             () ->
                 ines.createBoard("north", new BoardSpec("berth-plan", 3, "{\"berths\":[\"B2\"]}"))

@@ -56,6 +56,8 @@ class OpenApiTest {
     expect(200, "GET", "/v1/replicas/doc", "");
     expect(200, "GET", "/v1/replicas/doc?at=99", "");
     expect(200, "GET", "/v1/boards/doc/history?after=0&limit=5", "");
+    expect(200, "PUT", "/v1/boards/doc/retention", "{'retainDays': 30}");
+    expect(200, "GET", "/v1/boards/doc/retention", "");
     expect(200, "POST", "/v1/reads", "{'boards': ['doc']}");
   }
 

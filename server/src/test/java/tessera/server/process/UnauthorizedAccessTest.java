@@ -111,13 +111,15 @@ final class UnauthorizedAccessTest {
                   intruder.get("/v1/boards/th%65irs?atLeast=0"),
                   intruder.get("/v1/boards/absent"),
                   intruder.get("/v1/boards/theirs/history"),
+                  intruder.get("/v1/boards/theirs/retention"),
+                  intruder.send("PUT", "/v1/boards/mine/retention", "{'retainDays': 1}"),
                   intruder.get("/v1/boards/mine/replicas"),
                   intruder.send("POST", "/v1/reads", "{'boards':['mine','theirs']}"),
                   intruder.send("DELETE", "/v1/boards/mine", "")))
           .allSatisfy(response -> assertThat(response.code()).as(response.text()).isEqualTo(403));
       assertThat(intruder.get("/v1/placement").text()).contains("mine").doesNotContain("theirs");
       try (var socket = Socket.to(intruder)) {
-        for (String type : List.of("read", "history", "watch", "presence")) {
+        for (String type : List.of("read", "history", "retention", "watch", "presence")) {
           String request = "{'type':'%s','ref':1,'board':'theirs','client':'c','data':1}";
           assertThat(socket.ask(request.formatted(type)).path("reason").asString())
               .isEqualTo("forbidden");

@@ -1,5 +1,6 @@
 package tessera.fuzz;
 
+import tessera.archive.PackTarget;
 import java.util.Locale;
 import java.util.function.Supplier;
 import tessera.board.history.BoardMessageTarget;
@@ -42,6 +43,7 @@ enum Targets {
   GROUP_RECORD(GroupRecordTarget::new, 512),
   BOARD_MESSAGE(BoardMessageTarget::new, 512),
   BACKUP(BackupTarget::new, 512),
+  PACK(PackTarget::new, 512),
   PRESENCE(PresenceTarget::new, 512),
   AUDIT(JournalMessageTarget::new, 512);
 

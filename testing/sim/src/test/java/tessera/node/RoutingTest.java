@@ -235,16 +235,11 @@ class RoutingTest {
   void historyThatOneMemberLacksComesFromAnother() {
     var small = SimulatedFleet.withSeed(2, FleetLayout.of(5).withSmallSettings());
     var south = small.createBoard("south", A, B, C);
-    var busy = small.createBoard("busy", C, D, E);
     for (int i = 0; i < 20; i++) {
       small.runUntil(small.planner("omar").submit(south)::isConfirmed);
     }
-    // These push the first board's history out of C's small log.
-    for (int i = 0; i < 100; i++) {
-      var ops = new String[] {book("c", "B1", 0, 5), annotate("c", 3_000), cancel("c")};
-      small.runUntil(small.planner("omar").submit(busy, ops)::isConfirmed);
-    }
-    small.runFor(ofSeconds(2));
+    small.server(C).disk().archive().allow(0);
+    small.runFor(ofSeconds(5));
 
     Submission history = small.planner("omar").via(C).withAttempts(1).history(south, 0, 2);
     long forwarded = small.server(C).metric("requests_forwarded_total");

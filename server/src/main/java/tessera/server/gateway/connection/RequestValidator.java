@@ -135,6 +135,18 @@ public record RequestValidator(Rights rights) {
         board, Math.max(0, message.after), (int) Math.min(limit, MAX_HISTORY_EVENTS));
   }
 
+  public Request.Retention retention(ClientRequest message) {
+    return new Request.Retention(readable(message.board), 0);
+  }
+
+  /** Validates a change of a board's retention. The caller checks the right to make it. */
+  public static Request.Retention retain(ClientRequest message) {
+    require(
+        message.retainDays >= 1 && message.retainDays <= Request.Retention.MAX_DAYS,
+        "\"retainDays\" must be 1 to " + Request.Retention.MAX_DAYS);
+    return new Request.Retention(boardId(message.board), (int) message.retainDays);
+  }
+
   /** Validates a presence update. Any client that may watch a board may announce presence on it. */
   public Presence presence(ClientRequest message) {
     String board = readable(message.board);

@@ -129,6 +129,7 @@ public final class ServiceBridge {
     return request instanceof Request.Read
         || request instanceof Request.ReadCut
         || request instanceof Request.History
+        || (request instanceof Request.Retention retention && !retention.isChange())
         || request instanceof Command.Status
         || request instanceof Command.ListBoards
         || request instanceof Command.Describe;

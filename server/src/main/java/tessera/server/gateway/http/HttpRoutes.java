@@ -1,5 +1,6 @@
 package tessera.server.gateway.http;
 
+import tessera.api.Report;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
@@ -92,6 +93,8 @@ public final class HttpRoutes {
           new Route(GET, "/v1/boards/([^/]*)", Exchange::read),
           new Route(PUT, "/v1/boards/([^/]*)", Exchange::create),
           new Route(GET, "/v1/boards/([^/]*)/history", Exchange::history),
+          new Route(GET, "/v1/boards/([^/]*)/retention", Exchange::retention),
+          new Route(PUT, "/v1/boards/([^/]*)/retention", Exchange::retain),
           new Route(POST, "/v1/reads", Exchange::cut),
           new Route(POST, "/v1/init", Exchange::init),
           new Route(POST, "/v1/archival", Exchange::archival),
@@ -278,7 +281,44 @@ public final class HttpRoutes {
     void create() {
       RequestValidator bearer = bearer();
       ClientRequest message = fromBody();
-      administer(bearer, bearer.create(message), message, HttpResponses::of);
+      Request creation = bearer.create(message);
+      if (message.retainDays == ClientRequest.ABSENT) {
+        administer(bearer, creation, message, HttpResponses::of);
+        return;
+      }
+      Request wish = RequestValidator.retain(message).asFirstWish();
+      submitRecorded(
+          bearer,
+          creation,
+          message,
+          made -> {
+            if (made.answer() instanceof Answer.Created) {
+              administer(bearer, wish, message, set -> HttpResponses.of(afterWish(made, set)));
+            } else {
+              respond(HttpResponses.of(made));
+            }
+          });
+    }
+
+    /** The board exists by now, so the request as a whole can no longer be called refused. */
+    private static Reply afterWish(Reply made, Reply set) {
+      if (set.answer() instanceof Answer.Refused) {
+        return new Reply(new Answer.Unknown("the board's retention is not set yet: ask again"), null);
+      }
+      return set.answer() instanceof Report.Retention ? made : set;
+    }
+
+    void retention() {
+      RequestValidator bearer = bearer();
+      ClientRequest message = fromUrl();
+      submit(bearer.retention(message), message);
+    }
+
+    void retain() {
+      RequestValidator bearer = bearer();
+      bearer.requireAdmin("change how long history is kept");
+      ClientRequest message = fromBody();
+      administer(bearer, RequestValidator.retain(message), message, HttpResponses::of);
     }
 
     void history() {
@@ -595,14 +635,17 @@ public final class HttpRoutes {
       charged(charge -> bridge.submit(request, timeoutMillis, charge, answer));
     }
 
-    /** Submits a request, after recording it if it is an administrative action. */
     private void administer(
         RequestValidator bearer,
         Request request,
         ClientRequest message,
         Function<Reply, FullHttpResponse> show) {
+      submitRecorded(bearer, request, message, reply -> respond(show.apply(reply)));
+    }
+
+    /** Submits a request, after recording it if it is an administrative action. */
+    private void submitRecorded(RequestValidator bearer, Request request, ClientRequest message, Consumer<Reply> answer) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
-      Consumer<Reply> answer = reply -> respond(show.apply(reply));
       Optional<AdminAction> action =
           AdminAction.of(bearer.rights().subject(), request)
               .map(it -> bearer.rights().admin() ? it : it.rationed());

@@ -42,6 +42,7 @@ public final class ClientRequest {
 
   public @Nullable String app;
   public long replicas = ABSENT;
+  public long retainDays = ABSENT;
   public @Nullable String affinity;
   public List<String> servers = List.of();
   public byte @Nullable [] initJson;

@@ -113,6 +113,7 @@ public final class RequestJsonReader {
 
       case "app" -> message.app = string(name);
       case "replicas" -> message.replicas = count(name);
+      case "retainDays" -> message.retainDays = count(name);
       case "affinity" -> message.affinity = string(name);
       case "servers" -> message.servers = strings(name, "an array of names");
       case "init" -> message.initJson = raw();

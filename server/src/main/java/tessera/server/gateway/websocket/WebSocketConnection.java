@@ -145,6 +145,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis, stamper), message);
       case "read" -> submit(ref, bearer(nowMillis).read(message), message);
       case "history" -> submit(ref, bearer(nowMillis).history(message), message);
+      case "retention" -> submit(ref, bearer(nowMillis).retention(message), message);
       case "cluster" -> {
         bearer(nowMillis);
         listServers(ref, chargeFor(message));
@@ -166,7 +167,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       }
       default ->
           throw RequestDeniedException.malformed(
-              "\"type\" must be hello, edit, read, history, watch, unwatch, presence, cluster or ping");
+              "\"type\" must be hello, edit, read, history, retention, watch, unwatch, presence, cluster or ping");
     }
   }
 

@@ -31,6 +31,7 @@ enum Fault {
   STALLED_DISK(ServerFaults::stallDisk),
   FULL_DISK(ServerFaults::fillDisk),
   BIT_FLIP(ServerFaults::flipBit),
+  DAMAGED_ARCHIVE(ServerFaults::damageArchive),
   OLD_DISK(ServerFaults::bringBackOldDisk),
   WIPED_DISK(ServerFaults::wipe),
   PIVOT(CompoundFaults::pivot),

@@ -1,5 +1,7 @@
 package tessera.sim.swarm;
 
+import tessera.sim.world.SimulatedArchive;
+import tessera.sim.world.SimulatedFolder;
 import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
 
@@ -150,6 +152,15 @@ final class ServerFaults {
           .fault("flip a bit on " + victim.id() + (inLastWrite ? ", in its last write" : ""));
     }
     context.later(briefOrNot(context), victim::start);
+  }
+
+  /** Peers mend an archive, and no quorum depends on it. */
+  static void damageArchive(FaultContext context, SimulatedServer victim) {
+    SimulatedArchive folder = victim.disk().archive();
+    for (String name : context.random.some(Math.min(2, folder.names().size()), folder.names())) {
+      folder.damage(name, context.fleet.world().newRandom());
+      context.fleet.world().fault("damage " + name + " on " + victim.id());
+    }
   }
 
   static void bringBackOldDisk(FaultContext context, SimulatedServer victim) {

@@ -1,0 +1,67 @@
+package tessera.board;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.archive.ArchiveStream;
+import tessera.board.machine.BoardMessage;
+import tessera.board.multiboard.CommitParticipant;
+
+/** Decides which part of a board's history must be kept, and answers the requests about that. */
+record RetentionHandler(Board board, BoardResources resources) implements ArchiveStream.Owner {
+  /** Serves a request as of a read barrier, so it shows every change that has been answered. */
+  void serve(Request.Retention request, CommitParticipant participant, Consumer<Answer> answer) {
+    board.whenCurrent(
+        answer,
+        current -> {
+          if (!request.isChange() || request.days() == board.machine().retainDays()) {
+            current.accept(report());
+          } else if (request.isFirstWish() && !mayGrantFirstWish(request.days())) {
+            current.accept(
+                new Answer.Invalid(
+                    Answer.Invalid.Reason.CONFLICT,
+                    "board " + board.name() + " exists, with a retainDays of " + board.machine().retainDays()));
+          } else {
+            participant.multicast(
+                new BoardMessage.Retain(request.days()),
+                given -> current.accept(given instanceof Answer.Reached ? report() : given));
+          }
+        });
+  }
+
+  private boolean mayGrantFirstWish(int days) {
+    return board.machine().retainDays() == Request.Retention.DEFAULT_DAYS
+        && (days > Request.Retention.DEFAULT_DAYS || !board.hasAppliedEdits());
+  }
+
+  private Report report() {
+    long oldestSeq = board.editHistory().oldestSeq();
+    return new Report.Retention(board.name(), board.machine().retainDays(), oldestSeq);
+  }
+
+  /** An edit expires only if both this clock and a majority's say so. */
+  @Override
+  public long expiredBeforeMillis() {
+    // A replica that is behind may not know yet that the board has asked for longer.
+    if (!board.isCreated() || !board.isWorking()) {
+      return 0;
+    }
+    long agreedMillis = resources.majorityClock().agreedMillis(board.group().roster());
+    long nowMillis = Math.min(agreedMillis, resources.clock().wallMillis());
+    return Math.max(0, nowMillis - DAYS.toMillis(board.machine().retainDays()));
+  }
+
+  @Override
+  public void onMissingChanged() {
+    holdLeavers();
+    resources.historyListener().accept(board);
+  }
+
+  /** Lets no server leave the roster that could still supply an edit. */
+  void holdLeavers() {
+    board.group().holdLeavers(board.editHistory().isIncomplete() && board.needsWholeHistory());
+  }
+}
