@@ -16,7 +16,7 @@ public enum HeapShare {
   WATCHER_BACKLOGS(1, 32, false),
   /** The JSON of large states that were read lately. */
   STATE_CACHE(1, 32, false),
-  /** Is left for the groups, the links, checkpoints and the garbage collector. */
+  /** Is left for the groups, the links, checkpoints, the archive and the garbage collector. */
   WORKING_ROOM(1, 8, false),
   /** Requests that have yet to be answered. */
   REQUESTS(1, 8, true),

@@ -51,6 +51,7 @@ public final class Archive {
   /** Is empty, unless it is being written or could not be. */
   private Batch sealed;
 
+  private long openBatch;
   private boolean hasStarted;
   private boolean isWriting;
   private boolean isFailing;
@@ -132,6 +133,15 @@ public final class Archive {
   /** Looks for expired and missing entries soon. */
   public void surveySoon() {
     upkeep.surveySoon();
+  }
+
+  /** Returns the number of the batch that takes new entries. */
+  long openBatch() {
+    return openBatch;
+  }
+
+  boolean isWritten(long batch) {
+    return batch < (sealed.buffer().isEmpty() ? openBatch : openBatch - 1);
   }
 
   long newStreamId() {
@@ -227,6 +237,7 @@ public final class Archive {
       Batch emptied = sealed;
       sealed = open;
       open = emptied;
+      openBatch++;
       isOpenDue = false;
       flushTimer.cancel();
     }

@@ -29,7 +29,7 @@ public record ArchiveSettings(
   public static ArchiveSettings forHeap(long heapBytes) {
     return new ArchiveSettings(
         (int) Math.min(heapBytes / 128, 8 << 20),
-        Math.min(heapBytes / 12, 256 << 20),
+        Math.min(heapBytes / 16, 256 << 20),
         32 << 10,
         128 << 20,
         32,

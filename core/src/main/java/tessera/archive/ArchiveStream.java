@@ -39,6 +39,11 @@ public final class ArchiveStream {
 
   private long lineage;
 
+  // The unprotected bytes in the last batch that this stream has appended to, and in the one before.
+  private long batch;
+  private long bytesInBatch;
+  private long bytesInBatchBefore;
+
   ArchiveStream(Archive archive, Ledger ledger, Owner owner) {
     this.archive = archive;
     this.ledger = ledger;
@@ -66,6 +71,12 @@ public final class ArchiveStream {
       save();
     }
     last = ordinal;
+    if (batch != archive.openBatch()) {
+      bytesInBatchBefore = batch + 1 == archive.openBatch() ? bytesInBatch : 0;
+      bytesInBatch = 0;
+      batch = archive.openBatch();
+    }
+    bytesInBatch += content.size();
     archive.offer(id, ordinal, millis, content);
   }
 
@@ -81,6 +92,14 @@ public final class ArchiveStream {
    */
   public void protect() {
     archive.protect(id);
+    bytesInBatch = 0;
+    bytesInBatchBefore = 0;
+  }
+
+  /** Returns about how much {@link #protect} would log now. */
+  public long unprotectedBytes() {
+    return (archive.isWritten(batch) ? 0 : bytesInBatch)
+        + (archive.isWritten(batch - 1) ? 0 : bytesInBatchBefore);
   }
 
   /** Returns a number that the owner has stored with the stream, to tell whose entries it has. */

@@ -32,6 +32,8 @@ public final class EditHistory {
   /** Is missing from when a peer's snapshot is logged until it is known where that ends. */
   private static final long OPEN_END = Long.MAX_VALUE;
 
+  private static final int NEGLIGIBLE_BYTES = 32 << 10;
+
   private final Group group;
   private final HistoryStore store;
   private final BoardCounters counters;
@@ -98,6 +100,12 @@ public final class EditHistory {
     lastInSnapshot = jumps.ordinalOf(seq);
     stream.protect();
     jumps.write(out);
+  }
+
+  /** Returns how much {@link #write} would log, or 0 if that is not worth a wait. */
+  public long unprotectedBytes() {
+    long bytes = stream.unprotectedBytes();
+    return bytes < NEGLIGIBLE_BYTES ? 0 : bytes;
   }
 
   /** Any snapshot since the one that was logged was for a peer, and so was confirmed too. */

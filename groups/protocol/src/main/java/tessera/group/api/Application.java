@@ -145,6 +145,14 @@ public interface Application {
   default void onCheckpointLogged() {}
 
   /**
+   * Returns how many bytes of its own the application would log with a checkpoint now, but not with
+   * one that comes a little later. A checkpoint that the log does not need waits while that is much.
+   */
+  default long passingCheckpointBytes() {
+    return 0;
+  }
+
+  /**
    * Reports that the replica has abandoned its undelivered multicasts, because the group is making
    * no progress and the server needs the memory, or because the replica has {@linkplain
    * Group#isFrozen frozen}. Every outstanding ticket becomes invalid, as after a restore. A message
