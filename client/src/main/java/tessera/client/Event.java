@@ -32,7 +32,16 @@ public sealed interface Event {
       long time)
       implements Event {
     /** Makes an edit without a time. */
-    public Applied(String board, long seq, String hash, long view, String subject, String client, long n, String ops, List<String> with) {
+    public Applied(
+        String board,
+        long seq,
+        String hash,
+        long view,
+        String subject,
+        String client,
+        long n,
+        String ops,
+        List<String> with) {
       this(board, seq, hash, view, subject, client, n, ops, with, 0);
     }
   }

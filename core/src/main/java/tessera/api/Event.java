@@ -66,7 +66,8 @@ public sealed interface Event {
 
     /** Returns the same edit under another name and number. */
     public Edit at(String otherBoard, long otherSeq) {
-      return new Edit(otherBoard, otherSeq, hash, view, subject, client, n, opsJson, with, timeMillis);
+      return new Edit(
+          otherBoard, otherSeq, hash, view, subject, client, n, opsJson, with, timeMillis);
     }
   }
 

@@ -89,7 +89,8 @@ public final class EventCodec {
         in.string(),
         in.number(),
         in.bytes(),
-        in.list(Decoder::string), in.number());
+        in.list(Decoder::string),
+        in.number());
   }
 
   static void writeHash(StateHash hash, Encoder out) {

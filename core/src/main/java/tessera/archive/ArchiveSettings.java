@@ -41,6 +41,13 @@ public record ArchiveSettings(
   /** Returns tiny sizes, so that a short simulation writes, merges and surveys many packs. */
   public static ArchiveSettings small() {
     return new ArchiveSettings(
-        8 << 10, 64 << 20, 1 << 10, 256 << 10, 4, SECONDS.toNanos(1), SECONDS.toNanos(2), SECONDS.toNanos(20));
+        8 << 10,
+        64 << 20,
+        1 << 10,
+        256 << 10,
+        4,
+        SECONDS.toNanos(1),
+        SECONDS.toNanos(2),
+        SECONDS.toNanos(20));
   }
 }

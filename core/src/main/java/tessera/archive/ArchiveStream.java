@@ -1,7 +1,6 @@
 package tessera.archive;
 
 import java.util.List;
-import java.util.function.Consumer;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.log.Ledger;
@@ -39,7 +38,8 @@ public final class ArchiveStream {
 
   private long lineage;
 
-  // The unprotected bytes in the last batch that this stream has appended to, and in the one before.
+  // The unprotected bytes in the last batch that this stream has appended to, and in the one
+  // before.
   private long batch;
   private long bytesInBatch;
   private long bytesInBatchBefore;

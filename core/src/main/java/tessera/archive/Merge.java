@@ -58,7 +58,8 @@ final class Merge implements Task {
         alike.add(pack);
         bytes += pack.bytes();
       }
-      if ((alike.size() == settings.fanIn() || bytes > maxBytes * 3 / 4) && room.affordsCopyOf(bytes)) {
+      if ((alike.size() == settings.fanIn() || bytes > maxBytes * 3 / 4)
+          && room.affordsCopyOf(bytes)) {
         return Optional.of(new Merge(store, alike, stream -> 0));
       }
     }
@@ -137,7 +138,8 @@ final class Merge implements Task {
     public int compareTo(Input other) {
       int order = Long.compare(stream, other.stream);
       if (order == 0) {
-        order = Long.compare(entries.get(index).ordinal(), other.entries.get(other.index).ordinal());
+        order =
+            Long.compare(entries.get(index).ordinal(), other.entries.get(other.index).ordinal());
       }
       return order != 0 ? order : Integer.compare(age, other.age);
     }

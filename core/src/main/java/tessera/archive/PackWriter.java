@@ -97,7 +97,8 @@ final class PackWriter {
     for (OpenRun run : openRuns) {
       long share = (long) block.length() * (run.end - run.start) / contentBytes;
       int stored = (int) share + INDEX_BYTES_PER_RUN;
-      unlisted.add(new Run(run.stream, run.after, run.count, run.lastMillis, block, run.start, stored));
+      unlisted.add(
+          new Run(run.stream, run.after, run.count, run.lastMillis, block, run.start, stored));
       if (unlisted.size() * BLOCK_BYTES_PER_RUN_ON_A_PAGE >= blockBytes) {
         endPage();
       }

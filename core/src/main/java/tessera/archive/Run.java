@@ -1,10 +1,10 @@
 package tessera.archive;
 
-import tessera.base.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 
 /**
  * What a pack's index says of consecutive entries of one stream that are in one block.
@@ -15,7 +15,13 @@ import tessera.base.Encoder;
  * @param storedBytes about how much of the file the entries take, with this record
  */
 record Run(
-    long stream, long after, int count, long lastMillis, Pack.Block block, int start, int storedBytes) {
+    long stream,
+    long after,
+    int count,
+    long lastMillis,
+    Pack.Block block,
+    int start,
+    int storedBytes) {
 
   long last() {
     return after + count;
@@ -50,8 +56,15 @@ record Run(
   }
 
   static Run read(Decoder in) {
-    var run = new Run(
-        in.fixed64(), in.number(), in.int31(), in.number(), Pack.Block.read(in), in.int31(), in.int31());
+    var run =
+        new Run(
+            in.fixed64(),
+            in.number(),
+            in.int31(),
+            in.number(),
+            Pack.Block.read(in),
+            in.int31(),
+            in.int31());
     if (run.after < 0 || run.last() <= run.after) {
       throw new MalformedException("a run has no entries, or impossible ordinals");
     }

@@ -53,7 +53,11 @@ final class Upkeep {
         metrics.counter(
             "archive_edits_cut_total", "Edits that left the history early, for lack of room.");
     metrics.gauge("archive_bytes", "The size of the history on disk.", () -> room.usedBytes());
-    metrics.gauge("archive_full_percent", "How much of its room it takes. Above 93, edits give way early.", Metrics.Merge.MAX, () -> 100 * room.usedBytes() / Math.max(1, room.limitBytes()));
+    metrics.gauge(
+        "archive_full_percent",
+        "How much of its room it takes. Above 93, edits give way early.",
+        Metrics.Merge.MAX,
+        () -> 100 * room.usedBytes() / Math.max(1, room.limitBytes()));
   }
 
   /** Leaves a server that has just started its disk and its processor for a moment. */
@@ -78,7 +82,8 @@ final class Upkeep {
     store.submit(
         () -> {
           Room now = store.room();
-          return new Look(now, store.lastBatch(), store.damagedPacks(), Merge.due(store, settings, now));
+          return new Look(
+              now, store.lastBatch(), store.damagedPacks(), Merge.due(store, settings, now));
         },
         look -> choose(look, maySurvey),
         this::onFailure);

@@ -51,7 +51,8 @@ final class WriteBuffer {
     chunk =
         neededBytes <= CHUNK_BYTES && !spare.isEmpty()
             ? spare.remove().clear()
-            : ByteBuffer.allocate(Math.max(CHUNK_BYTES, neededBytes)).order(ByteOrder.nativeOrder());
+            : ByteBuffer.allocate(Math.max(CHUNK_BYTES, neededBytes))
+                .order(ByteOrder.nativeOrder());
     chunks.add(chunk);
   }
 
@@ -88,7 +89,8 @@ final class WriteBuffer {
       long ordinal = in.getLong(at + ORDINAL);
       if (after < ordinal && ordinal <= last) {
         long millis = in.getLong(at + MILLIS);
-        found.add(new Entry(ordinal, millis, in.array(), at + HEADER_BYTES, in.getInt(at + LENGTH)));
+        found.add(
+            new Entry(ordinal, millis, in.array(), at + HEADER_BYTES, in.getInt(at + LENGTH)));
       }
       address = in.getLong(at + PREVIOUS);
     }

@@ -1,7 +1,5 @@
 package tessera.board;
 
-import tessera.board.history.HistoryBudget;
-import tessera.archive.Archive;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
@@ -16,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.HeapShare;
 import tessera.api.ServerHeap;
 import tessera.app.App;
+import tessera.archive.Archive;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
+import tessera.board.history.HistoryBudget;
 import tessera.board.history.HistoryStore;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;

@@ -38,7 +38,8 @@ final class ChangePublisher implements BoardContent.Observer {
         history.isBeingImported(content.seq()) ? content.state().hash() : content.hashAsLogged();
     history.onApplied(content.seq(), content.timeMillis(), hash, view, part);
     if (watchers.size() > 0) {
-      watchers.onEdit(part.toEvent(content.name(), content.seq(), hash, view, content.timeMillis()));
+      watchers.onEdit(
+          part.toEvent(content.name(), content.seq(), hash, view, content.timeMillis()));
     }
   }
 

@@ -1,8 +1,6 @@
 package tessera.board;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import tessera.archive.Ranges;
-import tessera.archive.Archive;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +14,8 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.archive.Archive;
+import tessera.archive.Ranges;
 import tessera.base.ServerId;
 import tessera.board.history.EditHistory;
 import tessera.group.api.Group;
@@ -164,7 +164,10 @@ public final class HistoryCopier {
       resume();
     }
 
-    /** Goes on from a point between {@code gone} and {@code kept} at which the peers' history begins. */
+    /**
+     * Goes on from a point between {@code gone} and {@code kept} at which the peers' history
+     * begins.
+     */
     private void search(long after, long gone, long kept) {
       if (kept - gone <= 1) {
         giveUp(after, kept);

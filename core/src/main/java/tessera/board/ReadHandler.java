@@ -1,6 +1,5 @@
 package tessera.board;
 
-import tessera.board.history.HistoryPage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.EditHistory;
+import tessera.board.history.HistoryPage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.TimestampQueue;
 import tessera.runtime.Clock;
@@ -207,7 +207,9 @@ final class ReadHandler {
             }
             return waiting.containsKey(id);
           },
-          page -> finish(id, board.canAnswer() ? answerOf(page, request, ifNotCopied) : board.refusal()));
+          page ->
+              finish(
+                  id, board.canAnswer() ? answerOf(page, request, ifNotCopied) : board.refusal()));
     }
   }
 
@@ -255,6 +257,9 @@ final class ReadHandler {
   private Answer gone(Request.History request) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.GONE,
-        "edit " + (request.after() + 1) + " is no longer kept; read the board instead. Its oldestSeq is " + history.oldestSeq());
+        "edit "
+            + (request.after() + 1)
+            + " is no longer kept; read the board instead. Its oldestSeq is "
+            + history.oldestSeq());
   }
 }

@@ -23,7 +23,10 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
             current.accept(
                 new Answer.Invalid(
                     Answer.Invalid.Reason.CONFLICT,
-                    "board " + board.name() + " exists, with a retainDays of " + board.machine().retainDays()));
+                    "board "
+                        + board.name()
+                        + " exists, with a retainDays of "
+                        + board.machine().retainDays()));
           } else {
             participant.multicast(
                 new BoardMessage.Retain(request.days()),

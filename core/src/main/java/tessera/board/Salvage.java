@@ -213,7 +213,9 @@ public final class Salvage {
 
     @Override
     public void onApplied(BoardContent content, EditPart part) {
-      edits.accept(part.toEvent(content.name(), content.seq(), content.state().hash(), view, content.timeMillis()));
+      edits.accept(
+          part.toEvent(
+              content.name(), content.seq(), content.state().hash(), view, content.timeMillis()));
     }
 
     @Override

@@ -415,7 +415,9 @@ final class RequestForwarder {
      * so the answer is "unknown" if an attempt is still in doubt.
      */
     private void fail(Answer answer) {
-      if (inDoubt && ((request instanceof Request.Referral referral && !referral.isQuestion()) || (request instanceof Request.Retention retention && retention.isChange()))) {
+      if (inDoubt
+          && ((request instanceof Request.Referral referral && !referral.isQuestion())
+              || (request instanceof Request.Retention retention && retention.isChange()))) {
         finish(new Answer.Unknown("the outcome is not known: ask again"), null);
       } else if (inDoubt && request instanceof Request.Edit) {
         finish(

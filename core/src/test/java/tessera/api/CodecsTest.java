@@ -55,7 +55,8 @@ class CodecsTest {
           List.of("south"),
           5);
   private static final Event.Edit EDIT =
-      new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"), 1_800_000_000_000L);
+      new Event.Edit(
+          "north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"), 1_800_000_000_000L);
 
   private static final Standing STANDING =
       new Standing(S1, new Address("h", 1), ClusterId.of(7).descendant(1, 9), true);

@@ -1,10 +1,10 @@
 package tessera.board;
 
-import static tessera.board.Answers.brief;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -1,11 +1,10 @@
 package tessera.board;
 
-import java.time.Duration;
-import tessera.archive.Ranges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.board.Answers.brief;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,6 +15,7 @@ import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
+import tessera.archive.Ranges;
 import tessera.board.history.HistoryPage;
 import tessera.group.api.Group.Status;
 
@@ -45,7 +45,8 @@ class HistoryTest {
     replica.applyEdits(300, "1");
     replica.applyEdits(10, "1" + " ".repeat(HistoryPage.MAX_BYTES / 4));
 
-    assertThat(brief(replica.ask(new Request.History("north", 20, 200)))).isEqualTo("edits 21 to 220");
+    assertThat(brief(replica.ask(new Request.History("north", 20, 200))))
+        .isEqualTo("edits 21 to 220");
     assertThat(history(300)).isEqualTo("edits 301 to 304");
     assertThat(history(310)).isEqualTo("no edits");
   }

@@ -37,7 +37,8 @@ final class MemoryFolder implements ArchiveFolder {
 
   @Override
   public byte[] read(String name, long offset, int length) {
-    return Arrays.copyOfRange(files.getOrDefault(name, new byte[0]), (int) offset, (int) offset + length);
+    return Arrays.copyOfRange(
+        files.getOrDefault(name, new byte[0]), (int) offset, (int) offset + length);
   }
 
   @Override

@@ -1,10 +1,10 @@
 package tessera.board;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -16,7 +16,8 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 
 /**
- * An in-memory log that is also the history ledger of one group. Methods that a board must not call throw.
+ * An in-memory log that is also the history ledger of one group. Methods that a board must not call
+ * throw.
  */
 final class MemoryHistory implements Log, Ledger {
   /** A real read ends early too, as at the end of a segment. */
@@ -90,7 +91,9 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public List<Integer> ledgers(Namespace namespace) {
-    return ledgers.keySet().stream().filter(number -> ledger(namespace, number).lastIndex() > 0).toList();
+    return ledgers.keySet().stream()
+        .filter(number -> ledger(namespace, number).lastIndex() > 0)
+        .toList();
   }
 
   @Override

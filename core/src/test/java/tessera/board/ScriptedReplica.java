@@ -1,8 +1,5 @@
 package tessera.board;
 
-import tessera.archive.ArchiveSettings;
-import tessera.archive.Archive;
-import java.util.SplittableRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +19,8 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.api.ServerHeap;
 import tessera.app.App;
+import tessera.archive.Archive;
+import tessera.archive.ArchiveSettings;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;

@@ -82,7 +82,8 @@ final class PairComparisonTest {
     private Event.Edit eventAt(long seq) {
       long n = edits.get((int) seq - 1);
       List<String> with = n == 0 ? List.of() : List.of(partner);
-      return new Event.Edit(name, seq, StateHash.ZERO, 1, "s", "c", n, new byte[0], with, 1_800_000_000_000L);
+      return new Event.Edit(
+          name, seq, StateHash.ZERO, 1, "s", "c", n, new byte[0], with, 1_800_000_000_000L);
     }
   }
 

@@ -330,7 +330,8 @@ class DirectoryTest {
               "c",
               seq,
               change.toJson(),
-              List.of(), 1_800_000_000_000L));
+              List.of(),
+              1_800_000_000_000L));
     }
     return rejection.map(Rejection::reason).orElse("applied");
   }

@@ -56,7 +56,17 @@ class WatchCursorTest {
   }
 
   private static Event edit(long seq, long view) {
-    return new Event.Edit("b", seq, StateHash.ZERO, view, "ines", "c", seq, new byte[0], List.of(), 1_800_000_000_000L);
+    return new Event.Edit(
+        "b",
+        seq,
+        StateHash.ZERO,
+        view,
+        "ines",
+        "c",
+        seq,
+        new byte[0],
+        List.of(),
+        1_800_000_000_000L);
   }
 
   private static Event view(long view, long seq) {

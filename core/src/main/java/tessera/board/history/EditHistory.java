@@ -1,6 +1,5 @@
 package tessera.board.history;
 
-import tessera.archive.EntryPage;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -9,6 +8,7 @@ import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
+import tessera.archive.EntryPage;
 import tessera.archive.Ranges;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -86,7 +86,8 @@ public final class EditHistory {
 
   public void onApplied(long seq, long timeMillis, StateHash hash, long view, EditPart part) {
     if (!isBeingImported(seq)) {
-      stream.append(jumps.ordinalOf(seq), timeMillis, ArchivedEdit.write(hash, view, part, store.scratch()));
+      stream.append(
+          jumps.ordinalOf(seq), timeMillis, ArchivedEdit.write(hash, view, part, store.scratch()));
     }
   }
 
@@ -221,7 +222,8 @@ public final class EditHistory {
    */
   public Runnable read(
       String board, long after, long count, BooleanSupplier isWanted, Consumer<HistoryPage> done) {
-    var read = new PageRead(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isWanted, done);
+    var read =
+        new PageRead(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isWanted, done);
     budget().add(this, read);
     return () -> budget().remove(this, read);
   }
@@ -245,7 +247,11 @@ public final class EditHistory {
     private final long askedLineage = lineage();
 
     PageRead(
-        String board, long afterSeq, int count, BooleanSupplier isWanted, Consumer<HistoryPage> done) {
+        String board,
+        long afterSeq,
+        int count,
+        BooleanSupplier isWanted,
+        Consumer<HistoryPage> done) {
       this.board = board;
       this.afterSeq = afterSeq;
       this.after = jumps.ordinalOf(afterSeq);

@@ -1,9 +1,9 @@
 package tessera.board.history;
 
-import tessera.archive.EntryPage;
 import java.util.List;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
+import tessera.archive.EntryPage;
 import tessera.archive.Ranges;
 import tessera.log.Log;
 

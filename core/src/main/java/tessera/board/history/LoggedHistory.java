@@ -80,7 +80,10 @@ final class LoggedHistory {
       readCopies(after, last, done);
       return;
     }
-    long end = !isEmpty(copies) && after + 1 < copies.firstIndex() ? Math.min(last, copies.firstIndex() - 1) : last;
+    long end =
+        !isEmpty(copies) && after + 1 < copies.firstIndex()
+            ? Math.min(last, copies.firstIndex() - 1)
+            : last;
     long index = after / RECORDS_PER_BATCH + 1;
     batches.read(
         index,
@@ -110,7 +113,8 @@ final class LoggedHistory {
           for (int i = 0; i < Math.min(events.size(), last - after); i++) {
             var in = new Decoder(events.get(i));
             entries.add(
-                ArchivedEdit.toEntry(after + 1 + i, ArchivedEdit.read(in, in.string(), in.number(), 0)));
+                ArchivedEdit.toEntry(
+                    after + 1 + i, ArchivedEdit.read(in, in.string(), in.number(), 0)));
           }
           done.accept(new Found(entries, after + Math.max(1, entries.size())));
         });
@@ -152,7 +156,8 @@ final class LoggedHistory {
                       ? record.part()
                       : EditPart.in(BoardMessage.read(message), record.position());
               if (part != null) {
-                found.put(ordinal, ArchivedEdit.toEntry(ordinal, 0, record.hash(), record.view(), part));
+                found.put(
+                    ordinal, ArchivedEdit.toEntry(ordinal, 0, record.hash(), record.view(), part));
               }
               finishOne();
             });

@@ -1,12 +1,12 @@
 package tessera.board.machine;
 
-import tessera.app.StateHash;
-import tessera.api.Event;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
+import tessera.api.Event;
 import tessera.api.MultiBoardStep;
+import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -45,7 +45,8 @@ public record EditPart(EditId id, byte[] opsJson, List<String> with, long positi
 
   /** Returns the event of this part, once it has been applied. */
   public Event.Edit toEvent(String board, long seq, StateHash hash, long view, long timeMillis) {
-    return new Event.Edit(board, seq, hash, view, id.subject(), id.client(), id.n(), opsJson, with, timeMillis);
+    return new Event.Edit(
+        board, seq, hash, view, id.subject(), id.client(), id.n(), opsJson, with, timeMillis);
   }
 
   public static EditPart read(Decoder in) {

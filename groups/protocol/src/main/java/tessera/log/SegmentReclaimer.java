@@ -1,9 +1,9 @@
 package tessera.log;
 
-import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.runtime.Clock;

@@ -32,11 +32,7 @@ public final class SegmentedLog implements Log {
   private LongConsumer batchListener = batch -> {};
 
   private SegmentedLog(
-      Disk disk,
-      LogTail tail,
-      LogSettings settings,
-      Clock clock,
-      Metrics metrics) {
+      Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
     this.settings = settings;
     segments =
         new SegmentAllocator(disk, tail, settings, this::moveCosts, this::wakeReclaimer, clock);

@@ -62,7 +62,10 @@ public final class BoardCommands {
               defaultValue = "{}",
               description = "What it starts with.")
           String init,
-      @Option(names = "--retain-days", paramLabel = "DAYS", description = "How long its history is kept; 7.")
+      @Option(
+              names = "--retain-days",
+              paramLabel = "DAYS",
+              description = "How long its history is kept; 7.")
           @Nullable Integer retainDays,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
@@ -111,7 +114,9 @@ public final class BoardCommands {
     new BoardWatch(remote, RemoteOptions.name(board), after).run();
   }
 
-  @Command(description = "Shows how long a board's history is kept and where it begins, or sets how long.")
+  @Command(
+      description =
+          "Shows how long a board's history is kept and where it begins, or sets how long.")
   void retain(
       @Parameters(paramLabel = "BOARD") String board,
       @Option(names = "--days", paramLabel = "DAYS", description = "Keeps each edit for so long.")
@@ -126,7 +131,8 @@ public final class BoardCommands {
     remote.say(
         answer,
         "%s keeps its edits for %d days. Its history begins at seq %d."
-            .formatted(board, answer.path("retainDays").asInt(), answer.path("oldestSeq").asLong()));
+            .formatted(
+                board, answer.path("retainDays").asInt(), answer.path("oldestSeq").asLong()));
   }
 
   @Command(description = "Gives a board another number of replicas, while it is in use.")

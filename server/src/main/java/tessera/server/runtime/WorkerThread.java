@@ -14,7 +14,9 @@ public final class WorkerThread implements Worker {
   /** Starts the thread now. Later it would inherit the protocol thread's own core. */
   public WorkerThread(String name, Executor protocolThread) {
     this.protocolThread = protocolThread;
-    this.pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), loop -> newThread(loop, name));
+    this.pool =
+        new ThreadPoolExecutor(
+            1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), loop -> newThread(loop, name));
     pool.prestartCoreThread();
   }
 

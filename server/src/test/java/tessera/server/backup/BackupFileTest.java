@@ -147,7 +147,9 @@ class BackupFileTest {
     byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot("a", 3, hash, 4, STATE, List.of()));
     byte[] page =
         ArchiveRecords.ofPage(
-            List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"), 1_800_000_000_000L)));
+            List.of(
+                new Event.Edit(
+                    "a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"), 1_800_000_000_000L)));
     var spec = new BoardSpec("a", "json", 3, "oslo", List.of(new ServerId("s1")), "0f");
     var judged =
         new DedupWatermarks(6, List.of(new DedupWatermarks.Client("1:sc", 5, 7)), List.of());

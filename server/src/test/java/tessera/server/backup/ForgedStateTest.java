@@ -96,7 +96,18 @@ class ForgedStateTest {
   private static byte[] pageThatWrites(byte[] state) {
     String ops = "[{\"op\":\"replace\",\"path\":\"\",\"value\":" + new String(state, UTF_8) + "}]";
     return ArchiveRecords.ofPage(
-        List.of(new Event.Edit("doc", 8, HASH, 1, "s", "c", 1, ops.getBytes(UTF_8), List.of(), 1_800_000_000_000L)));
+        List.of(
+            new Event.Edit(
+                "doc",
+                8,
+                HASH,
+                1,
+                "s",
+                "c",
+                1,
+                ops.getBytes(UTF_8),
+                List.of(),
+                1_800_000_000_000L)));
   }
 
   private static BackupArchive archive(List<App> apps, byte[]... records) {

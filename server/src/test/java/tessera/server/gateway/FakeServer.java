@@ -96,7 +96,16 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
 
   static Event.Edit edit(long seq, byte[] opsJson) {
     return new Event.Edit(
-        "north", seq, new StateHash(1, 2), 3, "ines", "c\"é", seq, opsJson, List.of(), 1_800_000_000_000L);
+        "north",
+        seq,
+        new StateHash(1, 2),
+        3,
+        "ines",
+        "c\"é",
+        seq,
+        opsJson,
+        List.of(),
+        1_800_000_000_000L);
   }
 
   void answerWith(Answer answer) {

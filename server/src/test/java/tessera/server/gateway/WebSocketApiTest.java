@@ -89,7 +89,8 @@ final class WebSocketApiTest {
             "{'type':'snapshot'," + at + "'seq':7,'state':{},'pending':[]}",
             "{'type':'edit',"
                 + at
-                + "'seq':8,'client':'c\\'é','n':8,'subject':'ines','ops':[],'with':[]}",
+                + "'seq':8,'time':1800000000000,"
+                + "'client':'c\\'é','n':8,'subject':'ines','ops':[],'with':[]}",
             "{'type':'view','board':'north','view':4,'seq':8,'members':['s1']}",
             "{'type':'stalled','board':'north','reason':'no_majority'}",
             "{'type':'live','board':'north'}")) {

@@ -1,6 +1,5 @@
 package tessera.server.process;
 
-import tessera.client.Retention;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import tessera.client.BoardSpec;
 import tessera.client.Edit;
 import tessera.client.Event;
 import tessera.client.Outcome;
+import tessera.client.Retention;
 import tessera.client.Session;
 import tessera.client.TesseraClient;
 import tessera.client.TesseraException;

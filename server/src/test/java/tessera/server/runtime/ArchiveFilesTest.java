@@ -11,7 +11,8 @@ import tessera.archive.ArchiveFolder;
 
 class ArchiveFilesTest {
   @Test
-  void aFileExistsOnlyOnceItIsCommittedAndLostBytesReadAsZeros(@TempDir Path data) throws IOException {
+  void aFileExistsOnlyOnceItIsCommittedAndLostBytesReadAsZeros(@TempDir Path data)
+      throws IOException {
     var files = new ArchiveFiles(data.resolve("archive"), (own, disk) -> disk, Runnable::run);
     assertThat(files.list()).isEmpty();
     ArchiveFolder.NewFile whole = files.create("whole");

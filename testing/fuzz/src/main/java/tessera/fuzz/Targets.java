@@ -1,8 +1,8 @@
 package tessera.fuzz;
 
-import tessera.archive.PackTarget;
 import java.util.Locale;
 import java.util.function.Supplier;
+import tessera.archive.PackTarget;
 import tessera.board.history.BoardMessageTarget;
 import tessera.board.machine.BoardSnapshotTarget;
 import tessera.directory.DirectoryTarget;

@@ -41,7 +41,9 @@ public final class RoutingTarget implements Target {
   public List<byte[]> seeds() {
     byte[] json = {'[', ']'};
     var id = new EditId("s", "c", 1);
-    var edit = new Event.Edit("b", 1, StateHash.ZERO, 2, "s", "c", 1, json, List.of("o"), 1_800_000_000_000L);
+    var edit =
+        new Event.Edit(
+            "b", 1, StateHash.ZERO, 2, "s", "c", 1, json, List.of("o"), 1_800_000_000_000L);
     var snapshot =
         new Event.Snapshot("b", 1, StateHash.ZERO, 2, json, List.of(new Event.Held(id, json)));
     var vitals = new Report.Vitals(PEER, 1, 2, 3, 4, 5);

@@ -156,7 +156,8 @@ final class LastingHistoryTest extends GroupScenario {
     network.partition(List.of(server));
     var events = new ArrayList<Event.Edit>();
     for (long next = after; next < board.seq(); next = after + events.size()) {
-      Answer page = ask(server, new Request.History(board.name(), next, (int) (board.seq() - next)));
+      Answer page =
+          ask(server, new Request.History(board.name(), next, (int) (board.seq() - next)));
       assertThat(page).as("%s after %d", server, next).isInstanceOf(Answer.Edits.class);
       events.addAll(((Answer.Edits) page).events());
     }

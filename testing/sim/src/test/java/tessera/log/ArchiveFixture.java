@@ -1,6 +1,5 @@
 package tessera.log;
 
-import tessera.archive.EntryPage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import tessera.archive.Archive;
 import tessera.archive.ArchiveSettings;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
+import tessera.archive.EntryPage;
 import tessera.archive.Ranges;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
@@ -89,7 +89,8 @@ final class ArchiveFixture {
     }
 
     private void append(Entry entry) {
-      stream.append(entry.ordinal(), entry.millis(), new Encoder().raw(entry.bytes(), 0, entry.length()));
+      stream.append(
+          entry.ordinal(), entry.millis(), new Encoder().raw(entry.bytes(), 0, entry.length()));
     }
 
     /** Forgets the entries after the checkpoint, so that others get their ordinals. */

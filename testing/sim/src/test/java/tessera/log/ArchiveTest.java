@@ -1,6 +1,5 @@
 package tessera.log;
 
-import tessera.archive.EntryPage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
 
 /** Tests the archive together with the log that protects its newest entries. */
@@ -169,7 +169,8 @@ final class ArchiveTest {
     busy.append(500, 100);
     archive.folder.setUnavailable(true);
     var outcomes = new ArrayList<String>();
-    busy.stream.read(new EntryPage(0, 1, 1), () -> outcomes.add("page"), () -> outcomes.add("failure"));
+    busy.stream.read(
+        new EntryPage(0, 1, 1), () -> outcomes.add("page"), () -> outcomes.add("failure"));
     archive.awaitUpkeep();
     archive.folder.setUnavailable(false);
     archive.awaitUpkeep();

@@ -147,7 +147,16 @@ class LargeMirrorTest {
     hashes.add(directory.hash());
     mirror.onEvent(
         new Event.Edit(
-            DirectoryApp.NAME, seq, directory.hash(), 1, "A", "c", seq, json, List.of(), 1_800_000_000_000L));
+            DirectoryApp.NAME,
+            seq,
+            directory.hash(),
+            1,
+            "A",
+            "c",
+            seq,
+            json,
+            List.of(),
+            1_800_000_000_000L));
   }
 
   private void sendSnapshot() {

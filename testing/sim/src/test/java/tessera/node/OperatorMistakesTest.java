@@ -197,8 +197,8 @@ class OperatorMistakesTest {
               LogSettings.small(),
               GroupSettings.DEFAULT);
       var stack =
-              new GroupNode(
-                  config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
+          new GroupNode(
+              config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
       this.node = new Node(config, stack, disk.openArchive(stack, Runnable::run));
       running.put(address, this);
       world.after(0, this::turn);

@@ -2,9 +2,6 @@ package tessera.node;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.sim.fleet.Ops.annotate;
-import static tessera.sim.fleet.Ops.book;
-import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;

@@ -146,7 +146,8 @@ public interface Application {
 
   /**
    * Returns how many bytes of its own the application would log with a checkpoint now, but not with
-   * one that comes a little later. A checkpoint that the log does not need waits while that is much.
+   * one that comes a little later. A checkpoint that the log does not need waits while that is
+   * much.
    */
   default long passingCheckpointBytes() {
     return 0;

@@ -1,6 +1,5 @@
 package tessera.server.gateway.http;
 
-import tessera.api.Report;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
@@ -31,6 +30,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Reply;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.StallDetector;
@@ -303,7 +303,8 @@ public final class HttpRoutes {
     /** The board exists by now, so the request as a whole can no longer be called refused. */
     private static Reply afterWish(Reply made, Reply set) {
       if (set.answer() instanceof Answer.Refused) {
-        return new Reply(new Answer.Unknown("the board's retention is not set yet: ask again"), null);
+        return new Reply(
+            new Answer.Unknown("the board's retention is not set yet: ask again"), null);
       }
       return set.answer() instanceof Report.Retention ? made : set;
     }
@@ -644,7 +645,8 @@ public final class HttpRoutes {
     }
 
     /** Submits a request, after recording it if it is an administrative action. */
-    private void submitRecorded(RequestValidator bearer, Request request, ClientRequest message, Consumer<Reply> answer) {
+    private void submitRecorded(
+        RequestValidator bearer, Request request, ClientRequest message, Consumer<Reply> answer) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
       Optional<AdminAction> action =
           AdminAction.of(bearer.rights().subject(), request)

@@ -1,7 +1,5 @@
 package tessera.board.history;
 
-import tessera.base.Decoder;
-import tessera.api.Event;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -9,8 +7,10 @@ import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.app.StateHash;
+import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.Timestamps;

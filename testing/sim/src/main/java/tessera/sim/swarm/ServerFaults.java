@@ -1,13 +1,12 @@
 package tessera.sim.swarm;
 
-import tessera.sim.world.SimulatedArchive;
-import tessera.sim.world.SimulatedFolder;
 import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.time.Duration;
 import java.util.Optional;
 import tessera.base.ServerId;
+import tessera.sim.world.SimulatedArchive;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;

@@ -1,9 +1,5 @@
 package tessera.sim.world;
 
-import tessera.group.GroupNode;
-import tessera.archive.ArchiveSettings;
-import tessera.archive.ArchiveFolder;
-import tessera.archive.Archive;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.base.Invariants.invariant;
 
@@ -21,6 +17,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
+import tessera.archive.Archive;
+import tessera.archive.ArchiveFolder;
+import tessera.archive.ArchiveSettings;
+import tessera.group.GroupNode;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
 
@@ -77,7 +77,8 @@ public final class SimulatedDisk implements Disk {
   private final OperationQueue reads = new OperationQueue();
   private final OperationQueue archiveWork = new OperationQueue();
   private final List<OperationQueue> queues = List.of(writes, directory, reads, archiveWork);
-  private final SimulatedArchive archive = new SimulatedArchive(this::freeBytes, () -> this.capacityBytes);
+  private final SimulatedArchive archive =
+      new SimulatedArchive(this::freeBytes, () -> this.capacityBytes);
   private Extent lastWrite = Extent.NONE;
   private LongConsumer lossListener = segment -> {};
   private long crashes;
@@ -376,7 +377,13 @@ public final class SimulatedDisk implements Disk {
   public Archive openArchive(GroupNode stack, Consumer<Runnable> inbox) {
     ArchiveSettings settings =
         sectorBytes < SECTOR_BYTES ? ArchiveSettings.small() : ArchiveSettings.forHeap(4L << 30);
-    return new Archive(openArchiveFolder(inbox), settings, stack.log(), stack.clock(), stack.random(), stack.metrics());
+    return new Archive(
+        openArchiveFolder(inbox),
+        settings,
+        stack.log(),
+        stack.clock(),
+        stack.random(),
+        stack.metrics());
   }
 
   private long freeBytes() {

@@ -101,7 +101,8 @@ final class SimulatedLane {
             server.wallMillis(),
             this::onFatal);
     server.onStarting(stack.clock());
-    this.node = new Node(config, stack, storage.openArchive(stack, this::post), heap, this::observe);
+    this.node =
+        new Node(config, stack, storage.openArchive(stack, this::post), heap, this::observe);
     // With small settings, every second server has a slow processor, and so batches its datagrams.
     boolean isSlow =
         config.groups().equals(GroupSettings.small()) && config.name().name().charAt(0) % 2 == 0;

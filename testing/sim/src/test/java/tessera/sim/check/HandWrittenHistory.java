@@ -101,7 +101,8 @@ final class HandWrittenHistory {
         edit.client(),
         edit.n(),
         ReferenceHistory.opsOn(BOARD, edit),
-        List.of(), 1_800_000_000_000L);
+        List.of(),
+        1_800_000_000_000L);
   }
 
   /** The checker must be the first to reject the lie. */

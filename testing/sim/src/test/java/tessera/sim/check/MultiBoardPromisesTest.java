@@ -398,6 +398,7 @@ final class MultiBoardPromisesTest {
         edit.client(),
         edit.n(),
         ReferenceHistory.opsOn(NORTH, edit),
-        with, 1_800_000_000_000L);
+        with,
+        1_800_000_000_000L);
   }
 }

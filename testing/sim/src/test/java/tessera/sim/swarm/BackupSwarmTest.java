@@ -75,7 +75,8 @@ class BackupSwarmTest {
         e.client(),
         e.n(),
         e.opsJson(),
-        List.of(), 1_800_000_000_000L);
+        List.of(),
+        1_800_000_000_000L);
   }
 
   /** Leaves each board as it was copied. */
