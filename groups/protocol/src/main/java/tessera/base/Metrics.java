@@ -1,5 +1,6 @@
 package tessera.base;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
@@ -84,9 +85,13 @@ public final class Metrics {
 
   /** Reads every metric. */
   public MetricValues read() {
+    return read(name -> true);
+  }
+
+  public MetricValues read(Predicate<String> isWanted) {
     return new MetricValues(
-        byName.values().stream().map(this::read).toList(),
-        distributions.values().stream()
+        byName.values().stream().filter(it -> isWanted.test(it.name())).map(this::read).toList(),
+        distributions.values().stream().filter(it -> isWanted.test(it.name()))
             .map(
                 it ->
                     new MetricValues.Buckets(

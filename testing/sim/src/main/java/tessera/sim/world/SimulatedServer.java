@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import tessera.base.MetricValues;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.EventQueue.MILLIS;
 
@@ -442,10 +443,11 @@ public final class SimulatedServer {
   }
 
   /**
-   * Returns a metric, summed over the lanes, or 0 if it is down or has not registered that metric.
+   * Returns a metric of the whole server, or 0 if it is down or has not registered that metric.
    */
   public long metric(String name) {
-    return lanes().stream().mapToLong(lane -> lane.metric(name)).sum();
+    return MetricValues.merged(lanes().stream().map(it -> it.node().metrics().read(name::equals)).toList())
+        .values().stream().mapToLong(MetricValues.Value::value).sum();
   }
 
   /**
