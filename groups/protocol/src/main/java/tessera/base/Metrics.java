@@ -1,6 +1,5 @@
 package tessera.base;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -91,7 +91,8 @@ public final class Metrics {
   public MetricValues read(Predicate<String> isWanted) {
     return new MetricValues(
         byName.values().stream().filter(it -> isWanted.test(it.name())).map(this::read).toList(),
-        distributions.values().stream().filter(it -> isWanted.test(it.name()))
+        distributions.values().stream()
+            .filter(it -> isWanted.test(it.name()))
             .map(
                 it ->
                     new MetricValues.Buckets(

@@ -183,11 +183,7 @@ class BackupRestoreTest {
     assertThat(succeed(LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data)))
         .contains("is sound");
 
-    Path segment;
-    try (Stream<Path> files = Files.list(stopped.data)) {
-      segment =
-          files.filter(it -> it.toString().endsWith(".log")).sorted().findFirst().orElseThrow();
-    }
+    Path segment = stopped.firstSegmentWith("ship-");
     // Every flip must be found. One harms no board if a checkpoint has replaced its record.
     String sound = Files.readString(segment, ISO_8859_1);
     String verdict;

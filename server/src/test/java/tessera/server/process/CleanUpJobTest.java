@@ -27,13 +27,11 @@ final class CleanUpJobTest {
       assertThat(http.insist("POST", "/v1/edits", EDIT.formatted(1)).code()).isEqualTo(200);
 
       for (ProcessCluster.Server server : cluster.servers) {
-        try (var segments = Files.newDirectoryStream(server.data, "*.log")) {
-          for (Path segment : segments) {
-            if (deletes) {
-              Files.delete(segment);
-            } else {
-              Files.write(segment, new byte[0]);
-            }
+        for (Path segment : server.segments()) {
+          if (deletes) {
+            Files.delete(segment);
+          } else {
+            Files.write(segment, new byte[0]);
           }
         }
       }

@@ -72,7 +72,7 @@ final class CommandOutputTest {
           "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
       createAndAwait(s1, "south");
       s1.kill();
-      Path segment = s1.data.resolve("000000000000.log");
+      Path segment = s1.firstSegmentWith("doomed");
       Files.writeString(
           segment, Files.readString(segment, ISO_8859_1).replace("doomed", "rotten"), ISO_8859_1);
 

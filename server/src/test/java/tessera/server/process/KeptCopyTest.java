@@ -67,8 +67,11 @@ class KeptCopyTest {
     run("board accept-loss north --lost s5,s6 --yes");
     cluster.server("s5").start();
     Await.until(
-        "the copy has been read through",
-        () -> call("GET", "/v1/status", "").json().at("/keptCopies/0/seq").isNumber());
+        "the copy has been set aside, which renames it, and read through",
+        () -> {
+          var copy = call("GET", "/v1/status", "").json().at("/keptCopies/0");
+          return copy.path("setAsideAt").isNumber() && copy.path("seq").isNumber();
+        });
     assertThat(call("GET", "/v1/boards/north", "").text()).doesNotContain("B2");
     return call("GET", "/v1/boards", "").json().at("/boards/1/kept/board").asString();
   }

@@ -1,5 +1,6 @@
 package tessera.server.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -72,6 +73,22 @@ final class ProcessCluster implements AutoCloseable {
     LaunchedProcess process() {
       assertThat(launch).isNotNull();
       return launch;
+    }
+
+    /** Lists the segments of all of its lanes' logs. */
+    List<Path> segments() throws IOException {
+      try (Stream<Path> files = Files.walk(data)) {
+        return files.filter(it -> it.toString().endsWith(".log")).sorted().toList();
+      }
+    }
+
+    Path firstSegmentWith(String text) throws IOException {
+      for (Path segment : segments()) {
+        if (Files.readString(segment, ISO_8859_1).contains(text)) {
+          return segment;
+        }
+      }
+      throw new AssertionError("no segment has " + text);
     }
 
     void kill() {

@@ -118,8 +118,8 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     allBut(C).forEach(via -> assertThat(stateVia(via)).contains("working"));
- assertThat(add("refused", C)).asString().contains("C is fenced");
- assertThat(lanesOf(C)).allMatch(it -> it.metrics().value("fenced") == 1);
+    assertThat(add("refused", C)).asString().contains("C is fenced");
+    assertThat(lanesOf(C)).allMatch(it -> it.metrics().value("fenced") == 1);
     assertThat(status(A).unadopted()).map(it -> it.name().host()).containsExactly(C);
 
     adopt(List.of(C), A);

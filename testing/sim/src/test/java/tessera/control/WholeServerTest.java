@@ -57,7 +57,9 @@ final class WholeServerTest extends FleetScenario {
     List<Service.ReplicaInfo> replicas = on(A, lane, Service::replicas);
     MetricValues metrics = on(A, lane, Service::metrics);
 
-    assertThat(replicas).map(Service.ReplicaInfo::board).containsExactlyInAnyOrderElementsOf(names());
+    assertThat(replicas)
+        .map(Service.ReplicaInfo::board)
+        .containsExactlyInAnyOrderElementsOf(names());
     assertThat(metrics.value("replicas")).as("with the directory").isEqualTo(7);
     assertThat(metrics.value("ready")).isOne();
     assertThat(metrics.value("peers")).isBetween(2L, 3L);
@@ -100,7 +102,9 @@ final class WholeServerTest extends FleetScenario {
         .filteredOn(Event.Edit.class::isInstance)
         .map(Event::board)
         .containsExactlyInAnyOrderElementsOf(names());
-    assertThat(watchLocally(boards.get(0), D, lane)).asString().contains("NOT_A_REPLICA", "[A, B, C]");
+    assertThat(watchLocally(boards.get(0), D, lane))
+        .asString()
+        .contains("NOT_A_REPLICA", "[A, B, C]");
   }
 
   @Test
@@ -115,7 +119,8 @@ final class WholeServerTest extends FleetScenario {
 
     assertThat(fleet.server(leaf).directory().isWhole()).isFalse();
     for (SimulatedBoard board : boards) {
-      Answer sample = on(leaf, 0, (it, then) -> it.sample(board.name(), OptionalLong.empty(), then));
+      Answer sample =
+          on(leaf, 0, (it, then) -> it.sample(board.name(), OptionalLong.empty(), then));
       assertThat(sample).isInstanceOf(Answer.Found.class);
       assertThat(watchLocally(board, leaf, 1)).isEqualTo(new Answer.Watching());
       assertThat(submit(new Request.Read(board.name(), OptionalLong.of(0)), leaf, 0).answer())
@@ -167,7 +172,9 @@ final class WholeServerTest extends FleetScenario {
 
     assertThat(status.servers()).map(Report.Server::name).containsExactly(A, B, C, D);
     assertThat(status.silent()).containsExactly(B, C);
-    assertThat(status.troubles()).hasSize(7).allMatch(it -> it.waitingFor().equals(List.of("B", "C")));
+    assertThat(status.troubles())
+        .hasSize(7)
+        .allMatch(it -> it.waitingFor().equals(List.of("B", "C")));
     for (Report report : List.of(status, described)) {
       assertThat(FleetJson.forClient(report))
           .asString()
@@ -208,7 +215,9 @@ final class WholeServerTest extends FleetScenario {
   private Answer watchLocally(SimulatedBoard board, ServerId server, int lane) {
     OptionalLong none = OptionalLong.empty();
     return this.<Reply>on(
-            server, lane, (it, then) -> watches.add(it.watch(board.name(), none, true, then, events::add)))
+            server,
+            lane,
+            (it, then) -> watches.add(it.watch(board.name(), none, true, then, events::add)))
         .answer();
   }
 
@@ -218,7 +227,9 @@ final class WholeServerTest extends FleetScenario {
 
   private <T> T on(ServerId server, int lane, BiConsumer<Service, Consumer<T>> question) {
     var answers = new ArrayList<T>();
-    fleet.server(server).inNextTurn(lane, () -> question.accept(serviceOf(server, lane), answers::add));
+    fleet
+        .server(server)
+        .inNextTurn(lane, () -> question.accept(serviceOf(server, lane), answers::add));
     fleet.runUntil(() -> !answers.isEmpty());
     return answers.get(0);
   }

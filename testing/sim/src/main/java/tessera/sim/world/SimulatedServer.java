@@ -1,6 +1,5 @@
 package tessera.sim.world;
 
-import tessera.base.MetricValues;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.EventQueue.MILLIS;
 
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
 import tessera.base.Address;
+import tessera.base.MetricValues;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
@@ -442,12 +442,14 @@ public final class SimulatedServer {
     return slices.iterator();
   }
 
-  /**
-   * Returns a metric of the whole server, or 0 if it is down or has not registered that metric.
-   */
+  /** Returns a metric of the whole server, or 0 if it is down or has not registered that metric. */
   public long metric(String name) {
-    return MetricValues.merged(lanes().stream().map(it -> it.node().metrics().read(name::equals)).toList())
-        .values().stream().mapToLong(MetricValues.Value::value).sum();
+    return MetricValues.merged(
+            lanes().stream().map(it -> it.node().metrics().read(name::equals)).toList())
+        .values()
+        .stream()
+        .mapToLong(MetricValues.Value::value)
+        .sum();
   }
 
   /**

@@ -18,10 +18,17 @@ final class TornWrite {
   private TornWrite() {}
 
   /**
-   * Overwrites the last sector of entries with noise or with zeros. Segments are numbered in order
-   * and preallocated with zeros, so the entries need not be parsed.
+   * Overwrites the last sector of each lane's entries with noise or with zeros. Segments are
+   * numbered in order and preallocated with zeros, so the entries need not be parsed.
    */
   static void damageLastSector(Path data, Random random) throws IOException {
+    damageLog(data, random);
+    for (int lane = 1; Files.isDirectory(data.resolve("lane-" + lane)); lane++) {
+      damageLog(data.resolve("lane-" + lane), random);
+    }
+  }
+
+  private static void damageLog(Path data, Random random) throws IOException {
     List<Path> newestFirst;
     try (var files = Files.list(data)) {
       newestFirst =
