@@ -1,5 +1,10 @@
 package tessera.group;
 
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedFleet;
+import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
+import static tessera.sim.fleet.SimulatedFleet.I;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -76,6 +81,32 @@ class InheritedProofTest extends GroupScenario {
     fleet.restart(E);
 
     confirmVia(E);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withAZoneDownEveryOtherServerRestartsInTurnAndNoRosterChanges(Stop how) {
+    fleet = SimulatedFleet.withSeed(7, FleetLayout.of(9).withLanes(2, 1));
+    fleet.foundCluster();
+    fleet.runUntil(() -> fleet.servers().stream().allMatch(SimulatedServer::isReady));
+    for (int number = 0; number < 30; number++) {
+      int replicas = List.of(3, 3, 3, 5, 5, 7).get(number % 6);
+      fleet.runUntil(fleet.requestBoard("quay-" + number, replicas, List.of())::isCreated);
+    }
+    fleet.runFor(ofSeconds(2));
+    fleet.crash(C, F, I);
+    fleet.runFor(ofSeconds(30));
+
+    for (ServerId server : List.of(A, B, D, E, G, H)) {
+      stop(server, how);
+      fleet.restart(server);
+      fleet.runUntil(fleet.server(server)::isReady);
+    }
+
+    for (SimulatedBoard each : fleet.boards()) {
+      fleet.runUntil(fleet.planner("ines").via(A).submit(each)::isConfirmed);
+    }
+    assertThat(fleet.count(ROSTERS_PROPOSED)).isZero();
   }
 
   @Test
