@@ -21,8 +21,6 @@ import tessera.group.store.HardState;
  * one proof would allow two heirs, of which one could have an old disk.
  */
 public final class ProofHandover {
-  private static final boolean INHERITS = false;
-
   private final GroupPeers peers;
   private final HardState hardState;
   private final GroupResources resources;
@@ -39,7 +37,7 @@ public final class ProofHandover {
    * declared lost meanwhile, and must not resume their era among themselves.
    */
   void step() {
-    if (INHERITS && hardState.mayInherit() && !provenPeers().isEmpty()) {
+    if (hardState.mayInherit() && !provenPeers().isEmpty()) {
       hardState.inherit();
       resources.counters().proofsInherited.increment();
     }
