@@ -1,10 +1,5 @@
 package tessera.group;
 
-import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.fleet.FleetLayout;
-import tessera.sim.fleet.SimulatedFleet;
-import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
-import static tessera.sim.fleet.SimulatedFleet.I;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -15,7 +10,9 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
 import static tessera.sim.world.RarePath.PROOFS_INHERITED;
+import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +22,9 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
