@@ -36,7 +36,7 @@ final class SilentSeedsLogger {
 
   /** The level is INFO, because this is normal for the first server that is started. */
   private void check() {
-    if (stack.metrics().value("sessions_total") == 0) {
+    if (stack.metrics().value("peers") + stack.metrics().value("peers_dormant") == 0) {
       LoggerFactory.getLogger("Server")
           .info(
               "No seed of {} has answered. If they are running and UDP gets through, this server has the wrong secret:"
