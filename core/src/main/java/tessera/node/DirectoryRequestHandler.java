@@ -91,7 +91,7 @@ record DirectoryRequestHandler(
       answer.accept(joinAdmission.answer(join));
     } else if (request instanceof Command.Follow follow) {
       answer.accept(follow(follow, deadlineNanos));
-    } else if (!mirror.isWhole() || mirror.seq() == 0) {
+    } else if (!(mirror.isWhole() || isAboutOwnBoard(request)) || mirror.seq() == 0) {
       answer.accept(
           RoutingRefusals.catchingUp("the server that was asked lacks the whole directory"));
     } else if (request instanceof Command.Bypass) {
@@ -114,6 +114,12 @@ record DirectoryRequestHandler(
     } else {
       submit(request, deadlineNanos, answer);
     }
+  }
+
+  /** The lanes of a server must find each other's boards while no keeper is in reach. */
+  private boolean isAboutOwnBoard(Request request) {
+    BoardEntry board = request instanceof Command.Locate locate && !locate.isFresh() ? mirror.directory().board(locate.board()) : null;
+    return board != null && board.founding() == null;
   }
 
   /** An excerpt that feeds a sibling lane must first get the entries itself. */

@@ -123,7 +123,7 @@ final class WholeServerTest extends FleetScenario {
           on(leaf, 0, (it, then) -> it.sample(board.name(), OptionalLong.empty(), then));
       assertThat(sample).isInstanceOf(Answer.Found.class);
       assertThat(watchLocally(board, leaf, 1)).isEqualTo(new Answer.Watching());
-      assertThat(submit(new Request.Read(board.name(), OptionalLong.of(0)), leaf, 0).answer())
+      assertThat(submit(new Request.Read(board.name(), OptionalLong.of(0)), leaf, 1).answer())
           .isInstanceOf(Answer.Found.class);
     }
   }
