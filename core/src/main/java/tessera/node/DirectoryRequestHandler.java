@@ -118,7 +118,10 @@ record DirectoryRequestHandler(
 
   /** The lanes of a server must find each other's boards while no keeper is in reach. */
   private boolean isAboutOwnBoard(Request request) {
-    BoardEntry board = request instanceof Command.Locate locate && !locate.isFresh() ? mirror.directory().board(locate.board()) : null;
+    BoardEntry board =
+        request instanceof Command.Locate locate && !locate.isFresh()
+            ? mirror.directory().board(locate.board())
+            : null;
     return board != null && board.founding() == null;
   }
 

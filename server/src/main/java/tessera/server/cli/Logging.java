@@ -35,6 +35,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     var console = new ConsoleAppender<ILoggingEvent>();
     console.setContext(context);
     console.setEncoder(encoder);
+    console.addFilter(new EchoFilter());
     console.start();
 
     // If stdout is a full pipe or a stalled disk, lines are dropped rather than blocking the

@@ -103,7 +103,7 @@ public final class SetAsideParts {
 
   /** A part that cannot be moved would keep the log from freeing any segment. */
   private void onUnreadable(Owner owner, int index, Part part) {
-    LOG.error("Copy {} is damaged; only what comes before can be salvaged", owner.number());
+    LOG.error("A copy that was set aside is damaged; only what comes before can be salvaged");
     partsOf(owner).remove(index);
     erase(part);
   }
