@@ -68,7 +68,7 @@ public sealed interface BoardMessage {
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
       case IMPORT -> Imported.read(in);
-      case EDIT -> Edit.read(in).withEnding(in);
+      case EDIT -> Edit.read(in, /* hasEnding= */ true);
       case DECIDE -> Decide.read(in);
       case STEP ->
           new Asked(
@@ -154,12 +154,8 @@ public sealed interface BoardMessage {
       this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE);
     }
 
-    static Edit read(Decoder in) {
-      return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
-    }
-
-    private Edit withEnding(Decoder in) {
-      return with(readFlag(in), readFlag(in), readFingerprint(in));
+    static Edit read(Decoder in, boolean hasEnding) {
+      return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes(), hasEnding && readFlag(in), hasEnding && readFlag(in), hasEnding ? readFingerprint(in) : Fingerprint.NONE);
     }
 
     private static boolean readFlag(Decoder in) {
@@ -225,7 +221,7 @@ public sealed interface BoardMessage {
     static final long OF_FORMAT_7 = -1;
 
     static Decide read(Decoder in) {
-      Edit own = Edit.read(in);
+      Edit own = Edit.read(in, /* hasEnding= */ false);
       List<Vote> votes = in.list(Vote::read);
       Answer.Rejected objection =
           in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
