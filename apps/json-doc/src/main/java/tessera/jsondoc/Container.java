@@ -35,8 +35,7 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
 
   @Nullable Container replace(String token, Value value) {
     int index = indexOf(token);
-    Entry entry = isArray ? Entry.element(value) : Entry.member(token, value);
-    return index < 0 ? null : of(isArray, entries.set(index, entry));
+    return index < 0 ? null : of(isArray, entries.set(index, entries.get(index).with(value)));
   }
 
   @Nullable Container remove(String token) {

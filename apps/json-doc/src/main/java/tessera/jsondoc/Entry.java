@@ -14,6 +14,14 @@ record Entry(@Nullable String name, Value value, long size, StateHash term) {
     return new Entry(name, value, size, Hashes.ofMember(name, value.hash()));
   }
 
+  /** Returns the entry with another value. */
+  Entry with(Value next) {
+    return name == null
+        ? element(next)
+        : new Entry(
+            name, next, size - value.size() + next.size(), Hashes.ofMember(name, next.hash()));
+  }
+
   static Entry element(Value value) {
     return new Entry(null, value, value.size(), value.hash());
   }

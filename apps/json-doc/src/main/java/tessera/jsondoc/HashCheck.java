@@ -40,7 +40,7 @@ final class HashCheck {
   private static StateHash hashOf(String text) {
     char first = text.charAt(0);
     if (first == '"' && text.endsWith("\"")) {
-      return Hashes.ofString(unescape(text.substring(1, text.length() - 1)));
+      return Hashes.ofString(unescape(text.substring(1, text.length() - 1)).getBytes(UTF_8));
     }
     boolean isNumber = first == '-' || Character.isDigit(first);
     return isNumber ? Hashes.ofNumber(Double.parseDouble(text) + 0.0) : Hashes.ofLiteral(text);

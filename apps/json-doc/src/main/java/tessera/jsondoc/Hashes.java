@@ -26,8 +26,7 @@ final class Hashes {
     return finish(start("number", Long.BYTES).putDouble(number));
   }
 
-  static StateHash ofString(String string) {
-    byte[] utf8 = string.getBytes(UTF_8);
+  static StateHash ofString(byte[] utf8) {
     return finish(start("string", Long.BYTES + utf8.length).putLong(utf8.length).put(utf8));
   }
 

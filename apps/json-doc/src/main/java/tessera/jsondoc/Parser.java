@@ -78,7 +78,7 @@ final class Parser {
 
   private List<Op> ops() {
     require(in.currentToken() == JsonToken.START_ARRAY, "a patch is an array of operations");
-    List<Op> ops = new ArrayList<>();
+    List<Op> ops = new ArrayList<>(2);
     while (in.nextToken() != JsonToken.END_ARRAY) {
       try {
         ops.add(op());
@@ -95,7 +95,7 @@ final class Parser {
     String path = null;
     String from = null;
     Value value = null;
-    Set<String> seen = new HashSet<>();
+    Set<String> seen = new HashSet<>(4);
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       require(seen.add(name), "it has a name twice");
       in.nextToken();
@@ -182,9 +182,13 @@ final class Parser {
   }
 
   private static String wellFormed(String string) {
-    require(
-        string.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE),
-        "a string holds half a surrogate pair");
+    for (int i = 0; i < string.length(); i++) {
+      if (Character.isSurrogate(string.charAt(i))) {
+        require(
+            Character.isSupplementaryCodePoint(string.codePointAt(i++)),
+            "a string holds half a surrogate pair");
+      }
+    }
     return string;
   }
 

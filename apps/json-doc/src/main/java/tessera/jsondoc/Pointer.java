@@ -18,7 +18,7 @@ record Pointer(String text, List<String> tokens) {
     if (!text.isEmpty() && text.charAt(0) != '/') {
       throw new BadInputException("a path is empty or starts with '/', unlike " + quote(text));
     }
-    List<String> tokens = new ArrayList<>();
+    List<String> tokens = new ArrayList<>(2);
     for (int start = 1; start <= text.length(); ) {
       int slash = text.indexOf('/', start);
       int end = slash < 0 ? text.length() : slash;

@@ -17,7 +17,8 @@ record Scalar(byte[] text, StateHash hash) implements Value {
   static final double MAX_EXACT_INTEGER = 0x1p53;
 
   static Scalar of(String string) {
-    return new Scalar(quote(string), Hashes.ofString(string));
+    byte[] utf8 = string.getBytes(UTF_8);
+    return new Scalar(quote(string, utf8), Hashes.ofString(utf8));
   }
 
   static Scalar of(double number) {
@@ -36,6 +37,23 @@ record Scalar(byte[] text, StateHash hash) implements Value {
   }
 
   static byte[] quote(String string) {
+    return quote(string, string.getBytes(UTF_8));
+  }
+
+  private static byte[] quote(String string, byte[] utf8) {
+    for (byte next : utf8) {
+      if (Byte.toUnsignedInt(next) < ' ' || next == '"' || next == '\\') {
+        return quoteWithEscapes(string);
+      }
+    }
+    var text = new byte[utf8.length + 2];
+    System.arraycopy(utf8, 0, text, 1, utf8.length);
+    text[0] = '"';
+    text[text.length - 1] = '"';
+    return text;
+  }
+
+  private static byte[] quoteWithEscapes(String string) {
     var text = new StringBuilder(string.length() + 2).append('"');
     JsonStringEncoder.getInstance().quoteAsString(string, text);
     return text.append('"').toString().getBytes(UTF_8);

@@ -155,7 +155,15 @@ public sealed interface BoardMessage {
     }
 
     static Edit read(Decoder in, boolean hasEnding) {
-      return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes(), hasEnding && readFlag(in), hasEnding && readFlag(in), hasEnding ? readFingerprint(in) : Fingerprint.NONE);
+      return new Edit(
+          EditId.read(in),
+          in.number(),
+          in.number(),
+          Timestamps.read(in),
+          in.bytes(),
+          hasEnding && readFlag(in),
+          hasEnding && readFlag(in),
+          hasEnding ? readFingerprint(in) : Fingerprint.NONE);
     }
 
     private static boolean readFlag(Decoder in) {
