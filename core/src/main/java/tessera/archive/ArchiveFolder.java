@@ -49,6 +49,9 @@ public interface ArchiveFolder {
   /** Removes the file if it exists. A crash may bring it back. */
   void delete(String name) throws IOException;
 
+  /** Writes again the files that another program has deleted, if their bytes can still be had. */
+  default void putBackDeleted() throws IOException {}
+
   /** Returns the room for an archive that has this size now. */
   Space space(long usedBytes) throws IOException;
 }

@@ -88,6 +88,10 @@ final class PackStore {
     return damagedPacks;
   }
 
+  void putBackDeleted() throws IOException {
+    folder.putBackDeleted();
+  }
+
   Room room() throws IOException {
     long used = packs().stream().mapToLong(Pack::bytes).sum();
     return new Room(used, folder.space(used));

@@ -1,5 +1,11 @@
 package tessera.server.runtime;
 
+import java.util.Set;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.nio.file.DirectoryIteratorException;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -20,7 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.archive.ArchiveFolder;
 
-/** An archive's folder on a real disk. It keeps no file open between two reads. */
+/**
+ * An archive's folder on a real disk. It keeps its files open, and puts back any that another
+ * program deletes. Files that never change are what a clean-up job takes first, and on all servers
+ * alike.
+ */
 final class ArchiveFiles implements ArchiveFolder {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveFiles.class);
   private static final String UNFINISHED = ".new";
@@ -28,10 +38,13 @@ final class ArchiveFiles implements ArchiveFolder {
   /** A large file is synced in parts, so that no sync of the log waits behind all of it. */
   private static final int SYNC_BYTES = 4 << 20;
 
+  private static final int COPY_BYTES = 128 << 10;
+
   private final Path folder;
   private final File parent;
   private final LongBinaryOperator allowance;
   private final WorkerThread thread;
+  private final Map<String, FileChannel> opened = new HashMap<>();
 
   /**
    * Starts the thread. The folder is made with its first file.
@@ -53,33 +66,46 @@ final class ArchiveFiles implements ArchiveFolder {
   @Override
   public List<String> list() throws IOException {
     var names = new ArrayList<String>();
-    try (var files = Files.newDirectoryStream(folder)) {
-      for (Path file : files) {
-        if (file.toString().endsWith(UNFINISHED)) {
-          Files.deleteIfExists(file);
-        } else {
-          names.add(file.getFileName().toString());
-        }
+    for (String name : namesInFolder()) {
+      if (name.endsWith(UNFINISHED)) {
+        delete(name);
+      } else {
+        names.add(name);
       }
-    } catch (NoSuchFileException e) {
-      return List.of();
     }
     return names;
   }
 
+  private Set<String> namesInFolder() throws IOException {
+    var names = new HashSet<String>();
+    try (var files = Files.newDirectoryStream(folder)) {
+      files.forEach(file -> names.add(file.getFileName().toString()));
+      return names;
+    } catch (NoSuchFileException e) {
+      return names;
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private FileChannel open(String name) throws IOException {
+    FileChannel file = opened.get(name);
+    if (file == null) {
+      file = FileChannel.open(folder.resolve(name));
+      opened.put(name, file);
+    }
+    return file;
+  }
+
   @Override
   public long sizeOf(String name) throws IOException {
-    return Files.size(folder.resolve(name));
+    return open(name).size();
   }
 
   @Override
   public byte[] read(String name, long offset, int length) throws IOException {
     var bytes = ByteBuffer.allocate(length);
-    try (var file = FileChannel.open(folder.resolve(name))) {
-      readWhatIsThere(file, offset, bytes);
-    } catch (NoSuchFileException e) {
-      LOG.debug("{} has been deleted", name);
-    }
+    readWhatIsThere(open(name), offset, bytes);
     return bytes.array();
   }
 
@@ -104,7 +130,35 @@ final class ArchiveFiles implements ArchiveFolder {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(folder.resolve(name));
+    try (FileChannel unused = opened.remove(name)) {
+      Files.deleteIfExists(folder.resolve(name));
+    }
+  }
+
+  @Override
+  public void putBackDeleted() throws IOException {
+    var deleted = new HashSet<>(opened.keySet());
+    deleted.removeAll(namesInFolder());
+    for (String name : deleted) {
+      long bytes = sizeOf(name);
+      if (2 * bytes < parent.getUsableSpace()) {
+        copy(name, bytes);
+        LOG.warn("Another program has deleted {}, and it has been put back", folder.resolve(name));
+      }
+    }
+  }
+
+  private void copy(String name, long bytes) throws IOException {
+    NewFile copy = create(name);
+    try {
+      for (long offset = 0; offset < bytes; offset += COPY_BYTES) {
+        int length = (int) Math.min(COPY_BYTES, bytes - offset);
+        copy.append(read(name, offset, length), length);
+      }
+      copy.commit();
+    } finally {
+      copy.abandon();
+    }
   }
 
   @Override
@@ -129,11 +183,12 @@ final class ArchiveFiles implements ArchiveFolder {
     private final Path path;
     private final FileChannel channel;
     private long unsyncedBytes;
+    private boolean isCommitted;
 
     UnfinishedFile(String name) throws IOException {
       this.name = name;
       this.path = folder.resolve(name + UNFINISHED);
-      this.channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+      this.channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE);
     }
 
     @Override
@@ -149,15 +204,19 @@ final class ArchiveFiles implements ArchiveFolder {
 
     @Override
     public void commit() throws IOException {
-      try (channel) {
-        channel.force(false);
-      }
+      channel.force(false);
       Files.move(path, folder.resolve(name), ATOMIC_MOVE);
-      sync(folder);
+      isCommitted = true;
+      try (FileChannel unused = opened.put(name, channel)) {
+        sync(folder);
+      }
     }
 
     @Override
     public void abandon() {
+      if (isCommitted) {
+        return;
+      }
       try (channel) {
         Files.deleteIfExists(path);
       } catch (IOException e) {

@@ -1,5 +1,6 @@
 package tessera.server.runtime;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,7 +12,7 @@ import tessera.archive.ArchiveFolder;
 
 class ArchiveFilesTest {
   @Test
-  void aFileExistsOnlyOnceItIsCommittedAndLostBytesReadAsZeros(@TempDir Path data)
+  void aFileExistsFromItsCommitUntilTheArchiveItselfDeletesIt(@TempDir Path data)
       throws IOException {
     var files = new ArchiveFiles(data.resolve("archive"), (own, disk) -> disk, Runnable::run);
     assertThat(files.list()).isEmpty();
@@ -24,8 +25,15 @@ class ArchiveFilesTest {
     assertThat(files.list()).containsExactly("whole");
     assertThat(data.resolve("archive").toFile().list()).containsExactly("whole");
     assertThat(files.read("whole", 1, 3)).containsExactly(2, 0, 0);
+
+    Files.delete(data.resolve("archive/whole"));
+    Files.delete(data.resolve("archive"));
+    files.putBackDeleted();
+    assertThat(data.resolve("archive/whole")).hasBinaryContent(new byte[] {1, 2});
+
     files.delete("whole");
-    assertThat(files.read("whole", 0, 2)).containsExactly(0, 0);
+    files.putBackDeleted();
+    assertThat(files.list()).isEmpty();
   }
 
   @Test
