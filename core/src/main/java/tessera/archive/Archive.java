@@ -177,16 +177,15 @@ public final class Archive {
     }
   }
 
-  /** The reserve of a full disk is not for history. */
+  /** The reserve of a full disk is not for the results of a survey, which can be found again. */
   boolean mayUseLog() {
     return !log.isDiskFull();
   }
 
+  /** A full disk has a reserve for copying the messages that a checkpoint replaces by these. */
   void protect(long stream) {
-    if (mayUseLog()) {
-      sealed.protect(stream, scratch);
-      open.protect(stream, scratch);
-    }
+    sealed.protect(stream, scratch);
+    open.protect(stream, scratch);
   }
 
   void read(long stream, EntryPage page, long last, Runnable done, Runnable failed) {

@@ -45,15 +45,13 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
     return new Report.Retention(board.name(), board.machine().retainDays(), oldestSeq);
   }
 
-  /** An edit expires only if both this clock and a majority's say so. */
   @Override
   public long expiredBeforeMillis() {
     // A replica that is behind may not know yet that the board has asked for longer.
     if (!board.isCreated() || !board.isWorking()) {
       return 0;
     }
-    long agreedMillis = resources.majorityClock().agreedMillis(board.group().roster());
-    long nowMillis = Math.min(agreedMillis, resources.clock().wallMillis());
+    long nowMillis = resources.majorityClock().surelyReachedMillis(board.group().roster());
     return Math.max(0, nowMillis - DAYS.toMillis(board.machine().retainDays()));
   }
 

@@ -120,7 +120,7 @@ final class LedgerRewriter {
 
   private void finishUnlessLostSince(long lossesSoFar) {
     if (losses.value() == lossesSoFar) {
-      LOG.warn("The log has been written again from memory. The history that it held is lost");
+      LOG.warn("The log has been written again from memory");
       sinceNanos = Clock.NEVER;
       writer.releaseSyncs();
     }

@@ -193,7 +193,7 @@ final class SegmentAllocator {
     } else {
       if (!full && lacksSpare()) {
         full = true;
-        LOG.warn("The disk is full: refusing edits, and giving up history to make room");
+        LOG.warn("The disk is full: refusing edits, and shrinking the log to make room");
       }
       retry.setAfter(settings.retryNanos());
     }

@@ -1,9 +1,9 @@
 package tessera.server.runtime;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongBinaryOperator;
 import org.junit.jupiter.api.Test;

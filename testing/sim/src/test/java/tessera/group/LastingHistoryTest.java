@@ -1,6 +1,7 @@
 package tessera.group;
 
 import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +28,8 @@ import tessera.sim.world.SimulatedArchive;
 final class LastingHistoryTest extends GroupScenario {
   /** Is enough for a survey, the scrub after it, and the survey that this may lead to. */
   private static final Duration UPKEEP = ofSeconds(35);
+
+  private Duration passed = Duration.ZERO;
 
   @BeforeEach
   void beginWithASmallLog() {
@@ -73,11 +76,11 @@ final class LastingHistoryTest extends GroupScenario {
   @Test
   void editsAreKeptForSevenDays() {
     confirmManyVia(D, 20);
-    setClocks(ofDays(7).minusHours(1), D, E, F);
+    pass(ofDays(7).minusHours(1));
     fleet.runFor(UPKEEP);
     assertThat(retain(0)).isEqualTo(new Report.Retention(board.name(), 7, 1));
 
-    setClocks(ofDays(7).plusHours(1), D, E, F);
+    pass(ofHours(2));
     fleet.runFor(UPKEEP);
 
     assertThat(retain(0)).isEqualTo(new Report.Retention(board.name(), 7, 21));
@@ -93,7 +96,7 @@ final class LastingHistoryTest extends GroupScenario {
     fleet.wipe(F);
     recover();
 
-    setClocks(ofDays(29), D, E, F);
+    pass(ofDays(29));
     fleet.runFor(UPKEEP);
     historyOf(F, 0);
 
@@ -118,6 +121,17 @@ final class LastingHistoryTest extends GroupScenario {
     confirmManyVia(D, 20);
 
     setClocks(ofDays(400), E);
+    fleet.restart(E);
+    fleet.runFor(UPKEEP);
+
+    historyOf(E, 0);
+  }
+
+  @Test
+  void aLeapOfAllClocksExpiresNothing() {
+    confirmManyVia(D, 20);
+
+    setClocks(ofDays(400), D, E, F);
     fleet.runFor(UPKEEP);
 
     historyOf(E, 0);
@@ -138,6 +152,12 @@ final class LastingHistoryTest extends GroupScenario {
   private void setClocks(Duration error, ServerId... servers) {
     List.of(servers).forEach(server -> fleet.server(server).setClock(error.toMillis()));
     fleet.runFor(ofMillis(StallDetector.RECOVERY_MILLIS));
+  }
+
+  private void pass(Duration time) {
+    passed = passed.plus(time);
+    fleet.lapse(time.toNanos());
+    setClocks(passed, fleet.serverIds().toArray(ServerId[]::new));
   }
 
   private Answer retain(int days) {

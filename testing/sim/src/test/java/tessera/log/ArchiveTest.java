@@ -165,6 +165,21 @@ final class ArchiveTest {
   }
 
   @Test
+  void aCheckpointOnAFullDiskStillProtectsItsEntries() {
+    archive.awaitUpkeep();
+    archive.rig.disk.setFull(true);
+    for (int index = 1; !archive.rig.log.isDiskFull(); index++) {
+      archive.rig.group(1).append(index, new byte[1_000]);
+      quiet.append(1, 100);
+    }
+    quiet.checkpoint();
+
+    archive.restart();
+
+    quiet.assertHoldsAllFrom(1);
+  }
+
+  @Test
   void filesThatCannotBeOpenedForAWhileAreNotTakenForDamaged() {
     busy.append(500, 100);
     archive.folder.setUnavailable(true);

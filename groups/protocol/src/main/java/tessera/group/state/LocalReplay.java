@@ -21,7 +21,7 @@ import tessera.runtime.Clock;
  * replica serves again only when a majority has agreed with it.
  *
  * <p>The replay takes one turn, so that nothing sees the application at an earlier position. That
- * holds up the whole server and costs the board its older history, so it is a last resort.
+ * holds up the whole server, so it is a last resort.
  */
 public final class LocalReplay {
   /** How long a replica that knows its state to be wrong waits for a peer's snapshot. */
