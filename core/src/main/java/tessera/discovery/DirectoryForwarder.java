@@ -1,5 +1,6 @@
 package tessera.discovery;
 
+import tessera.directory.DirectoryMirror;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -31,19 +32,21 @@ public final class DirectoryForwarder {
 
   private final Siblings<DirectoryForwarder> lanes;
   private final MirrorSubscriber mirrorSubscriber;
-  private final Router router;
+  private final DirectoryMirror mirror;
+ private final Router router;
   private final Clock clock;
   private final Counter referred;
 
   public DirectoryForwarder(
       Siblings<DirectoryForwarder> lanes,
       MirrorSubscriber mirrorSubscriber,
-      Router router,
+      DirectoryMirror mirror, Router router,
       Clock clock,
       Metrics metrics) {
     this.mirrorSubscriber = mirrorSubscriber;
     this.lanes = lanes;
-    this.router = router;
+    this.mirror = mirror;
+ this.router = router;
     this.clock = clock;
     this.referred = metrics.counter("referrals_total", "Requests and questions taken to a keeper.");
   }
@@ -63,19 +66,18 @@ public final class DirectoryForwarder {
           if (first instanceof Answer.Refused refused
               && refused.reason() != Answer.Refused.Reason.OVERLOADED
               && hasTimeUntil(deadlineNanos)) {
-            askOthers(feeder, request, deadlineNanos, answer);
+            askOthers(feeder, refused, request, deadlineNanos, answer);
           } else {
             answer.accept(first);
           }
         });
   }
 
-  private void askOthers(
-      List<ServerId> feeder, Request request, long deadlineNanos, Consumer<Answer> answer) {
+  private void askOthers(List<ServerId> feeder, Answer refusal, Request request, long deadlineNanos, Consumer<Answer> answer) {
     if (lanes.own() > 0) {
       long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
       Consumer<Answer> back = lanes.callbackFrom(0, answer);
-      lanes.tell(0, first -> first.refer(request, first.clock.nanos() + timeoutNanos, back));
+      lanes.tell(0, first -> first.referForLane(request, refusal, timeoutNanos, back));
       return;
     }
     List<ServerId> others =
@@ -84,6 +86,15 @@ public final class DirectoryForwarder {
             .limit(MAX_FALLBACK_KEEPERS)
             .toList();
     ask(others, request, deadlineNanos, answer);
+  }
+
+  /** A keeper's own refusal stands, as it does for its other clients. */
+  private void referForLane(Request request, Answer refusal, long timeoutNanos, Consumer<Answer> answer) {
+    if (mirror.isWhole()) {
+      answer.accept(refusal);
+    } else {
+      refer(request, clock.nanos() + timeoutNanos, answer);
+    }
   }
 
   /**

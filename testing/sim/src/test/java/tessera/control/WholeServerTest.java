@@ -140,6 +140,15 @@ final class WholeServerTest extends FleetScenario {
   }
 
   @Test
+  void everyLaneGivesTheSameReasonWhyItCannotTellThatABoardIsMissing() {
+    fleet.crash(B, C);
+    fleet.runFor(NOTICED);
+    var read = new Request.Read("none", OptionalLong.empty());
+
+    assertThat(submit(read, A, 1).answer()).isInstanceOf(Answer.Refused.class).isEqualTo(submit(read, A, 0).answer());
+  }
+
+  @Test
   void presencePassesBetweenLanes() {
     var heard = new ArrayList<Presence>();
     for (String board : names()) {
