@@ -1,5 +1,6 @@
 package tessera.node;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -100,10 +101,12 @@ final class ClusterInspector {
   }
 
   private String statusOf(ServerId server) {
-    if (monitoredServers.isDown(server)) {
-      return "down";
+    FleetPosition position = mirror.directory().position(server);
+    List<ServerId> lanes = position == null ? List.of(server) : position.lanes();
+    if (server.sameHost(self) || lanes.stream().anyMatch(monitoredServers::isAlive)) {
+      return "up";
     }
-    return server.equals(self) || monitoredServers.isAlive(server) ? "up" : "unknown";
+    return lanes.stream().anyMatch(monitoredServers::isDown) ? "down" : "unknown";
   }
 
   /**
@@ -153,6 +156,16 @@ final class ClusterInspector {
           return route == null ? roster : sequencerFirst(route);
         });
     return rosters;
+  }
+
+  /** Lists the sequencer of each board whose replica on this lane knows one. */
+  Iterator<List<Map.Entry<String, ServerId>>> sequencers() {
+    return inSlices(
+        boards.all(),
+        slice ->
+            slice.stream()
+                .flatMap(it -> Stream.ofNullable(it.group().sequencer()).map(id -> Map.entry(it.name(), id)))
+                .toList());
   }
 
   Iterator<List<Service.ReplicaInfo>> replicas() {

@@ -19,20 +19,8 @@ record ReplicaLister(Siblings<ReplicaLister> lanes, ClusterInspector inspector, 
   }
 
   private void listOwn(Consumer<List<ReplicaInfo>> found) {
-    collect(inspector.replicas(), new ArrayList<>(), found);
-  }
-
-  private void collect(
-      Iterator<List<ReplicaInfo>> slices,
-      List<ReplicaInfo> all,
-      Consumer<List<ReplicaInfo>> found) {
-    all.addAll(slices.next());
-    if (slices.hasNext()) {
-      clock.timer(() -> collect(slices, all, found)).setAfter(1);
-    } else {
-      found.accept(all);
-    }
-  }
+    Slices.collect(inspector.replicas(), clock, found);
+ }
 
   /** A lane may have yet to erase its replica of a board that has since come to another lane. */
   private static List<ReplicaInfo> merged(List<List<ReplicaInfo>> byLane) {

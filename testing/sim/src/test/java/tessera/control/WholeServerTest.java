@@ -1,5 +1,7 @@
 package tessera.control;
 
+import java.util.Map;
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -146,6 +148,22 @@ final class WholeServerTest extends FleetScenario {
     var read = new Request.Read("none", OptionalLong.empty());
 
     assertThat(submit(read, A, 1).answer()).isInstanceOf(Answer.Refused.class).isEqualTo(submit(read, A, 0).answer());
+  }
+
+  @Test
+  void listingsShowTheFailureOfASequencerThatOnlyOneLaneHasNoticed() {
+    List<SimulatedBoard> led = IntStream.range(0, 3).mapToObj(i -> fleet.createBoard("d" + i, D, B, C)).toList();
+    SimulatedBoard kept = led.stream().filter(it -> it.lanes().stream().allMatch(id -> id.lane() > 0)).findAny().orElseThrow();
+    led.stream().filter(it -> !it.equals(kept)).forEach(it -> order(new Command.Delete(it.name()), A));
+    fleet.runFor(Duration.ofMinutes(1));
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+
+    Iterator<Map<String, List<ServerId>>> placement = on(B, 0, (it, then) -> it.placement(then, unused -> {}));
+    List<Service.ServerInfo> servers = on(B, 0, (it, then) -> it.servers(then, unused -> {}));
+
+    assertThat(placement.next().get(kept.name())).first().isEqualTo(kept.on(B).replica().group().sequencer());
+    assertThat(servers).filteredOn(it -> it.id().equals(D)).map(Service.ServerInfo::status).containsExactly("down");
   }
 
   @Test
