@@ -1,6 +1,5 @@
 package tessera.discovery;
 
-import tessera.directory.DirectoryMirror;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -13,6 +12,7 @@ import tessera.api.Siblings;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryMirror;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
 import tessera.routing.Router;
@@ -33,20 +33,21 @@ public final class DirectoryForwarder {
   private final Siblings<DirectoryForwarder> lanes;
   private final MirrorSubscriber mirrorSubscriber;
   private final DirectoryMirror mirror;
- private final Router router;
+  private final Router router;
   private final Clock clock;
   private final Counter referred;
 
   public DirectoryForwarder(
       Siblings<DirectoryForwarder> lanes,
       MirrorSubscriber mirrorSubscriber,
-      DirectoryMirror mirror, Router router,
+      DirectoryMirror mirror,
+      Router router,
       Clock clock,
       Metrics metrics) {
     this.mirrorSubscriber = mirrorSubscriber;
     this.lanes = lanes;
     this.mirror = mirror;
- this.router = router;
+    this.router = router;
     this.clock = clock;
     this.referred = metrics.counter("referrals_total", "Requests and questions taken to a keeper.");
   }
@@ -73,7 +74,12 @@ public final class DirectoryForwarder {
         });
   }
 
-  private void askOthers(List<ServerId> feeder, Answer refusal, Request request, long deadlineNanos, Consumer<Answer> answer) {
+  private void askOthers(
+      List<ServerId> feeder,
+      Answer refusal,
+      Request request,
+      long deadlineNanos,
+      Consumer<Answer> answer) {
     if (lanes.own() > 0) {
       long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
       Consumer<Answer> back = lanes.callbackFrom(0, answer);
@@ -89,7 +95,8 @@ public final class DirectoryForwarder {
   }
 
   /** A keeper's own refusal stands, as it does for its other clients. */
-  private void referForLane(Request request, Answer refusal, long timeoutNanos, Consumer<Answer> answer) {
+  private void referForLane(
+      Request request, Answer refusal, long timeoutNanos, Consumer<Answer> answer) {
     if (mirror.isWhole()) {
       answer.accept(refusal);
     } else {

@@ -1,6 +1,5 @@
 package tessera.node;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
 import tessera.api.Service;
@@ -164,7 +164,10 @@ final class ClusterInspector {
         boards.all(),
         slice ->
             slice.stream()
-                .flatMap(it -> Stream.ofNullable(it.group().sequencer()).map(id -> Map.entry(it.name(), id)))
+                .flatMap(
+                    it ->
+                        Stream.ofNullable(it.group().sequencer())
+                            .map(id -> Map.entry(it.name(), id)))
                 .toList());
   }
 

@@ -1,30 +1,31 @@
 package tessera.node;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import tessera.group.api.Roster;
-import tessera.api.Siblings;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Service;
+import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryForwarder;
+import tessera.group.api.Roster;
 import tessera.routing.RoutingRefusals;
 import tessera.runtime.Clock;
 
 /**
- * Lists all the fleet's servers and boards, from the mirror if it is whole and otherwise by asking a keeper. Each lane adds what it knows of its own neighbours and sequencers.
+ * Lists all the fleet's servers and boards, from the mirror if it is whole and otherwise by asking
+ * a keeper. Each lane adds what it knows of its own neighbours and sequencers.
  */
 final class FleetLister {
   /** Limits concurrent listings, because each buffers all rosters until its last page arrives. */
@@ -42,12 +43,14 @@ final class FleetLister {
   private final Clock clock;
   private int open;
 
-  FleetLister(Siblings<FleetLister> lanes, DirectoryMirror mirror,
+  FleetLister(
+      Siblings<FleetLister> lanes,
+      DirectoryMirror mirror,
       ClusterInspector inspector,
       DirectoryForwarder directoryForwarder,
       Clock clock) {
     this.lanes = lanes;
- this.mirror = mirror;
+    this.mirror = mirror;
     this.inspector = inspector;
     this.directoryForwarder = directoryForwarder;
     this.clock = clock;
@@ -71,7 +74,8 @@ final class FleetLister {
   }
 
   private void judge(List<Report.Site> sites, Consumer<List<Service.ServerInfo>> found) {
-    BinaryOperator<Service.ServerInfo> surer = BinaryOperator.maxBy(Comparator.comparingInt(it -> STATUSES.indexOf(it.status())));
+    BinaryOperator<Service.ServerInfo> surer =
+        BinaryOperator.maxBy(Comparator.comparingInt(it -> STATUSES.indexOf(it.status())));
     lanes.readAll(
         lane -> lane.inspector.judge(sites),
         all -> {
@@ -102,7 +106,8 @@ final class FleetLister {
   }
 
   /** Slices of the placement, with the sequencers that other lanes know put first. */
-  private record Amended(Iterator<Map<String, List<ServerId>>> slices, Map<String, ServerId> sequencers)
+  private record Amended(
+      Iterator<Map<String, List<ServerId>>> slices, Map<String, ServerId> sequencers)
       implements Iterator<Map<String, List<ServerId>>> {
     @Override
     public boolean hasNext() {
@@ -121,7 +126,8 @@ final class FleetLister {
     }
   }
 
-  private void rosters(Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
+  private void rosters(
+      Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
     if (mirror.isWhole()) {
       found.accept(inspector.placement());
     } else if (open >= MAX_OPEN) {

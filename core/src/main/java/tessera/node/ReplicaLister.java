@@ -1,8 +1,6 @@
 package tessera.node;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -20,7 +18,7 @@ record ReplicaLister(Siblings<ReplicaLister> lanes, ClusterInspector inspector, 
 
   private void listOwn(Consumer<List<ReplicaInfo>> found) {
     Slices.collect(inspector.replicas(), clock, found);
- }
+  }
 
   /** A lane may have yet to erase its replica of a board that has since come to another lane. */
   private static List<ReplicaInfo> merged(List<List<ReplicaInfo>> byLane) {

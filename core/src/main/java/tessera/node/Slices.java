@@ -15,7 +15,8 @@ final class Slices {
     addTo(new ArrayList<>(), slices, clock, done);
   }
 
-  private static <T> void addTo(List<T> all, Iterator<List<T>> slices, Clock clock, Consumer<List<T>> done) {
+  private static <T> void addTo(
+      List<T> all, Iterator<List<T>> slices, Clock clock, Consumer<List<T>> done) {
     all.addAll(slices.next());
     if (slices.hasNext()) {
       clock.timer(() -> addTo(all, slices, clock, done)).setAfter(1);

@@ -1,7 +1,5 @@
 package tessera.control;
 
-import java.util.Map;
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -11,7 +9,9 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -147,23 +147,38 @@ final class WholeServerTest extends FleetScenario {
     fleet.runFor(NOTICED);
     var read = new Request.Read("none", OptionalLong.empty());
 
-    assertThat(submit(read, A, 1).answer()).isInstanceOf(Answer.Refused.class).isEqualTo(submit(read, A, 0).answer());
+    assertThat(submit(read, A, 1).answer())
+        .isInstanceOf(Answer.Refused.class)
+        .isEqualTo(submit(read, A, 0).answer());
   }
 
   @Test
   void listingsShowTheFailureOfASequencerThatOnlyOneLaneHasNoticed() {
-    List<SimulatedBoard> led = IntStream.range(0, 3).mapToObj(i -> fleet.createBoard("d" + i, D, B, C)).toList();
-    SimulatedBoard kept = led.stream().filter(it -> it.lanes().stream().allMatch(id -> id.lane() > 0)).findAny().orElseThrow();
-    led.stream().filter(it -> !it.equals(kept)).forEach(it -> order(new Command.Delete(it.name()), A));
+    List<SimulatedBoard> led =
+        IntStream.range(0, 3).mapToObj(i -> fleet.createBoard("d" + i, D, B, C)).toList();
+    SimulatedBoard kept =
+        led.stream()
+            .filter(it -> it.lanes().stream().allMatch(id -> id.lane() > 0))
+            .findAny()
+            .orElseThrow();
+    led.stream()
+        .filter(it -> !it.equals(kept))
+        .forEach(it -> order(new Command.Delete(it.name()), A));
     fleet.runFor(Duration.ofMinutes(1));
     fleet.crash(D);
     fleet.runFor(NOTICED);
 
-    Iterator<Map<String, List<ServerId>>> placement = on(B, 0, (it, then) -> it.placement(then, unused -> {}));
+    Iterator<Map<String, List<ServerId>>> placement =
+        on(B, 0, (it, then) -> it.placement(then, unused -> {}));
     List<Service.ServerInfo> servers = on(B, 0, (it, then) -> it.servers(then, unused -> {}));
 
-    assertThat(placement.next().get(kept.name())).first().isEqualTo(kept.on(B).replica().group().sequencer());
-    assertThat(servers).filteredOn(it -> it.id().equals(D)).map(Service.ServerInfo::status).containsExactly("down");
+    assertThat(placement.next().get(kept.name()))
+        .first()
+        .isEqualTo(kept.on(B).replica().group().sequencer());
+    assertThat(servers)
+        .filteredOn(it -> it.id().equals(D))
+        .map(Service.ServerInfo::status)
+        .containsExactly("down");
   }
 
   @Test
