@@ -23,6 +23,7 @@ final class Costs {
     double applied = report.appliedPerSecond();
     int seconds = report.setup().seconds("seconds");
     long threads = report.tally().count(RunCounts.Count.GENERATOR_THREADS);
+    double generatorCores = report.tally().count(RunCounts.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds;
     if (usage != null && cpuMicros != null) {
       ToDoubleFunction<String> rate =
           name -> usage.perSecond().getOrDefault("tessera_" + name + "_total", 0.0);
@@ -66,8 +67,9 @@ final class Costs {
     costs.put(
         "generator",
         format(
-            "%.1f cores, %d threads, starved %.0f%%%s",
-            report.tally().count(RunCounts.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds,
+            "%.1f cores, %,.0f us per edit, %d threads, starved %.0f%%%s",
+            generatorCores,
+            generatorCores * 1e6 / applied,
             threads,
             report.tally().count(RunCounts.Count.GENERATOR_STARVED_MILLIS)
                 / 10.0

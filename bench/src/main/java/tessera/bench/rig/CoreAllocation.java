@@ -14,9 +14,6 @@ public final class CoreAllocation {
   /** The protocol thread and one gateway thread each need a core. */
   private static final int BUSY_THREADS = 2;
 
-  /** A server has no more busy threads than this. */
-  private static final int MAX_AUTOMATIC = 6;
-
   private static final Path STATUS = Path.of("/proc/self/status");
 
   private final List<String> cores;
@@ -40,7 +37,7 @@ public final class CoreAllocation {
   public static int automaticCoresEach(int cores, int servers) {
     int each = cores * 3 / 4 / Math.max(1, servers);
     boolean areEnough = each > BUSY_THREADS || 2 * automaticSharedCores(cores, servers) >= servers;
-    return areEnough ? Math.min(each, MAX_AUTOMATIC) : 0;
+    return areEnough ? each : 0;
   }
 
   /** Returns what is left of those three quarters if the servers' own cores are all busy. */
@@ -59,8 +56,10 @@ public final class CoreAllocation {
     server.command().addAll(0, List.of("taskset", "-c", String.join(",", usable)));
     server.environment().put("TESSERA_CPUS", String.join(",", usable));
     if (!sharedCores.isEmpty()) {
-      // No gateway thread may be pinned to a shared core.
-      server.environment().put("TESSERA_GATEWAY_THREADS", "" + Math.max(1, coresEach - 1));
+      // The server would take the shared cores for its own, and start threads for them too.
+      String lanes = server.environment().computeIfAbsent("TESSERA_LANES", unset -> "" + coresEach);
+      int gateways = lanes.equals("1") ? Math.max(1, coresEach - 1) : coresEach;
+      server.environment().putIfAbsent("TESSERA_GATEWAY_THREADS", "" + gateways);
     }
   }
 

@@ -9,7 +9,7 @@ final class CoreAllocationTest {
   @ParameterizedTest
   @CsvSource({
     "32, 9, 2, 6",
-    "32, 3, 6, 0",
+    "32, 3, 8, 0",
     "12, 3, 3, 0",
     "16, 9, 0, 0",
     "32, 36, 0, 0",
