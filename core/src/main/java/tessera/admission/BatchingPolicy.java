@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * Decides how long a busy server waits on purpose, so that more work shares each wake-up, datagram
  * and sync. The closer the server is to saturation, the longer an edit waits in queues anyway, and
- * the longer the wait that is worth its cost. journal/batching.md has the evidence for each number.
+ * the longer the wait that is worth its cost. journal/batching.md and journal/default-settings.md
+ * have the evidence for each number.
  *
  * <p>Either the protocol thread or the processors as a whole can be what is saturated. With spare
  * cores only the first happens. On one core the gateway, the log and the kernel take most of the
@@ -22,28 +23,41 @@ public final class BatchingPolicy {
   /** Each utilisation is a moving average over about this many of its windows. */
   private static final int WINDOWS = 5;
 
-  // The interval of the threads grows between these utilisations of the protocol thread.
-  private static final double THREAD_EASY = 0.4;
-  private static final double THREAD_STRAINED = 0.65;
+  /** The utilisations between which a wait grows from its least to its most. */
+  private record Ramp(double from, double to) {
+    double at(double utilisation) {
+      return Math.min(1, Math.max(0, (utilisation - from) / (to - from)));
+    }
+  }
 
-  // An edit is paced about six times, and waits half an interval each time on average.
-  private static final double MIN_INTERVAL_NANOS = 400_000;
+  /**
+   * How early the waits grow.
+   *
+   * @param minIntervalNanos an edit is paced about six times, and waits half of this each time
+   */
+  private record Profile(double minIntervalNanos, Ramp thread, Ramp processors) {}
+
+  /** A single core must begin to batch early, since it has nothing left to catch up with. */
+  private static final Profile ONE_CORE =
+      new Profile(400_000, new Ramp(0.4, 0.65), new Ramp(0.35, 0.85));
+
+  /** Small batches make a thread look busier than it is, so larger machines spend their slack. */
+  private static final Profile SEVERAL_CORES =
+      new Profile(250_000, new Ramp(0.6, 0.9), new Ramp(0.7, 1));
+
   private static final double STRAINED_INTERVAL_NANOS = 1_000_000;
-
-  // The interval and the gap of the links grow between these utilisations of the processors.
-  private static final double PROCESSORS_EASY = 0.35;
-  private static final double PROCESSORS_FULL = 0.85;
   private static final double FULL_INTERVAL_NANOS = 3_000_000;
   private static final double FULL_GAP_NANOS = 5_000_000;
 
   /**
    * A paced thread wakes even if nothing has arrived, so pacing pays only if an interval collects
-   * several inputs. A single client that waits for each answer stays below the first figure.
+   * several inputs. A single client that waits for each answer stays below this rate.
    */
-  private static final double EASY_BATCH = 5.6;
+  private static final double EASY_INPUTS_PER_SECOND = 14_000;
 
   private static final double FULL_BATCH = 1.5;
 
+  private final Profile profile;
   private final LongSupplier processorNanos;
   private long windowStartNanos;
   private long inputs;
@@ -62,7 +76,8 @@ public final class BatchingPolicy {
    *
    * @param processorNanos the time for which the server's processors have been busy, on average
    */
-  public BatchingPolicy(LongSupplier processorNanos) {
+  public BatchingPolicy(int processors, LongSupplier processorNanos) {
+    this.profile = processors == 1 ? ONE_CORE : SEVERAL_CORES;
     this.processorNanos = processorNanos;
   }
 
@@ -107,14 +122,15 @@ public final class BatchingPolicy {
    * Uses hysteresis, so that the work saved by batching is not mistaken for the end of the load.
    */
   private void decide(long elapsedNanos) {
-    double strain = ramp(threadUtilisation, THREAD_EASY, THREAD_STRAINED);
-    double fullness = ramp(processorUtilisation, PROCESSORS_EASY, PROCESSORS_FULL);
+    double strain = profile.thread.at(threadUtilisation);
+    double fullness = profile.processors.at(processorUtilisation);
     double wantedNanos =
         Math.max(
-            between(MIN_INTERVAL_NANOS, STRAINED_INTERVAL_NANOS, strain),
+            between(profile.minIntervalNanos, STRAINED_INTERVAL_NANOS, strain),
             fullness * FULL_INTERVAL_NANOS);
     double intervals = elapsedNanos / wantedNanos;
-    double batch = between(EASY_BATCH, FULL_BATCH, fullness) / (intervalNanos > 0 ? 2 : 1);
+    double easyBatch = EASY_INPUTS_PER_SECOND * profile.minIntervalNanos / 1e9;
+    double batch = between(easyBatch, FULL_BATCH, fullness) / (intervalNanos > 0 ? 2 : 1);
     intervalNanos = inputs >= batch * intervals ? (long) wantedNanos : 0;
     boolean areClientsBusy = clientWakeUps >= intervals / (gatewayIntervalNanos > 0 ? 2 : 1);
     gatewayIntervalNanos = areClientsBusy ? intervalNanos : 0;
@@ -138,10 +154,6 @@ public final class BatchingPolicy {
 
   private static double average(double before, long busyNanos, long elapsedNanos) {
     return before + ((double) busyNanos / elapsedNanos - before) / WINDOWS;
-  }
-
-  private static double ramp(double value, double from, double to) {
-    return Math.min(1, Math.max(0, (value - from) / (to - from)));
   }
 
   private static double between(double from, double to, double fraction) {

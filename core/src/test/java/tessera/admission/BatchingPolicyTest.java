@@ -10,7 +10,7 @@ final class BatchingPolicyTest {
 
   private long nowNanos;
   private long processorNanos;
-  private final BatchingPolicy policy = new BatchingPolicy(() -> processorNanos);
+  private BatchingPolicy policy = new BatchingPolicy(1, () -> processorNanos);
 
   /** Runs one turn in each millisecond of three seconds. The utilisations are fractions. */
   private void run(int inputs, int requests, double thread, double processors) {
@@ -66,6 +66,19 @@ final class BatchingPolicyTest {
     run(2, 0, 0.1, 0.3);
     assertThat(policy.intervalNanos()).isZero();
     assertThat(policy.linkGapNanos()).isZero();
+  }
+
+  @Test
+  void severalCoresThatAreHalfBusyWaitLittleAndFullOnesAsLongAsOneCore() {
+    policy = new BatchingPolicy(8, () -> processorNanos);
+
+    run(30, 9, 0.55, 0.55);
+    assertThat(policy.intervalNanos()).isEqualTo(MILLI / 4);
+    assertThat(policy.linkGapNanos()).isZero();
+
+    run(30, 9, 1, 1);
+    assertThat(policy.intervalNanos()).isGreaterThan(2 * MILLI);
+    assertThat(policy.linkGapNanos()).isGreaterThan(4 * MILLI);
   }
 
   @Test

@@ -23,7 +23,8 @@ final class Costs {
     double applied = report.appliedPerSecond();
     int seconds = report.setup().seconds("seconds");
     long threads = report.tally().count(RunCounts.Count.GENERATOR_THREADS);
-    double generatorCores = report.tally().count(RunCounts.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds;
+    double generatorCores =
+        report.tally().count(RunCounts.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds;
     if (usage != null && cpuMicros != null) {
       ToDoubleFunction<String> rate =
           name -> usage.perSecond().getOrDefault("tessera_" + name + "_total", 0.0);

@@ -72,7 +72,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
 
   /** Returns the settings of a log that suit the lanes' pacing. */
   public LogSettings logSettings() {
-    return lanes.get(0).logSettings();
+    return lanes.get(0).logSettings(count());
   }
 
   /**

@@ -40,8 +40,11 @@ final class ProtocolThread implements ServiceLane {
   /** The gateway's interval during overload. It batches the refusals' system calls. */
   private static final long OVERLOADED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** The log's usual rest would be a third of an edit's latency on a thread that is not paced. */
-  private static final long UNPACED_BATCH_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** The log's usual rest would be a third of an edit's latency on a server with several cores. */
+  private static final long SHORT_BATCH_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** Lanes share a disk, which takes only so many syncs a second. */
+  private static final long BATCH_DELAY_NANOS_PER_LANE = TimeUnit.MICROSECONDS.toNanos(125);
 
   /** A shorter turn has only polled, and does not count as busy time. */
   private static final long EMPTY_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(5);
@@ -49,6 +52,7 @@ final class ProtocolThread implements ServiceLane {
   private final OverloadGate gate = new OverloadGate();
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
   private final List<Runnable> afterTurn = new ArrayList<>();
+  private final int processors = Runtime.getRuntime().availableProcessors();
   private final boolean hasOwnCore;
   private final BatchingPolicy batching;
   private final ThreadPacer pacer = new ThreadPacer();
@@ -65,13 +69,15 @@ final class ProtocolThread implements ServiceLane {
 
     this.server = server;
     this.hasOwnCore = hasOwnCore;
-    this.batching = new BatchingPolicy(hasOwnCore ? () -> 0 : ProcessorTime.ofThisServer());
+    this.batching =
+        new BatchingPolicy(processors, hasOwnCore ? () -> 0 : ProcessorTime.ofThisServer());
   }
 
   /** Returns the settings of the log that suit this thread's pacing. */
-  LogSettings logSettings() {
-    return hasOwnCore
-        ? LogSettings.DEFAULT.withMaxBatchDelayNanos(UNPACED_BATCH_DELAY_NANOS)
+  LogSettings logSettings(int lanes) {
+    return processors > 1
+        ? LogSettings.DEFAULT.withMaxBatchDelayNanos(
+            Math.max(SHORT_BATCH_DELAY_NANOS, lanes * BATCH_DELAY_NANOS_PER_LANE))
         : LogSettings.DEFAULT;
   }
 

@@ -78,7 +78,7 @@ final class CostedEventLoop {
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Runnable beginTurn = this::beginTurnIfDue;
   private final Runnable read = this::read;
-  private final BatchingPolicy batching = new BatchingPolicy(this::workedNanos);
+  private final BatchingPolicy batching = new BatchingPolicy(1, this::workedNanos);
 
   /** The gateway's work that waits for the end of its pacing interval. */
   private final List<Runnable> forGateway = new ArrayList<>();

@@ -64,7 +64,7 @@ final class SimulatedMachine {
 
   /** Sets the gap of the links while work takes no time, as if only datagrams loaded the core. */
   private final BatchingPolicy batching =
-      new BatchingPolicy(() -> Math.max(sent, received) * DATAGRAM_NANOS);
+      new BatchingPolicy(1, () -> Math.max(sent, received) * DATAGRAM_NANOS);
 
   /** This is null while the machine's work takes no time. */
   private @Nullable CostedEventLoop eventLoop;

@@ -109,7 +109,7 @@ final class SimulatedLane {
     Metrics metrics = node.metrics();
     this.batching =
         new BatchingPolicy(
-            () -> isSlow ? metrics.value("datagrams_sent_total") * SLOW_DATAGRAM_NANOS : 0);
+            1, () -> isSlow ? metrics.value("datagrams_sent_total") * SLOW_DATAGRAM_NANOS : 0);
     this.stalls = new StallDetector(StallDetector.MAX_WAIT_MILLIS, 0, server.wallMillis());
     disk.onRecovered();
     wakeAt(startNanos);
