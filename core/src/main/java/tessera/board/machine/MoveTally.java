@@ -1,10 +1,9 @@
 package tessera.board.machine;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Eras;
@@ -42,7 +41,7 @@ public final class MoveTally {
     }
   }
 
-  private final Map<String, List<Run>> byPartner = new TreeMap<>();
+  private final Map<String, List<Run>> byPartner = new LinkedHashMap<>();
   private int entries;
   private long digest;
   private boolean hasOverflowed;
@@ -53,8 +52,9 @@ public final class MoveTally {
     return Digests.streamOf(id).getAsLong();
   }
 
-  public Set<String> partners() {
-    return byPartner.keySet();
+  /** In the order of their names. */
+  public List<String> partners() {
+    return byPartner.keySet().stream().sorted().toList();
   }
 
   /** Oldest first. */

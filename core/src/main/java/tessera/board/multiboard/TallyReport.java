@@ -16,7 +16,7 @@ final class TallyReport {
     MoveTally tally = machine.tally();
     return new Report.Tally(
         machine.content().seq(),
-        partner.equals(MultiBoardStep.Tally.ALL) ? List.copyOf(tally.partners()) : List.of(),
+        partner.equals(MultiBoardStep.Tally.ALL) ? tally.partners() : List.of(),
         tally.runsWith(partner).stream().map(run -> describe(run, jumps)).toList(),
         machine
             .timestampQueue()
