@@ -40,15 +40,10 @@ public record RateSchedule(IntToDoubleFunction factorAt, double highestFactor, i
     return new RateSchedule(second -> second < from ? 0 : 1, 1, 0);
   }
 
-  /**
-   * Returns a schedule with load only during the fault. Its silence ends with the run, because a
-   * driver skips ahead until it ends.
-   */
+  /** Returns a schedule with a twentieth of the load, and with all of it during the fault. */
   public static RateSchedule duringFault(Workload workload) {
     int from = workload.count("warmup") + workload.count("faultAt");
     int to = from + workload.count("faultFor");
-    int end = workload.count("warmup") + workload.count("seconds");
-    return new RateSchedule(
-        second -> second < from || (second >= to && second < end) ? 0 : 1, 1, 0);
+    return new RateSchedule(second -> second >= from && second < to ? 1 : 0.05, 1, 0);
   }
 }

@@ -74,6 +74,7 @@ final class OpenLoopClients {
   private double share = 1;
   private long open;
   private boolean isOffering;
+  private boolean hasSurgeOfMoves;
 
   OpenLoopClients(
       EventQueue timeline, PeakWorkload workload, EditSender sender, RandomGenerator random) {
@@ -97,6 +98,10 @@ final class OpenLoopClients {
     this.share = share;
   }
 
+  void setSurgeOfMoves(boolean isOn) {
+    hasSurgeOfMoves = isOn;
+  }
+
   long waiting() {
     return open;
   }
@@ -118,6 +123,10 @@ final class OpenLoopClients {
   private void offer() {
     if (isOffering) {
       edit(workload.nextEdited());
+      if (hasSurgeOfMoves) {
+        BoardModel board = workload.nextEdited();
+        move(board, workload.partnerOf(board));
+      }
       double rate = share * workload.rate();
       timeline.after(Math.round(random.nextExponential() * 1e9 / rate), this::offer);
     }

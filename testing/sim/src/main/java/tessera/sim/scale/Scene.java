@@ -18,6 +18,8 @@ enum Scene {
   POWER,
   /** The load triples, and then returns to normal. */
   SURGE,
+  /** For a while, there is one more move for each edit. */
+  MOVES,
   /** All servers start within 5 s, and the cluster is founded 5 s later. */
   JOIN,
   /** Many clients create all the boards at once. */

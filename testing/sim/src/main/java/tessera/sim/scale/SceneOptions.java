@@ -12,7 +12,7 @@ final class SceneOptions {
   // measured gain; journal/cost-model.md compares them with real machines.
   @Option(
       names = "--scene",
-      description = "calm, kill, pause, loss, links, heal, power, surge, join or boards.")
+      description = "calm, kill, pause, loss, links, heal, power, surge, moves, join or boards.")
   Scene scene = Scene.CALM;
 
   @Option(names = "--servers", description = "The size of the fleet.")

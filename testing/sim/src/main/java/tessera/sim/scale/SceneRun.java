@@ -249,6 +249,8 @@ final class SceneRun {
               "The load triples.",
               () -> load.setShare(SURGE_FACTOR * options.load),
               () -> load.setShare(options.load));
+      case MOVES ->
+          during("Moves surge.", () -> load.setSurgeOfMoves(true), () -> load.setSurgeOfMoves(false));
       default -> throw new IllegalArgumentException(options.scene + " has no fault");
     }
   }
