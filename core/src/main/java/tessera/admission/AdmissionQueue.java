@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -29,6 +30,8 @@ import tessera.runtime.Clock;
  *       subject's edits start in the order of their arrival.
  *   <li>Open edits share one window, of which no board or subject can take all ({@link
  *       AdmissionWindow}).
+ *   <li>Multi-board edits also share a small window of their own ({@link MoveWindow}). A subject's
+ *       moves queue as if they were another subject's, so that its other edits pass them.
  *   <li>An edit may wait for half of its timeout. Only a subject that keeps offering too much
  *       ({@link OverloadDetector}) has its excess refused at once.
  * </ul>
@@ -44,6 +47,11 @@ public final class AdmissionQueue {
   /** A subject in overload, whose excess the gateway may refuse on this queue's behalf. */
   public interface OverloadedSubject {
     String name();
+
+    /** Whether this is about the subject's multi-board edits, and not about its other ones. */
+    default boolean isOfMoves() {
+      return false;
+    }
 
     /** Returns how many more of its edits could wait now. */
     int room();
@@ -64,6 +72,7 @@ public final class AdmissionQueue {
 
   private final AdmissionSettings settings;
   private final AdmissionWindow window;
+  private final MoveWindow moveWindow;
   private final Handler handler;
   private final Clock clock;
   private final TimeoutQueue timeouts;
@@ -77,10 +86,15 @@ public final class AdmissionQueue {
   // These hold only the boards and subjects that have an open or a waiting edit.
   private final Map<String, Board> boards = new LinkedHashMap<>();
   private final Map<String, Subject> subjects = new HashMap<>();
-  private final Function<String, Subject> newSubject = Subject::new;
+  private final Function<String, Subject> newSubject = name -> new Subject(name, false);
+  private final Map<String, Subject> movers = new HashMap<>();
+  private final Function<String, Subject> newMover = name -> new Subject(name, true);
 
   /** The subjects that have a flow which is not known to be blocked, in the order of service. */
   private final Set<Subject> ready = new LinkedHashSet<>();
+
+  /** The subjects that would be ready if the window for moves had room, in the order of service. */
+  private final Set<Subject> awaitingMoveWindow = new LinkedHashSet<>();
 
   private final Set<Subject> overloaded = new LinkedHashSet<>();
 
@@ -94,6 +108,7 @@ public final class AdmissionQueue {
     this.handler = handler;
     this.clock = clock;
     this.timeouts = new TimeoutQueue(clock);
+    this.moveWindow = new MoveWindow(timeouts, clock, this::onRoomForMove);
     this.drain = clock.timer(this::drain);
     this.recheck = clock.timer(this::recheck);
     this.waiting = metrics.counter("edits_waiting", "Clients' edits that are not yet admitted.");
@@ -109,7 +124,7 @@ public final class AdmissionQueue {
 
   /** Starts the edit now or later, or refuses it while half of its time is still left. */
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
-    Subject subject = subjects.computeIfAbsent(edit.subject(), newSubject);
+    Subject subject = edit.parts().size() > 1 ? movers.computeIfAbsent(edit.subject(), newMover) : subjects.computeIfAbsent(edit.subject(), newSubject);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
     subject.detector.onOffered(clock.nanos());
     boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);
@@ -119,6 +134,7 @@ public final class AdmissionQueue {
     if (ready.isEmpty()
         && !subject.flows.containsKey(board)
         && window.hasRoom(board, subject)
+        && (!subject.isOfMoves || (awaitingMoveWindow.isEmpty() && moveWindow.hasRoom()))
         && leftInTurn() > 0) {
       start(board, subject, edit, 0, deadlineNanos, reply);
     } else if (mayWait(board, subject)) {
@@ -191,17 +207,30 @@ public final class AdmissionQueue {
 
   private void makeReady(Flow flow) {
     flow.subject.schedule(flow);
-    ready.add(flow.subject);
-    drain.setWithin(0);
+    if (!awaitingMoveWindow.contains(flow.subject)) {
+      ready.add(flow.subject);
+      drain.setWithin(0);
+    }
+  }
+
+  private void onRoomForMove() {
+    if (!awaitingMoveWindow.isEmpty()) {
+      ready.addAll(awaitingMoveWindow);
+      awaitingMoveWindow.clear();
+      drain.setWithin(0);
+    }
   }
 
   private void drain() {
     while (!ready.isEmpty() && leftInTurn() > 0) {
       Subject subject = ready.iterator().next();
-      serve(subject);
+      boolean mayStart = !subject.isOfMoves || moveWindow.hasRoom();
+      if (mayStart) {
+        serve(subject);
+      }
       ready.remove(subject);
       if (!subject.oldestFirst.isEmpty()) {
-        ready.add(subject);
+        (mayStart ? ready : awaitingMoveWindow).add(subject);
       }
     }
     if (!ready.isEmpty()) {
@@ -272,7 +301,7 @@ public final class AdmissionQueue {
       boards.remove(board.name);
     }
     if (subject.openWeight == 0 && subject.waiting == 0) {
-      subjects.remove(subject.name);
+      (subject.isOfMoves ? movers : subjects).remove(subject.name);
       overloaded.remove(subject);
     }
   }
@@ -292,6 +321,7 @@ public final class AdmissionQueue {
     final int weight;
     final boolean isExcess;
     final long startedNanos = clock.nanos();
+    final MoveWindow.@Nullable Place place;
     final Consumer<Reply> reply;
 
     OpenEdit(Board board, Subject subject, int weight, boolean isExcess, Consumer<Reply> reply) {
@@ -300,11 +330,20 @@ public final class AdmissionQueue {
       this.weight = weight;
       this.isExcess = isExcess;
       this.reply = reply;
+      this.place = subject.isOfMoves ? moveWindow.take() : null;
+      if (place == null) {
+        moveWindow.addSingleEdits(1);
+      }
     }
 
     @Override
     public void accept(Reply given) {
       open.add(-1);
+      if (place == null) {
+        moveWindow.addSingleEdits(-1);
+      } else {
+        place.free();
+      }
       window.close(board, subject, weight, isExcess, clock.nanos() - startedNanos);
       unblock(board);
       forgetIfIdle(board, subject);
@@ -328,6 +367,7 @@ public final class AdmissionQueue {
 
   private final class Subject extends AdmissionWindow.SubjectShare implements OverloadedSubject {
     final String name;
+    final boolean isOfMoves;
     final OverloadDetector detector = new OverloadDetector(settings.longWaitNanos(), clock.nanos());
 
     /** The flows that have waiting edits. */
@@ -344,8 +384,14 @@ public final class AdmissionQueue {
     /** As in deficit round robin, an edit needs as many turns as it weighs. */
     int turnsSaved;
 
-    Subject(String name) {
+    Subject(String name, boolean isOfMoves) {
       this.name = name;
+      this.isOfMoves = isOfMoves;
+    }
+
+    @Override
+    public boolean isOfMoves() {
+      return isOfMoves;
     }
 
     @Override

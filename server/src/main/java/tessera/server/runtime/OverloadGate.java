@@ -27,8 +27,11 @@ public final class OverloadGate {
     }
     var renewed = new HashMap<String, Allowance>();
     for (OverloadedSubject subject : subjects) {
+      // An active gate slows the gateway's rounds, which a subject's other edits would notice.
+      if (!subject.isOfMoves()) {
       var left = new AtomicInteger(Math.max(0, subject.room()));
       renewed.put(subject.name(), new Allowance(subject, left, subject.refusal()));
+      }
     }
     bySubject = renewed;
     // A refusal that races with this may go uncounted, which affects only statistics.

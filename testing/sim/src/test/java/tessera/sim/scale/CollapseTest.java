@@ -95,6 +95,21 @@ class CollapseTest {
   }
 
   @Test
+  void aSurgeOfMovesWaitsOutsideAndDoesNotHoldUpOtherEdits() {
+    List<Sample> samples =
+        run(
+            "--scene moves --servers 9 --pipelined --far-moves 100 --load 3 --busiest-rate 500"
+                + " --second-rate 500 --fault-seconds 4 --seconds 0 --every 2");
+
+    Sample last = last(samples);
+    assertThat(last.waiting()).as("the surge exceeds the capacity").isGreaterThan(5_000);
+    assertThat(last.latencies().ofMoves()).hasSizeGreaterThan(4_000);
+    assertThat(last.done() - last.latencies().ofMoves().length).isGreaterThan(11_000);
+    assertThat(last.machines().reminders()).isLessThan(500);
+    assertThat(Sample.percentileMillis(last.latencies().onQuietBoards(), 50)).isLessThan(80);
+  }
+
+  @Test
   @ExpectedToFail(
       value =
           "slow machines take many seconds to start, to read their logs and to form their views",
