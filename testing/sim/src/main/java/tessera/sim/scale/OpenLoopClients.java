@@ -125,7 +125,7 @@ final class OpenLoopClients {
       edit(workload.nextEdited());
       if (hasSurgeOfMoves) {
         BoardModel board = workload.nextEdited();
-        move(board, workload.partnerOf(board));
+        bookOnBoth(board, workload.partnerOf(board));
       }
       double rate = share * workload.rate();
       timeline.after(Math.round(random.nextExponential() * 1e9 / rate), this::offer);
@@ -157,12 +157,19 @@ final class OpenLoopClients {
       return false;
     }
     int call = to.newCall();
-    List<Share> shares =
-        Stream.of(new Share(from, from.cancel()), new Share(to, to.book(call)))
-            .sorted(Comparator.comparing(part -> part.board().name))
-            .toList();
-    send(shares, () -> to.onBooked(call));
+    send(byName(new Share(from, from.cancel()), new Share(to, to.book(call))), () -> to.onBooked(call));
     return true;
+  }
+
+  /** This takes the same steps as a move, and a backlog of it does not use up the boards' calls. */
+  private void bookOnBoth(BoardModel one, BoardModel other) {
+    if (!one.equals(other)) {
+      send(byName(new Share(one, one.book(one.newCall())), new Share(other, other.book(other.newCall()))), () -> {});
+    }
+  }
+
+  private static List<Share> byName(Share one, Share other) {
+    return Stream.of(one, other).sorted(Comparator.comparing(part -> part.board().name)).toList();
   }
 
   private void submit(BoardModel board, Request.Part part, Runnable onConfirmed) {
