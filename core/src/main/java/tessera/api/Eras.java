@@ -55,11 +55,15 @@ public record Eras(Map<String, Long> tags) {
   }
 
   public static Eras read(Decoder in) {
+    int count = in.int31();
+    if (count == 0) {
+      return FIRST;
+    }
     Map<String, Long> tags = new TreeMap<>();
-    for (int left = in.int31(); left > 0; left--) {
+    for (int i = 0; i < count; i++) {
       tags.put(in.string(), in.number());
     }
-    return tags.isEmpty() ? FIRST : new Eras(tags);
+    return new Eras(tags);
   }
 
   public void write(Encoder out) {
