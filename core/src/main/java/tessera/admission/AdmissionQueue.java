@@ -124,7 +124,10 @@ public final class AdmissionQueue {
 
   /** Starts the edit now or later, or refuses it while half of its time is still left. */
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
-    Subject subject = edit.parts().size() > 1 ? movers.computeIfAbsent(edit.subject(), newMover) : subjects.computeIfAbsent(edit.subject(), newSubject);
+    Subject subject =
+        edit.parts().size() > 1
+            ? movers.computeIfAbsent(edit.subject(), newMover)
+            : subjects.computeIfAbsent(edit.subject(), newSubject);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
     subject.detector.onOffered(clock.nanos());
     boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);

@@ -75,9 +75,13 @@ final class MoveWindowTest {
   }
 
   private void submit(int count, String subject, String... boards) {
-    List<Request.Part> parts = Stream.of(boards).map(board -> new Request.Part(board, new byte[2])).toList();
+    List<Request.Part> parts =
+        Stream.of(boards).map(board -> new Request.Part(board, new byte[2])).toList();
     for (int n = 1; n <= count; n++) {
-      queue.submit(new Request.Edit(subject, "client", n, 0, 0, parts, false), clock.nanos() + SECONDS.toNanos(5), unused -> {});
+      queue.submit(
+          new Request.Edit(subject, "client", n, 0, 0, parts, false),
+          clock.nanos() + SECONDS.toNanos(5),
+          unused -> {});
     }
     pass(1);
   }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.board.Answers.brief;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Event;
 import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
@@ -221,6 +223,21 @@ final class StateMachineTest {
     assertThat(restored.tally()).isEqualTo(1);
     assertThat(restored.board.machine().deliver(remind(1, nowMillis, 5, 0), 0))
         .isEqualTo(new Answer.Verdict(5, null));
+  }
+
+  /** A watcher that is ahead of its replica gets a snapshot while the part is being applied. */
+  @Test
+  void aPartIsNotPendingInASnapshotAtItsOwnSeq() {
+    var events = new ArrayList<Event>();
+    north.board.watch(OptionalLong.of(1), events::add);
+    north.settle();
+
+    voteAndApply(1, 0);
+    north.settle();
+
+    assertThat(events)
+        .noneMatch(event -> event instanceof Event.Snapshot shown && !shown.pending().isEmpty())
+        .anyMatch(Event.Snapshot.class::isInstance);
   }
 
   @Test

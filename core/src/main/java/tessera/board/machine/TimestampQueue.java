@@ -149,9 +149,11 @@ public final class TimestampQueue {
     return prepared != null && prepared.isCommitted();
   }
 
-  /** The edits that hold something here, oldest first. */
+  /**
+   * The edits that hold something here, oldest first. One that is just being applied is left out.
+   */
   public Stream<PreparedEdit> pending() {
-    return byVote.values().stream().filter(prepared -> !prepared.isFence());
+    return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
   }
 
   void onJump() {

@@ -29,8 +29,8 @@ public final class OverloadGate {
     for (OverloadedSubject subject : subjects) {
       // An active gate slows the gateway's rounds, which a subject's other edits would notice.
       if (!subject.isOfMoves()) {
-      var left = new AtomicInteger(Math.max(0, subject.room()));
-      renewed.put(subject.name(), new Allowance(subject, left, subject.refusal()));
+        var left = new AtomicInteger(Math.max(0, subject.room()));
+        renewed.put(subject.name(), new Allowance(subject, left, subject.refusal()));
       }
     }
     bySubject = renewed;

@@ -26,7 +26,8 @@ final class FleetGauges {
       double seedReceivedPerSecond,
       long dropped,
       long suspicions,
-      long views, long reminders) {}
+      long views,
+      long reminders) {}
 
   private record Counts(
       int restarts,
@@ -35,7 +36,8 @@ final class FleetGauges {
       long sent,
       long received,
       long suspicions,
-      long views, long reminders) {
+      long views,
+      long reminders) {
     static Counts of(SimulatedMachine machine) {
       return new Counts(
           machine.restarts(),
@@ -44,7 +46,8 @@ final class FleetGauges {
           machine.metric("datagrams_sent_total"),
           machine.datagramsReceived(),
           machine.metric("suspicions_total"),
-          machine.metric("views_installed_total"), machine.metric("votes_repeated_total"));
+          machine.metric("views_installed_total"),
+          machine.metric("votes_repeated_total"));
     }
 
     Counts since(Counts then) {
@@ -57,7 +60,8 @@ final class FleetGauges {
               sent - then.sent,
               received - then.received,
               suspicions - then.suspicions,
-              views - then.views, reminders - then.reminders);
+              views - then.views,
+              reminders - then.reminders);
     }
   }
 
@@ -87,7 +91,8 @@ final class FleetGauges {
         of(bySeeds, counts -> counts.received + counts.dropped).getAverage() / seconds,
         of(spent, Counts::dropped).getSum(),
         of(spent, Counts::suspicions).getSum(),
-        of(spent, Counts::views).getSum(), of(spent, Counts::reminders).getSum());
+        of(spent, Counts::views).getSum(),
+        of(spent, Counts::reminders).getSum());
   }
 
   private Counts spentBy(SimulatedMachine machine) {

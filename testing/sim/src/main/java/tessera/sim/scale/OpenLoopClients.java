@@ -157,14 +157,20 @@ final class OpenLoopClients {
       return false;
     }
     int call = to.newCall();
-    send(byName(new Share(from, from.cancel()), new Share(to, to.book(call))), () -> to.onBooked(call));
+    send(
+        byName(new Share(from, from.cancel()), new Share(to, to.book(call))),
+        () -> to.onBooked(call));
     return true;
   }
 
   /** This takes the same steps as a move, and a backlog of it does not use up the boards' calls. */
   private void bookOnBoth(BoardModel one, BoardModel other) {
     if (!one.equals(other)) {
-      send(byName(new Share(one, one.book(one.newCall())), new Share(other, other.book(other.newCall()))), () -> {});
+      send(
+          byName(
+              new Share(one, one.book(one.newCall())),
+              new Share(other, other.book(other.newCall()))),
+          () -> {});
     }
   }
 

@@ -250,7 +250,8 @@ final class SceneRun {
               () -> load.setShare(SURGE_FACTOR * options.load),
               () -> load.setShare(options.load));
       case MOVES ->
-          during("Moves surge.", () -> load.setSurgeOfMoves(true), () -> load.setSurgeOfMoves(false));
+          during(
+              "Moves surge.", () -> load.setSurgeOfMoves(true), () -> load.setSurgeOfMoves(false));
       default -> throw new IllegalArgumentException(options.scene + " has no fault");
     }
   }
