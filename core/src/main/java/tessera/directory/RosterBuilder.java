@@ -55,9 +55,10 @@ final class RosterBuilder {
   /** Adds eligible servers from the cell until the roster has this size, or none is left. */
   RosterBuilder fill(int size, Cell cell, Predicate<Load> isEligible) {
     Comparator<Load> fittest =
-        Comparator.<Load>comparingInt(load -> inZoneOf(load))
+        Comparator.<Load, Boolean>comparing(this::replacesSibling)
+            .thenComparingInt(this::inZoneOf)
             .thenComparing(load -> !hasRoomFor(load))
-            .thenComparing(load -> !load.host.hasOneOf(participants))
+            .thenComparing(load -> !participants.contains(load))
             .thenComparingLong(load -> isBySize ? load.host.bytes : 0)
             .thenComparingInt(load -> load.replicas)
             .thenComparingInt(load -> load.preferredSequencerCount);
@@ -78,6 +79,11 @@ final class RosterBuilder {
       add(best);
     }
     return this;
+  }
+
+  /** Such a lane is the last resort, because the roster must shrink before it can join. */
+  private boolean replacesSibling(Load load) {
+    return load.host.hasOneOf(participants) && !participants.contains(load);
   }
 
   boolean includes(Host host) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -97,6 +98,11 @@ final class ModelFleet {
     return apply(new DirectoryChange.Assign(server, duty, List.of()));
   }
 
+  void restart(ServerId server, int lanes) {
+    ServerEntry entry = seat(server).server().withSiblings(Collections.nCopies(lanes - 1, 2L));
+    assertThat(apply(new DirectoryChange.Register(entry, 1))).isEmpty();
+  }
+
   void kill(ServerId server) {
     apply(new DirectoryChange.Testify(new Member(server, 1), true));
   }
@@ -129,6 +135,7 @@ final class ModelFleet {
 
   void install(BoardEntry board) {
     Roster next = requireNonNull(directory.nextRoster(board));
+    next.checkServers();
     replicasCopied += next.size() > board.roster().size() ? 1 : 0;
     apply(
         new DirectoryChange.Report(

@@ -1,6 +1,7 @@
 package tessera.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -17,6 +18,8 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.group.api.Group;
+import tessera.group.api.Roster;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -82,6 +85,17 @@ class HostsTest extends FleetScenario {
 
     fleet.crash(A);
     confirmAll(B);
+  }
+
+  @Test
+  void aGroupItselfRefusesASecondLaneOfAHost() {
+    beginWithBoards(14, 3, ALL_KEEPERS, 2);
+    Group group = boards.get(0).on(A).replica().group();
+    ServerId sibling = A.withLane(1 - boards.get(0).on(A).replica().copy().server().lane());
+    Roster crowded = group.roster().with(sibling);
+
+    assertThat(crowded.follows(group.roster())).isFalse();
+    assertThatIllegalArgumentException().isThrownBy(() -> group.intend(group.roster(), crowded));
   }
 
   @Test
