@@ -56,6 +56,30 @@ final class SmokeTest {
   }
 
   @Test
+  void aClosedLoopOfBrowsersOffersOnlyWhatTheServersCanConfirm() throws IOException {
+    int exit =
+        Bench.execute(
+            "--workload=smoke",
+            "--servers=3",
+            "--threads=1",
+            "--set=idle=0",
+            "--set=share=1000",
+            "--set=inFlight=8",
+            "--set=groupBySequencer=0",
+            "--set=strayPercent=100",
+            "--set=shiftEvery=1",
+            "--data=" + dir,
+            "--out=" + dir,
+            "--server-java-opts=" + SMALL_JVM);
+
+    assertThat(exit).isZero();
+    assertSound(Report.read(dir.resolve("report.json")));
+    assertThat(dir.resolve("report.txt"))
+        .content()
+        .containsPattern("[1-9][\\d,]* us busy and [1-9][\\d,]* B allocated per edit; busy % \\d");
+  }
+
+  @Test
   void twoLoadMachinesShareARunningClusterAndTheirReportsMerge() throws Exception {
     try (var cluster =
         new LocalCluster(

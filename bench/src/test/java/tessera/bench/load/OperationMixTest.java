@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.bench.report.CounterLog;
 import tessera.bench.workload.Layout;
@@ -17,17 +18,42 @@ import tessera.bench.workload.Workload;
 final class OperationMixTest {
   private static final int EDITS = 100_000;
 
-  @Test
-  void theEditsHaveTheWorkloadsRateSharesAndSizeAndLeaveBoardsAboutAsFull() throws IOException {
+  private final List<Board> boards;
+  private final OperationMix mix;
+
+  OperationMixTest() throws IOException {
     Workload workload = Workload.load("peak", Map.of());
     var random = new SplittableRandom(1);
     var operations = new Operations(workload.count("noteBytes"), random);
     var meter = new LatencyRecorder(workload, new Progress().newSource(), CounterLog.none());
-    List<Board> boards =
+    boards =
         Layout.draw(workload, "test", 0.05, 1, 9).boards().stream()
             .map(plan -> new Board(plan, operations, meter))
             .toList();
-    var mix = new OperationMix(boards, workload, random);
+    mix = new OperationMix(boards, workload, random);
+  }
+
+  @Test
+  void aShiftGivesTheBusyBoardsShareOfTheEditsToOtherBoards() {
+    List<Board> busyBefore = busyBoards();
+    long editsBefore = editsOfBusyBoards();
+
+    mix.shiftRates();
+
+    assertThat(busyBoards()).hasSameSizeAs(busyBefore).isNotEqualTo(busyBefore);
+    assertThat(editsOfBusyBoards()).isCloseTo(editsBefore, within(EDITS / 50L));
+  }
+
+  private List<Board> busyBoards() {
+    return boards.stream().filter(board -> board.busy).toList();
+  }
+
+  private long editsOfBusyBoards() {
+    return Stream.generate(mix::nextBoard).limit(EDITS).filter(board -> board.busy).count();
+  }
+
+  @Test
+  void theEditsHaveTheWorkloadsRateSharesAndSizeAndLeaveBoardsAboutAsFull() {
     boards.forEach(board -> mix.firstCalls(board).forEach(call -> call.onApplied(1)));
 
     var edits = new ArrayList<List<OperationMix.Part>>();
