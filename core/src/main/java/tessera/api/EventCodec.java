@@ -7,16 +7,21 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 
-/** Encodes and decodes an {@link Event} for transport between servers. */
+/**
+ * Encodes and decodes an {@link Event} for other servers, and for the log of the directory's
+ * mirror.
+ */
 public final class EventCodec {
   private enum Kind {
     SNAPSHOT,
-    EDIT,
+    /** An edit as disk formats up to 10 logged it. */
+    UNTIMED_EDIT,
     VIEW,
     STALLED,
     LIVE,
     PENDING,
-    ENDED
+    ENDED,
+    EDIT
   }
 
   private EventCodec() {}
@@ -46,6 +51,7 @@ public final class EventCodec {
   public static Event read(Decoder in) {
     return switch (in.choice(Kind.values())) {
       case SNAPSHOT -> readSnapshot(in);
+      case UNTIMED_EDIT -> readEdit(in, false);
       case EDIT -> readEdit(in);
       case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
       case STALLED -> new Event.Stalled(in.string(), in.string());
@@ -80,6 +86,10 @@ public final class EventCodec {
   }
 
   static Event.Edit readEdit(Decoder in) {
+    return readEdit(in, true);
+  }
+
+  private static Event.Edit readEdit(Decoder in, boolean hasTime) {
     return new Event.Edit(
         in.string(),
         in.number(),
@@ -90,7 +100,7 @@ public final class EventCodec {
         in.number(),
         in.bytes(),
         in.list(Decoder::string),
-        in.number());
+        hasTime ? in.number() : 0);
   }
 
   static void writeHash(StateHash hash, Encoder out) {

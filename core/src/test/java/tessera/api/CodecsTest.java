@@ -70,6 +70,16 @@ class CodecsTest {
       List.of(new Report.Site(S1, new Address("::1", 7400), "a"));
 
   @Test
+  void anEditThatAMirrorLoggedInFormat10IsReadWithoutATime() {
+    var logged = new Encoder().number(1).string("b").number(8).fixed64(1).fixed64(2).number(3);
+    logged.string("ines").string("9f2c").number(12).bytes(JSON).number(0);
+    var in = new Decoder(logged.number(77).toBytes());
+
+    assertThat(EventCodec.read(in)).hasFieldOrPropertyWithValue("timeMillis", 0L);
+    assertThat(in.number()).isEqualTo(77);
+  }
+
+  @Test
   void everyRequestSurvivesTheWire() {
     assertRoundTrips(
         Request.class,
