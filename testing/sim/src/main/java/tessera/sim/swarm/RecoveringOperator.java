@@ -133,8 +133,14 @@ final class RecoveringOperator {
     return fleet
         .directory()
         .sequencer()
-        .or(() -> members.stream().filter(id -> !isFenced(id)).findFirst())
+        .or(() -> members.stream().filter(this::saysItIsNotFenced).findFirst())
         .orElse(members.get(0));
+  }
+
+  /** A fenced server that has only an excerpt of the directory gives no status at all. */
+  private boolean saysItIsNotFenced(ServerId server) {
+    return fleet.ask(new Command.Status(), server) instanceof Report.Fleet status
+        && !status.fenced().contains(server);
   }
 
   private void repeatUntilNo(Supplier<Optional<String>> complaint, Runnable treatment) {
