@@ -38,6 +38,10 @@ The second run failed because the model let a deposit outlive a flush. A copy fr
 - **The mark holds a batch's number, and not only a process.** A copy that was taken while the server ran names the same process. The number also exposes damage to the last batch, which otherwise looks like a torn write.
 - **The mark is named for the folder's path.** A wipe then overwrites it, and no marks pile up on a server.
 
+## A bug that random seeds found
+
+An heir could report as merely intact, and take up its proof a moment later. If the third member then dropped out, the coordinator saw a quorum in the statuses but none in the reports, and waited for its timeout of 15 s. It now judges a member by its report once it has one.
+
 ## What is left
 
 A server that loses its power beside a dead one still needs `vouch`, and so does one that is rebooting when the other dies. `vouch --server '*'` now does that for a whole fleet.

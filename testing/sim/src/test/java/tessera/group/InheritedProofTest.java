@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -189,6 +190,20 @@ class InheritedProofTest extends GroupScenario {
 
     assertStuck(D, E);
     recover();
+  }
+
+  @Test
+  void aProofThatComesJustAfterTheReportDoesNotHoldUpTheViewChange() {
+    begin(THREE);
+    confirmVia(D);
+    fleet.restart(E);
+    runUntilNext(D, VIEWS_PROPOSED);
+    fleet.pause(F);
+    fleet.runFor(MOMENT);
+
+    fleet.server(E).inNextTurn(() -> board.on(E).replica().group().vouch());
+
+    assertThat(timeOf(() -> confirmVia(D))).isLessThan(ofSeconds(2));
   }
 
   /** They may have been declared lost meanwhile. */

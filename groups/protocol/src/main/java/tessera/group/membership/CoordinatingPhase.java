@@ -166,7 +166,7 @@ final class CoordinatingPhase implements MembershipPhase {
       invited.keySet().removeIf(peer -> !isStillInvited(peer));
       List<GroupPeer> remaining = List.copyOf(invited.keySet());
       if (!remaining.contains(peers.self())
-          || !peers.couldFormQuorum(remaining, founding)
+          || !reports.mayBecomeQuorum(remaining)
           || trigger.isPast(proposedNanos + GIVE_UP_NANOS)) {
         return next.seek();
       }

@@ -94,6 +94,16 @@ final class ViewChangeReports {
     return reports.containsKey(peers.self()) && ruleMetBy(reports.keySet()).isPresent();
   }
 
+  /** A member that has become proven since its report still counts as that report says. */
+  boolean mayBecomeQuorum(List<GroupPeer> servers) {
+    return peers
+        .ruleMetBy(
+            servers,
+            peer -> has(peer) ? reportOf(peer).voter() : peer.memberStatus().voter(),
+            founding)
+        .isPresent();
+  }
+
   boolean isRechecking() {
     return isRechecking;
   }
