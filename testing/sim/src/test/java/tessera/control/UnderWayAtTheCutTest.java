@@ -94,8 +94,12 @@ class UnderWayAtTheCutTest extends MovesAcrossLossScenario {
   @Test
   void aDeciderThatKnowsAVoteToBeSupersededAbortsTheMove() {
     SimulatedBoard central = supersedeNorthBesideCentral();
-    fleet.network().delay(H, I, Duration.ofMillis(800).toNanos());
-    fleet.network().delay(I, H, Duration.ofMillis(800).toNanos());
+    // South is to vote late. A sudden or a longer delay would make its members suspect each other.
+    for (int millis = 25; millis <= 400; millis += 25) {
+      fleet.network().delay(H, I, Duration.ofMillis(millis).toNanos());
+      fleet.network().delay(I, H, Duration.ofMillis(millis).toNanos());
+      fleet.runFor(Duration.ofMillis(200));
+    }
     fleet.runFor(AGES);
 
     Submission move = submit("early", G, north, central, south);

@@ -1,6 +1,5 @@
 package tessera.group;
 
-import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -14,6 +13,7 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.fleet.SimulatedFleet.I;
 import static tessera.sim.world.RarePath.PROOFS_INHERITED;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
