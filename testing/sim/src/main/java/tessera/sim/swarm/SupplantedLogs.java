@@ -26,6 +26,9 @@ final class SupplantedLogs {
   /** Long enough for every server to have started, and for a view change that can succeed. */
   private static final Duration GRACE = Duration.ofSeconds(4);
 
+  /** A server that has been flapping may take this much longer to count as alive again. */
+  private static final Duration CONTACT = Duration.ofSeconds(10);
+
   private final FaultContext context;
   private final SimulatedFleet fleet;
 
@@ -41,6 +44,10 @@ final class SupplantedLogs {
     }
     fleet.runFor(GRACE);
     for (SimulatedBoard board : context.groups()) {
+      long limitNanos = fleet.world().nanos() + CONTACT.toNanos();
+      while (!works(board) && awaitedBy(board).isEmpty() && fleet.world().nanos() < limitNanos) {
+        fleet.runFor(Duration.ofSeconds(1));
+      }
       if (awaitedBy(board).isPresent()) {
         fleet.runFor(GRACE);
         awaitedBy(board).ifPresent(server -> remedy(board, server));
@@ -48,10 +55,14 @@ final class SupplantedLogs {
     }
   }
 
+  private static boolean works(SimulatedBoard board) {
+    return board.replicas().stream().anyMatch(each -> each.group().status() == Group.Status.MEMBER);
+  }
+
   /** A group that lacks half of its disks needs {@code accept-loss}, whether or not one is old. */
   private static Optional<ServerId> awaitedBy(SimulatedBoard board) {
     List<Group> replicas = board.replicas().stream().map(ObservedReplica::group).toList();
-    return replicas.stream().anyMatch(replica -> replica.status() == Group.Status.MEMBER)
+    return works(board)
         ? Optional.empty()
         : replicas.stream()
             .filter(replica -> 2 * replica.waitingFor().size() < replica.roster().size())
