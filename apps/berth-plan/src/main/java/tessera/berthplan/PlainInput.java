@@ -20,7 +20,11 @@ final class PlainInput implements JsonInput {
   /** The number of digits in {@link Limits#MAX_INTEGER}. */
   private static final int MAX_DIGITS = 16;
 
-  private final byte[] json;
+  /** It is never shown, and making one at each check would bloat the compiled parser. */
+@SuppressWarnings("StaticAssignmentOfThrowable")
+private static final BadInputException NOT_PLAIN = new BadInputException("is not plain");
+
+private final byte[] json;
   private int at;
 
   /** Whether an object or list has just begun, so that no comma is expected. */
@@ -211,7 +215,7 @@ final class PlainInput implements JsonInput {
 
   private void require(boolean isPlain) {
     if (!isPlain) {
-      throw error("is not plain");
+      throw NOT_PLAIN;
     }
   }
 }

@@ -45,11 +45,16 @@ record SingleCallEdit(
   private static @Nullable SingleCallEdit check(
       BerthPlan plan, Op.OnCall op, int slot, @Nullable Call before, @Nullable Call after) {
     var edit = new SingleCallEdit(op.id(), slot, before, after, bytesOf(after) - bytesOf(before));
-    return edit.peak().fits(plan) && (after == null || isValid(plan, slot, after)) ? edit : null;
+    return edit.peak().fits(plan) && (after == null || edit.staysPut() || isValid(plan, slot, after)) ? edit : null;
   }
 
   /** Applies the edit to the plan that it was checked against, which must not have changed. */
   void commit(BerthPlan plan) {
+    plan.growBy(grownBytes);
+    if (after != null && staysPut()) {
+      plan.calls().put(slot, after);
+      return;
+    }
     if (before != null) {
       plan.release(slot, before, after);
     }
@@ -58,7 +63,16 @@ record SingleCallEdit(
     } else {
       plan.occupy(plan.calls().put(slot, after), before, after);
     }
-    plan.growBy(grownBytes);
+  }
+
+  /** Whether the call keeps its window and its equipment, so that no timeline is concerned. */
+  private boolean staysPut() {
+    return before != null
+        && after != null
+        && before.start() == after.start()
+        && before.end() == after.end()
+        && before.berth().equals(after.berth())
+        && before.cranes().equals(after.cranes());
   }
 
   EditFootprint footprint() {
