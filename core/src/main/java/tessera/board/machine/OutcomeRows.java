@@ -131,7 +131,7 @@ final class OutcomeRows {
     int low = 0;
     int high = size();
     while (low < high) {
-      int middle = (low + high) >>> 1;
+      int middle = probe(low, high);
       if (get(middle, N) < n) {
         low = middle + 1;
       } else {
@@ -149,7 +149,7 @@ final class OutcomeRows {
     int low = 0;
     int high = size();
     while (low < high) {
-      int middle = (low + high) >>> 1;
+      int middle = probe(low, high);
       if (get(middle, CHECK) != checkOf(middle)) {
         return false;
       } else if (get(middle, N) < n) {
@@ -159,6 +159,11 @@ final class OutcomeRows {
       }
     }
     return true;
+  }
+
+  /** A search begins at the last row, since nearly every edit comes after it. */
+  private int probe(int low, int high) {
+    return high == size() ? high - 1 : (low + high) >>> 1;
   }
 
   private long checkOf(int row) {
