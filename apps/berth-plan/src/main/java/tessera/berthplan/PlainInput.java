@@ -21,10 +21,10 @@ final class PlainInput implements JsonInput {
   private static final int MAX_DIGITS = 16;
 
   /** It is never shown, and making one at each check would bloat the compiled parser. */
-@SuppressWarnings("StaticAssignmentOfThrowable")
-private static final BadInputException NOT_PLAIN = new BadInputException("is not plain");
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final BadInputException NOT_PLAIN = new BadInputException("is not plain");
 
-private final byte[] json;
+  private final byte[] json;
   private int at;
 
   /** Whether an object or list has just begun, so that no comma is expected. */

@@ -45,7 +45,10 @@ record SingleCallEdit(
   private static @Nullable SingleCallEdit check(
       BerthPlan plan, Op.OnCall op, int slot, @Nullable Call before, @Nullable Call after) {
     var edit = new SingleCallEdit(op.id(), slot, before, after, bytesOf(after) - bytesOf(before));
-    return edit.peak().fits(plan) && (after == null || edit.staysPut() || isValid(plan, slot, after)) ? edit : null;
+    return edit.peak().fits(plan)
+            && (after == null || edit.staysPut() || isValid(plan, slot, after))
+        ? edit
+        : null;
   }
 
   /** Applies the edit to the plan that it was checked against, which must not have changed. */

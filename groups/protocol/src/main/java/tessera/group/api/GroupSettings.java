@@ -46,4 +46,9 @@ public record GroupSettings(
   public static GroupSettings small() {
     return new GroupSettings(2 << 10, MILLISECONDS.toNanos(20), 512, 24, 8 << 10, 3, 4, 2);
   }
+
+  /** The size of a batch of new messages. A link reassembles so much in a buffer that it reuses. */
+  public int orderBytes() {
+    return Math.min(batchBytes, 12 << 10);
+  }
 }

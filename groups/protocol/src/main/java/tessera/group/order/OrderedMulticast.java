@@ -86,7 +86,7 @@ public final class OrderedMulticast {
     this.divergenceDetector = components.divergenceDetector();
     this.stability = new StabilityTracker(startPosition, viewMembers, components, log);
     this.sender =
-        new MulticastSender(viewMembers, pendingMulticasts, resources.settings().batchBytes());
+        new MulticastSender(viewMembers, pendingMulticasts, resources.settings().orderBytes());
     this.trigger = components.trigger();
     this.resume = trigger::nudge;
   }

@@ -52,7 +52,7 @@ final class Sequencer {
     this.pendingMulticasts = components.pendingMulticasts();
     this.quorum = new ThriftyQuorum(viewMembers, groupLog, components.trigger(), resources);
     this.tally = resources.balancer().tally(tokenLoad);
-    this.batchBytes = resources.settings().batchBytes();
+    this.batchBytes = resources.settings().orderBytes();
   }
 
   /**
