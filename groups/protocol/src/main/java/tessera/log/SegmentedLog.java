@@ -38,14 +38,7 @@ public final class SegmentedLog implements Log {
         new SegmentAllocator(disk, tail, settings, this::moveCosts, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
-            disk,
-            segments,
-            tail,
-            settings,
-            pins::oldestSegment,
-            this::onSynced,
-            clock,
-            metrics);
+            disk, segments, tail, settings, pins::oldestSegment, this::onSynced, clock, metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
     reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, settings, clock, metrics);
