@@ -77,6 +77,7 @@ public sealed interface MultiBoardStep extends Request {
               in.number(),
               in.number(),
               kind == 11 ? Eras.read(in) : Eras.FIRST);
+      case 15 -> new Revoke(board, EditId.read(in), in.number(), Eras.read(in));
       case 13 -> new Tally(board, in.string());
       case 7, 14 ->
           new Inquire(board, EditId.read(in), kind == 14 ? in.fixed64() : Fingerprint.NONE);
@@ -141,8 +142,8 @@ public sealed interface MultiBoardStep extends Request {
    * a fence. If the board has neither the hold nor its {@code seq}, it gives {@link #NO_SEQ}.
    *
    * @param id null only in a log of disk format 7 or earlier
-   * @param eras those of all the edit's boards. It is null for a fence, for a ratification, and for
-   *     a decision of disk format 10 or earlier
+   * @param eras those of all the edit's boards. It is null for a fence, for a ratification that no voter has
+   *     vouched for, and for a decision of disk format 10 or earlier
    * @param fingerprint {@link Fingerprint#NONE} if there are no eras
    */
   record Commit(
@@ -202,6 +203,19 @@ public sealed interface MultiBoardStep extends Request {
         id.write(out.number(11).string(board));
         eras.write(out.number(vote).number(settled));
       }
+    }
+  }
+
+  /**
+   * Drops a hold unless it is committed, for a decision that an accepted loss has found unratified.
+   * The answer is the {@link Answer.Verdict} by which it is committed, and otherwise {@link
+   * Answer.Verdict#RELEASE}. The decider sends it to the voter, and after a release to itself.
+   */
+  record Revoke(String board, EditId id, long vote, Eras eras) implements MultiBoardStep {
+    @Override
+    public void write(Encoder out) {
+      id.write(out.number(15).string(board));
+      eras.write(out.number(vote));
     }
   }
 

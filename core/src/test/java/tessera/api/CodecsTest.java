@@ -158,6 +158,7 @@ class CodecsTest {
             new MultiBoardStep.Fence("south", ID),
             new MultiBoardStep.Inquire("south", ID, Fingerprint.NONE),
             new MultiBoardStep.Inquire("south", ID, -3),
+            new MultiBoardStep.Revoke("south", ID, 4, Eras.FIRST.with("north", 2)),
             new MultiBoardStep.Verify("south", ID, -3, 7),
             new MultiBoardStep.Commit("south", 5, 8),
             new MultiBoardStep.Release("south", 5),

@@ -40,6 +40,18 @@ public record CommitRecord(
     return votes.get(0).timestamp();
   }
 
+  /**
+   * Returns the vote of the one board that may hear of this commit before it is ratified, if there is such a board.
+   * Two voters may not, since no single step could then take the commit back from both.
+   */
+  public @Nullable Vote earlyVote() {
+    return eras != null && votes.size() == 2 ? votes.get(1) : null;
+  }
+
+  public MultiBoardStep.Revoke revocationOf(Vote vote) {
+    return new MultiBoardStep.Revoke(vote.board(), id, vote.timestamp(), Eras.orFirst(eras));
+  }
+
   /** Whether this commit rests on that hold. */
   public boolean names(Vote vote, Eras ofHold) {
     return votes.contains(vote) && Eras.orFirst(eras).agreesWith(ofHold, vote.board(), decider());

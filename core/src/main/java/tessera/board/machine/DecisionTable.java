@@ -21,9 +21,10 @@ import tessera.base.Encoder;
  * before it is announced, and the first outcome for an edit is final. All of the edit's boards
  * therefore learn the same outcome.
  *
- * <p>A commit takes effect, here and on the voters, only at a second entry that <em>ratifies</em>
- * it. The survivor of an accepted loss delivers entries that a majority may have overruled, but a
- * ratification is sent only after the decision was delivered, so it proves that none did.
+ * <p>A commit takes effect here only at a second entry that <em>ratifies</em> it. The survivor of an
+ * accepted loss delivers entries that a majority may have overruled, but a ratification is sent only
+ * after the decision was delivered, so it proves that none did. A voter's commit proves the same, so
+ * a {@linkplain CommitRecord#earlyVote sole voter} may be told while the ratification is under way.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
@@ -174,18 +175,44 @@ public final class DecisionTable {
     return Answer.Verdict.RELEASE;
   }
 
+  /** Whether an accepted loss has found this decision unratified, and its voter may have it. */
+  public boolean dependsOnVoter(CommitRecord commitRecord) {
+    return commitRecord.earlyVote() != null
+        && timestampQueue.isFromBeforeJump(commitRecord.ownVote())
+        && !isRatified(commitRecord);
+  }
+
   /**
-   * Commits this board's own part. A decision that an accepted loss found unratified is dropped
-   * instead, as if it had been among the lost entries.
+   * Commits this board's own part. A decision that an accepted loss found unratified stands only if
+   * its voter has committed it. If no voter can have, it is dropped as if it had been among the lost entries.
    */
-  void ratify(PreparedEdit own) {
+  void ratify(PreparedEdit own, boolean hasVoterCommitted) {
     CommitRecord commitRecord = requireNonNull(find(own.part().id()));
-    if (timestampQueue.isFromBeforeJump(own)) {
-      remove(commitRecord);
-      timestampQueue.release(own.vote(), commitRecord.id());
-    } else {
+    if (hasVoterCommitted || !timestampQueue.isFromBeforeJump(own.vote())) {
       timestampQueue.commit(own.vote(), commitRecord.timestamp(), commitRecord.eras());
+    } else if (commitRecord.earlyVote() == null) {
+      drop(own);
     }
+  }
+
+  /** Serves a revocation, as the edit's voter or as its decider. */
+  Answer.Verdict onRevoke(MultiBoardStep.Revoke revoke) {
+    PreparedEdit prepared = timestampQueue.find(revoke.vote(), revoke.id());
+    if (prepared == null || !prepared.isMeantBy(revoke)) {
+      return Answer.Verdict.RELEASE;
+    } else if (prepared.isCommitted()) {
+      return new Answer.Verdict(prepared.timestamp(), prepared.eras());
+    } else if (prepared.awaitsRatification()) {
+      drop(prepared);
+    } else {
+      timestampQueue.release(revoke.vote(), revoke.id());
+    }
+    return Answer.Verdict.RELEASE;
+  }
+
+  private void drop(PreparedEdit own) {
+    remove(requireNonNull(find(own.part().id())));
+    timestampQueue.release(own.vote(), own.part().id());
   }
 
   /** This board has applied its own part of an edit that it decided. */

@@ -160,9 +160,9 @@ public final class TimestampQueue {
     clockAtJump = clock;
   }
 
-  /** Whether the entry was made before {@code seq} last jumped. */
-  boolean isFromBeforeJump(PreparedEdit prepared) {
-    return prepared.vote() <= clockAtJump;
+  /** Whether the vote was given before {@code seq} last jumped. */
+  boolean isFromBeforeJump(long vote) {
+    return vote <= clockAtJump;
   }
 
   /** The parts that this board has voted for, and whose outcome it has not heard, newest first. */

@@ -16,6 +16,9 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.machine.BoardMessage;
+import tessera.board.machine.CommitRecord;
+import tessera.board.machine.DecisionTable;
+import org.jspecify.annotations.Nullable;
 import tessera.board.machine.PreparedEdit;
 import tessera.board.machine.TimestampQueue;
 import tessera.runtime.Clock;
@@ -94,12 +97,20 @@ public final class InDoubtResolver {
         ? List.of(board.name())
         : timestampQueue
             .pending()
-            .filter(prepared -> !prepared.isCommitted())
-            .map(PreparedEdit::decider)
+            .map(this::boardAwaitedBy)
             .filter(Objects::nonNull)
-            .map(PreparedEdit.Decider::board)
             .distinct()
             .toList();
+  }
+
+  /** Returns the other board on which the part's outcome depends, if it depends on one. */
+  private @Nullable String boardAwaitedBy(PreparedEdit prepared) {
+    if (prepared.awaitsRatification()) {
+      DecisionTable decisions = board.machine().decisions();
+      CommitRecord decided = requireNonNull(decisions.find(prepared.part().id()));
+      return decisions.dependsOnVoter(decided) ? requireNonNull(decided.earlyVote()).board() : null;
+    }
+    return prepared.isCommitted() ? null : requireNonNull(prepared.decider()).board();
   }
 
   /** Is called when a prepared edit may have been added or removed. */
@@ -166,7 +177,7 @@ public final class InDoubtResolver {
         || timestampQueue
             .pending()
             .takeWhile(prepared -> isOlder(prepared, DOUBT_TICKS))
-            .anyMatch(prepared -> !prepared.isCommitted() && !prepared.awaitsRatification());
+            .anyMatch(prepared -> boardAwaitedBy(prepared) != null);
   }
 
   private boolean isOlder(PreparedEdit prepared, int ticks) {
@@ -226,7 +237,7 @@ public final class InDoubtResolver {
   private void finishIfAbandoned(PreparedEdit prepared) {
     if (prepared.awaitsRatification()) {
       if (finishing.add(prepared.vote())) {
-        participant.ratify(
+        participant.ratifier().ratify(
             requireNonNull(board.machine().decisions().find(prepared.part().id())),
             unused -> finishing.remove(prepared.vote()));
       }

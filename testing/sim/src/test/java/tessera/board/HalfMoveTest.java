@@ -65,8 +65,9 @@ final class HalfMoveTest extends MoveScenario {
       answerTo(onceVia(D).readCut(east));
     }
     var move = moveShip(east, west);
-    runUntilApplied(east, move);
+    runUntilHeld(east, move);
     holdWires(east, west);
+    runUntilApplied(east, move);
     assertThat(hasShip(east)).isFalse();
 
     var read = onceVia(A).readCut(north, west);
@@ -130,8 +131,9 @@ final class HalfMoveTest extends MoveScenario {
   private Submission stopHalfWay() {
     begin();
     var move = moveShip(east, west);
-    runUntilApplied(east, move);
+    runUntilHeld(east, move);
     holdWires(east, west);
+    runUntilApplied(east, move);
     return move;
   }
 }

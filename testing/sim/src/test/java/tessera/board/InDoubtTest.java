@@ -91,8 +91,9 @@ final class InDoubtTest extends MoveScenario {
   void aVoterNeverAbortsAloneAndItsDeciderNeverForgetsHoweverLongTheDoubtLasts() {
     begin();
     var move = onceVia(D).submit(east.part(cancel(SHIP)), west.part(book(SHIP, "B1", 0, 10)));
-    runUntilApplied(east, move);
+    runUntilHeld(east, move);
     network.partition(east.roster());
+    runUntilApplied(east, move);
     fleet.restart(D); // Its link would still deliver the commit.
 
     // Edits raise both floors far past the move, whose client has long given up.
@@ -187,8 +188,9 @@ final class InDoubtTest extends MoveScenario {
 
   private Submission commitUnheard() {
     var move = moveShip(east, west);
-    runUntilApplied(east, move);
+    runUntilHeld(east, move);
     east.roster().forEach(a -> west.roster().forEach(b -> network.cut(a, b)));
+    runUntilApplied(east, move);
     return move;
   }
 

@@ -123,7 +123,7 @@ abstract class MoveScenario {
     fleet.runUntil(() -> holds(board, edit));
   }
 
-  /** For a decider, this is the first delivery of the decision, which no voter has heard. */
+  /** For a decider, this is the first delivery of the ratification. The commits have left. */
   void runUntilApplied(SimulatedBoard board, Submission edit) {
     fleet.runUntil(() -> board.appliedEdits().contains(edit.id()));
   }

@@ -144,8 +144,9 @@ class DeletionTest extends FleetScenario {
     var east = fleet.createBoard("east", D, E, F);
     var west = fleet.createBoard("west", G, SimulatedFleet.H, SimulatedFleet.I);
     fleet.planner("ines").withAttempts(1).submit(east.part(), west.part());
-    fleet.runUntil(() -> east.seq() == 1);
+    fleet.runUntil(() -> east.replicas().stream().anyMatch(it -> !it.holds().isEmpty()));
     fleet.network().partition(west.roster());
+    fleet.runUntil(() -> east.seq() == 1);
     fleet.restart(D);
     fleet.runUntil(() -> west.on(G).replica().isInDoubt());
 

@@ -180,8 +180,9 @@ final class HistoryCopyTest extends GroupScenario {
     SimulatedBoard decider = fleet.createBoard("east", G, H, I);
     Submission move =
         fleet.planner("omar").via(G).withAttempts(1).submit(decider.part(), board.part());
-    fleet.runUntil(() -> decider.appliedEdits().contains(move.id()));
+    fleet.runUntil(() -> decider.replicas().stream().anyMatch(it -> !it.holds().isEmpty()));
     network.partition(List.of(G, H, I));
+    fleet.runUntil(() -> decider.appliedEdits().contains(move.id()));
     confirmManyVia(D, 30);
     for (ServerId server : List.of(D, E, F)) {
       fleet.wipe(server);

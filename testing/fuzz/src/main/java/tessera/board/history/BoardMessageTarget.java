@@ -45,6 +45,7 @@ public final class BoardMessageTarget implements Target {
             new MultiBoardStep.Ask("n", moved, 9, List.of("m", "n", "o"), 2, equip("f"), eras, 7)),
         new BoardMessage.Asked(new MultiBoardStep.Commit("n", moved, 1, 1, eras, 7)),
         new BoardMessage.Asked(new MultiBoardStep.Inquire("n", moved, 7)),
+        new BoardMessage.Asked(new MultiBoardStep.Revoke("n", moved, 1, eras)),
         new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras)),
         edit(1, "a"),
         edit(2, "a"),
