@@ -12,7 +12,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
@@ -86,9 +85,7 @@ public final class AdmissionQueue {
   // These hold only the boards and subjects that have an open or a waiting edit.
   private final Map<String, Board> boards = new LinkedHashMap<>();
   private final Map<String, Subject> subjects = new HashMap<>();
-  private final Function<String, Subject> newSubject = name -> new Subject(name, false);
   private final Map<String, Subject> movers = new HashMap<>();
-  private final Function<String, Subject> newMover = name -> new Subject(name, true);
 
   /** The subjects that have a flow which is not known to be blocked, in the order of service. */
   private final Set<Subject> ready = new LinkedHashSet<>();
@@ -126,8 +123,8 @@ public final class AdmissionQueue {
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     Subject subject =
         edit.parts().size() > 1
-            ? movers.computeIfAbsent(edit.subject(), newMover)
-            : subjects.computeIfAbsent(edit.subject(), newSubject);
+            ? movers.computeIfAbsent(edit.subject(), name -> new Subject(name, true))
+            : subjects.computeIfAbsent(edit.subject(), name -> new Subject(name, false));
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
     subject.detector.onOffered(clock.nanos());
     boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);

@@ -142,8 +142,8 @@ public sealed interface MultiBoardStep extends Request {
    * a fence. If the board has neither the hold nor its {@code seq}, it gives {@link #NO_SEQ}.
    *
    * @param id null only in a log of disk format 7 or earlier
-   * @param eras those of all the edit's boards. It is null for a fence, for a ratification that no voter has
-   *     vouched for, and for a decision of disk format 10 or earlier
+   * @param eras those of all the edit's boards. It is null for a fence, for a ratification that no
+   *     voter has vouched for, and for a decision of disk format 10 or earlier
    * @param fingerprint {@link Fingerprint#NONE} if there are no eras
    */
   record Commit(

@@ -44,7 +44,9 @@ public record BoardCounters(
             "commits_learned_total", "Commits that a voter heard of only by reminding."),
         metrics.counter(
             "commits_resumed_total", "Resends that found their edit committed but unfinished."),
-        metrics.counter("revocations_total", "Questions to voters about decisions that a loss found unratified."),
+        metrics.counter(
+            "revocations_total",
+            "Questions to voters about decisions that a loss found unratified."),
         metrics.counter("holds_dropped_total", "Holds that a reminder found to be unwanted."),
         metrics.counter("holds_restored_total", "Holds that were made again from a snapshot."),
         metrics.counter("fences_abandoned_total", "Reads of several boards whose reader vanished."),

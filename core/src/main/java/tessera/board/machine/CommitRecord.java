@@ -41,8 +41,9 @@ public record CommitRecord(
   }
 
   /**
-   * Returns the vote of the one board that may hear of this commit before it is ratified, if there is such a board.
-   * Two voters may not, since no single step could then take the commit back from both.
+   * Returns the vote of the one board that may hear of this commit before it is ratified, if there
+   * is such a board. Two voters may not, since no single step could then take the commit back from
+   * both.
    */
   public @Nullable Vote earlyVote() {
     return eras != null && votes.size() == 2 ? votes.get(1) : null;

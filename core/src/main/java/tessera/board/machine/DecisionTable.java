@@ -21,10 +21,11 @@ import tessera.base.Encoder;
  * before it is announced, and the first outcome for an edit is final. All of the edit's boards
  * therefore learn the same outcome.
  *
- * <p>A commit takes effect here only at a second entry that <em>ratifies</em> it. The survivor of an
- * accepted loss delivers entries that a majority may have overruled, but a ratification is sent only
- * after the decision was delivered, so it proves that none did. A voter's commit proves the same, so
- * a {@linkplain CommitRecord#earlyVote sole voter} may be told while the ratification is under way.
+ * <p>A commit takes effect here only at a second entry that <em>ratifies</em> it. The survivor of
+ * an accepted loss delivers entries that a majority may have overruled, but a ratification is sent
+ * only after the decision was delivered, so it proves that none did. A voter's commit proves the
+ * same, so a {@linkplain CommitRecord#earlyVote sole voter} may be told while the ratification is
+ * under way.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
@@ -184,7 +185,8 @@ public final class DecisionTable {
 
   /**
    * Commits this board's own part. A decision that an accepted loss found unratified stands only if
-   * its voter has committed it. If no voter can have, it is dropped as if it had been among the lost entries.
+   * its voter has committed it. If no voter can have, it is dropped as if it had been among the
+   * lost entries.
    */
   void ratify(PreparedEdit own, boolean hasVoterCommitted) {
     CommitRecord commitRecord = requireNonNull(find(own.part().id()));

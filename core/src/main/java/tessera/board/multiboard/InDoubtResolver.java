@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tessera.api.MultiBoardStep;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -18,7 +19,6 @@ import tessera.board.history.BoardCounters;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.CommitRecord;
 import tessera.board.machine.DecisionTable;
-import org.jspecify.annotations.Nullable;
 import tessera.board.machine.PreparedEdit;
 import tessera.board.machine.TimestampQueue;
 import tessera.runtime.Clock;
@@ -237,9 +237,11 @@ public final class InDoubtResolver {
   private void finishIfAbandoned(PreparedEdit prepared) {
     if (prepared.awaitsRatification()) {
       if (finishing.add(prepared.vote())) {
-        participant.ratifier().ratify(
-            requireNonNull(board.machine().decisions().find(prepared.part().id())),
-            unused -> finishing.remove(prepared.vote()));
+        participant
+            .ratifier()
+            .ratify(
+                requireNonNull(board.machine().decisions().find(prepared.part().id())),
+                unused -> finishing.remove(prepared.vote()));
       }
     } else if (!prepared.isCommitted()
         && isOlder(prepared, OVERDUE_TICKS)

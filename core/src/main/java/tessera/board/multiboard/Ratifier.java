@@ -33,7 +33,12 @@ final class Ratifier {
   private final Clock clock;
   private long cautiousUntilNanos;
 
-  Ratifier(ParticipatingBoard board, CommitParticipant participant, StepSender stepSender, BoardCounters counters, Clock clock) {
+  Ratifier(
+      ParticipatingBoard board,
+      CommitParticipant participant,
+      StepSender stepSender,
+      BoardCounters counters,
+      Clock clock) {
     this.board = board;
     this.participant = participant;
     this.stepSender = stepSender;
@@ -67,7 +72,10 @@ final class Ratifier {
   /** Unless the answer is "unknown", the caller must look up what has become of the decision. */
   void ratify(CommitRecord decided, Consumer<Answer> answer) {
     if (!board.machine().decisions().dependsOnVoter(decided)) {
-      multicast(new MultiBoardStep.Commit(board.name(), decided.id(), decided.ownVote(), decided.timestamp()), answer);
+      multicast(
+          new MultiBoardStep.Commit(
+              board.name(), decided.id(), decided.ownVote(), decided.timestamp()),
+          answer);
       return;
     }
     counters.revocations().increment();
@@ -82,7 +90,9 @@ final class Ratifier {
           } else if (isFinal(given, vote.board())) {
             multicast(decided.revocationOf(own), answer);
           } else {
-            answer.accept(new Answer.Unknown("board " + vote.board() + " has not said whether it has its part"));
+            answer.accept(
+                new Answer.Unknown(
+                    "board " + vote.board() + " has not said whether it has its part"));
           }
         });
   }

@@ -11,12 +11,10 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Command;
 import tessera.api.Report;
-import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
