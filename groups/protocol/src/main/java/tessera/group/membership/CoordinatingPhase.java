@@ -55,7 +55,6 @@ final class CoordinatingPhase implements MembershipPhase {
   private final long number;
   private final Roster roster;
   private final @Nullable Roster wanted;
-  private final boolean founding;
 
   private final GroupPeers peers;
   private final HardState hardState;
@@ -83,7 +82,6 @@ final class CoordinatingPhase implements MembershipPhase {
       GroupResources resources) {
     this.roster = components.peers().roster();
     this.wanted = wanted;
-    this.founding = founding;
     this.rosterProposal = rosterProposal;
     this.peers = components.peers();
     this.hardState = components.hardState();
