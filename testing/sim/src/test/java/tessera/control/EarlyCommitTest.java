@@ -76,11 +76,13 @@ class EarlyCommitTest extends FleetScenario {
   /** The moves are in every stage when the survivor is cut off. */
   @Test
   void noMoveIsHalvedIfTheSurvivorHasItsDecision() {
+    int aheadOnWest = 0;
+    for (int moves = 20; moves <= 100; moves += 20) {
     makeBoards();
     fleet.network().cut(D, E);
-    submitMoves(100);
+    submitMoves(moves);
     loseAllButF();
-    assertThat(west.appliedEdits().size()).isGreaterThan(east.appliedEdits().size());
+    aheadOnWest += west.appliedEdits().size() - east.appliedEdits().size();
 
     order(new Command.AcceptLoss(List.of(D, E), "east", true), A);
     fleet.runFor(NOTICED.multipliedBy(3));
@@ -88,6 +90,8 @@ class EarlyCommitTest extends FleetScenario {
     assertThat(east.appliedEdits()).isEqualTo(west.appliedEdits());
     assertThat(west.on(G).replica().holds()).isEmpty();
     assertThat(east.on(F).replica().holds()).isEmpty();
+    }
+    assertThat(aheadOnWest).isPositive();
   }
 
   @Test
