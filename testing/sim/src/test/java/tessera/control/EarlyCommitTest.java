@@ -78,18 +78,18 @@ class EarlyCommitTest extends FleetScenario {
   void noMoveIsHalvedIfTheSurvivorHasItsDecision() {
     int aheadOnWest = 0;
     for (int moves = 20; moves <= 100; moves += 20) {
-    makeBoards();
-    fleet.network().cut(D, E);
-    submitMoves(moves);
-    loseAllButF();
-    aheadOnWest += west.appliedEdits().size() - east.appliedEdits().size();
+      makeBoards();
+      fleet.network().cut(D, E);
+      submitMoves(moves);
+      loseAllButF();
+      aheadOnWest += west.appliedEdits().size() - east.appliedEdits().size();
 
-    order(new Command.AcceptLoss(List.of(D, E), "east", true), A);
-    fleet.runFor(NOTICED.multipliedBy(3));
+      order(new Command.AcceptLoss(List.of(D, E), "east", true), A);
+      fleet.runFor(NOTICED.multipliedBy(3));
 
-    assertThat(east.appliedEdits()).isEqualTo(west.appliedEdits());
-    assertThat(west.on(G).replica().holds()).isEmpty();
-    assertThat(east.on(F).replica().holds()).isEmpty();
+      assertThat(east.appliedEdits()).isEqualTo(west.appliedEdits());
+      assertThat(west.on(G).replica().holds()).isEmpty();
+      assertThat(east.on(F).replica().holds()).isEmpty();
     }
     assertThat(aheadOnWest).isPositive();
   }
