@@ -153,6 +153,7 @@ system as it is now, and explains its terms.
   without faults, and availability in a partition.
 - [Moves when boards are late, or links are broken](late-boards.md). Timeouts that dropped answers sustained a collapse, and
   one coordinator could abort a move for ever.
+- [Cheaper moves: four entries, three rounds, and a window of their own](cheaper-moves.md). What a loss halves, and why a surge of moves held up every board.
 
 ### The directory and the fleet
 

@@ -1,5 +1,7 @@
 # A survivor applied its share of a move that the lost servers had aborted
 
+A move of two boards [now takes three rounds again](cheaper-moves.md), and a survivor asks its voter about a decision that is not ratified.
+
 ## How it showed
 
 In one of eleven rounds of true losses amid other faults, a move was applied on the board whose loss had been accepted, and not on its other board, which had lost nothing. Its client got `unknown`, and later `expired`.
