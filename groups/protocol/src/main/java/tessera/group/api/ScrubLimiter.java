@@ -13,9 +13,24 @@ public final class ScrubLimiter {
   /** A larger state is never checked, because that would delay every other group. */
   private static final long BURST_BYTES = 256 << 10;
 
-  private long paidUntilNanos = -nanosFor(BURST_BYTES);
+  private final long bytesPerSecond;
+  private long paidUntilNanos;
 
-  public boolean affords(int bytes, long nowNanos) {
+  public ScrubLimiter() {
+    this(BYTES_PER_SECOND);
+  }
+
+  private ScrubLimiter(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+    this.paidUntilNanos = -nanosFor(BURST_BYTES);
+  }
+
+  /** Returns a limiter for checkpoints that are not yet due, whose main cost is their scrubbing. */
+  public static ScrubLimiter ofEarlyCheckpoints() {
+    return new ScrubLimiter(BYTES_PER_SECOND / 4);
+  }
+
+  public boolean affords(long bytes, long nowNanos) {
     long until = Math.max(paidUntilNanos, nowNanos - nanosFor(BURST_BYTES)) + nanosFor(bytes);
     if (until > nowNanos) {
       return false;
@@ -24,7 +39,7 @@ public final class ScrubLimiter {
     return true;
   }
 
-  private static long nanosFor(long bytes) {
-    return SECONDS.toNanos(bytes) / BYTES_PER_SECOND;
+  private long nanosFor(long bytes) {
+    return SECONDS.toNanos(bytes) / bytesPerSecond;
   }
 }

@@ -35,6 +35,7 @@ public record GroupResources(
     BurstLimiter tokenReturns,
     RejoinTracker rejoinTracker,
     ScrubLimiter scrubLimiter,
+    ScrubLimiter earlyCheckpoints,
     SequencerBalancer balancer,
     HedgePolicy hedgePolicy,
     DeferredDeliveries deferredDeliveries,

@@ -1,0 +1,77 @@
+package tessera.group.state;
+
+import tessera.group.api.GroupSettings;
+
+/**
+ * Decides when a group's log is worth a checkpoint, by weighing its cost against a restart's.
+ *
+ * <p>A checkpoint costs in proportion to the state's size. The log after it costs in proportion to
+ * its size and to its age, since a restart may come at any time. So a checkpoint is due when the
+ * product of those two passes a multiple of the state's size. That is Young's rule (CACM 1974): a
+ * group that is a hundred times as busy takes ten times as many checkpoints.
+ *
+ * <p>A server with few groups can afford far more. So a checkpoint is also taken early, as long as
+ * a small allowance of the whole server covers it.
+ */
+final class CheckpointInterval {
+  /** Checkpoints that are due add at most a quarter to what a group writes. */
+  private static final int LOGGED_BYTES_PER_CHECKPOINT_BYTE = 4;
+
+  /** A log of the usual size is due after this many gaps, and may be replaced early after one. */
+  private static final int GAPS_UNTIL_DUE = 30;
+
+  /** No checkpoint comes after a log that is this many times shorter or longer than usual. */
+  private static final int RANGE = 8;
+
+  private final GroupSettings settings;
+  private long stateBytes;
+  private long sinceNanos;
+  private long loggedBytes;
+
+  CheckpointInterval(GroupSettings settings, long nowNanos) {
+    this.settings = settings;
+    this.sinceNanos = nowNanos;
+  }
+
+  void onCheckpoint(int stateBytes, long nowNanos) {
+    this.stateBytes = stateBytes;
+    sinceNanos = nowNanos;
+    loggedBytes = 0;
+  }
+
+  void onLogged(long bytes) {
+    loggedBytes += bytes;
+  }
+
+  /** Returns the size of the state in the last checkpoint. */
+  long stateBytes() {
+    return stateBytes;
+  }
+
+  /** The first checkpoint goes by size alone, because its cost is not known. */
+  boolean isDue(long nowNanos) {
+    long usualBytes = usualBytes();
+    return loggedBytes >= usualBytes
+        && (stateBytes == 0
+            || loggedBytes >= RANGE * usualBytes
+            || hasCostOf(GAPS_UNTIL_DUE, nowNanos));
+  }
+
+  boolean allowsEarly(long nowNanos) {
+    return loggedBytes * RANGE >= usualBytes() && hasCostOf(1, nowNanos);
+  }
+
+  /** Returns whether the log is long enough for a checkpoint that writes this much besides. */
+  boolean outweighs(long bytes) {
+    return loggedBytes >= LOGGED_BYTES_PER_CHECKPOINT_BYTE * bytes;
+  }
+
+  private boolean hasCostOf(int gaps, long nowNanos) {
+    return (double) loggedBytes * (nowNanos - sinceNanos)
+        >= (double) usualBytes() * gaps * settings.checkpointGapNanos();
+  }
+
+  private long usualBytes() {
+    return Math.max(settings.checkpointBytes(), LOGGED_BYTES_PER_CHECKPOINT_BYTE * stateBytes);
+  }
+}
