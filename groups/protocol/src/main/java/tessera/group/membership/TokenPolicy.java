@@ -50,7 +50,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
 
   private long tokenTerm;
   private long stayUntilNanos;
-  private long returnNanos = Clock.NEVER;
+  private boolean hasTurnToReturn;
   private @Nullable GroupPeer balancerTarget;
 
   TokenPolicy(
@@ -74,7 +74,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     if (tokenTerm != tokenPosition) {
       tokenTerm = tokenPosition;
       stayUntilNanos = trigger.nowNanos() + MEASUREMENT_NANOS;
-      returnNanos = Clock.NEVER;
+      hasTurnToReturn = false;
       balancerTarget = null;
     }
     GroupPeer self = components.peers().self();
@@ -148,13 +148,12 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
       stayUntilNanos = trigger.nowNanos() + STAY_NANOS;
     }
     if (!preferred.isSteady() || !trigger.isPast(stayUntilNanos)) {
-      returnNanos = Clock.NEVER;
-      return false;
+      resources.tokenReturns().withdraw(trigger);
+      hasTurnToReturn = false;
+    } else if (!hasTurnToReturn) {
+      hasTurnToReturn = resources.tokenReturns().takeTurn(trigger);
     }
-    if (returnNanos == Clock.NEVER) {
-      returnNanos = resources.tokenReturns().book(components.id(), trigger.nowNanos());
-    }
-    return trigger.isPast(returnNanos);
+    return hasTurnToReturn;
   }
 
   private boolean isEligible(GroupPeer peer) {

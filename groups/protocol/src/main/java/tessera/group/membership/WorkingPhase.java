@@ -52,8 +52,10 @@ public final class WorkingPhase implements MembershipPhase {
   private final OrderedMulticast multicast;
   private final TokenPolicy tokenPolicy;
   private final long beganNanos;
-  private @Nullable BurstLimiter changeLimiter;
-  private long changeNanos = Clock.NEVER;
+
+  /** The limiter that has given this replica its turn for the view change that it wants. */
+  private @Nullable BurstLimiter turnGiver;
+
   private long starvedSinceNanos = Clock.NEVER;
   private boolean isRoutine;
 
@@ -307,18 +309,17 @@ public final class WorkingPhase implements MembershipPhase {
         needsOtherMembers()
             ? resources.optionalChanges()
             : hasGoneMember() ? resources.evictions() : null;
-    if (limiter == null || !limiter.equals(changeLimiter)) {
-      changeLimiter = limiter;
-      changeNanos = Clock.NEVER;
-    }
-    if (limiter == null) {
-      return false;
-    }
     StepTrigger trigger = components.trigger();
-    if (changeNanos == Clock.NEVER && trigger.isPast(beganNanos + SETTLE_NANOS)) {
-      changeNanos = limiter.book(components.id(), trigger.nowNanos());
+    if (limiter == null) {
+      resources.optionalChanges().onDone(trigger);
+      resources.evictions().withdraw(trigger);
     }
-    return changeNanos != Clock.NEVER && trigger.isPast(changeNanos);
+    boolean isDue =
+        limiter != null
+            && trigger.isPast(beganNanos + SETTLE_NANOS)
+            && (limiter.equals(turnGiver) || limiter.takeTurn(trigger));
+    turnGiver = isDue ? limiter : null;
+    return isDue;
   }
 
   /**

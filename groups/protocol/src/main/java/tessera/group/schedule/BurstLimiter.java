@@ -2,13 +2,19 @@ package tessera.group.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import org.agrona.collections.Long2LongHashMap;
-import tessera.group.api.GroupId;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import tessera.runtime.Clock;
 
 /**
  * Rate-limits work that is not urgent, so that the failure or return of one server does not cause a
  * storm of it. Work is released in bursts, because work that starts together shares datagrams and
  * disk syncs.
+ *
+ * <p>Bursts are an interval apart. But if all of a burst's replicas report that they {@linkplain
+ * #onDone are done}, the next follows after a short rest. The work then goes as fast as the slowest
+ * server that takes part in it can afford.
  */
 public final class BurstLimiter {
   private static final int VIEWS_PER_BURST = 128;
@@ -17,61 +23,108 @@ public final class BurstLimiter {
 
   private final int burst;
   private final long intervalNanos;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Set<StepTrigger> waiting = new LinkedHashSet<>();
 
-  /** The time of each group's latest slot, since the last moment at which no slot lay ahead. */
-  private final Long2LongHashMap slots = new Long2LongHashMap(Long.MIN_VALUE);
+  /** The replicas that were woken for their turn, and have yet to take it. */
+  private final Set<StepTrigger> called = new HashSet<>();
 
-  private long burstNanos;
-  private int booked;
+  /** Those of the latest burst that are not done. */
+  private final Set<StepTrigger> working = new HashSet<>();
 
-  private BurstLimiter(int burst, long intervalNanos) {
+  private long beganNanos;
+  private long nextNanos;
+  private int free;
+
+  private BurstLimiter(int burst, long intervalNanos, Clock clock) {
     this.burst = burst;
     this.intervalNanos = intervalNanos;
-    this.burstNanos = -intervalNanos;
+    this.clock = clock;
+    this.timer = clock.timer(this::callWaiting);
   }
 
   /** Returns a limiter for view changes that admit a joiner or change a roster. */
-  public static BurstLimiter ofViewChanges() {
-    return new BurstLimiter(VIEWS_PER_BURST, MILLISECONDS.toNanos(200));
+  public static BurstLimiter ofViewChanges(Clock clock) {
+    return new BurstLimiter(VIEWS_PER_BURST, MILLISECONDS.toNanos(200), clock);
   }
 
   /**
    * Returns a limiter for view changes that evict a silent member. They bring no immediate benefit,
    * and the member may only be restarting.
    */
-  public static BurstLimiter ofEvictions() {
-    return new BurstLimiter(EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200));
+  public static BurstLimiter ofEvictions(Clock clock) {
+    return new BurstLimiter(EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200), clock);
   }
 
   /**
    * Returns a limiter for returning tokens to their preferred sequencers. Clients follow the
    * tokens, and a server that has just started must JIT-compile its code while they arrive.
    */
-  public static BurstLimiter ofTokenReturns() {
-    return new BurstLimiter(TOKENS_PER_BURST, MILLISECONDS.toNanos(400));
+  public static BurstLimiter ofTokenReturns(Clock clock) {
+    return new BurstLimiter(TOKENS_PER_BURST, MILLISECONDS.toNanos(400), clock);
   }
 
   /**
-   * Reserves a slot in the next burst that has one free, and returns the time of that burst. A
-   * group that still has a slot ahead of it gets that one again. So however often the groups change
-   * their minds, none waits for longer than it takes to give each of them one slot.
+   * Returns whether it is the replica's turn, and if not, wakes it when it is. A replica that asks
+   * again keeps its place. So however often the groups change their minds, none waits for longer
+   * than it takes to give each of them one turn.
    */
-  public long book(GroupId group, long nowNanos) {
-    if (burstNanos < nowNanos) {
-      slots.clear();
+  public boolean takeTurn(StepTrigger replica) {
+    if (called.remove(replica) || (waiting.isEmpty() && admit(replica))) {
+      return true;
     }
-    long earlierNanos = slots.get(group.number());
-    if (earlierNanos > nowNanos) {
-      return earlierNanos;
+    waiting.add(replica);
+    scheduleNext();
+    return false;
+  }
+
+  /** Gives up the turn of a replica that no longer needs it. */
+  public void withdraw(StepTrigger replica) {
+    waiting.remove(replica);
+    called.remove(replica);
+  }
+
+  /** Works like {@link #withdraw}, and may bring the next burst forward. */
+  public void onDone(StepTrigger replica) {
+    withdraw(replica);
+    if (working.remove(replica) && working.isEmpty()) {
+      nextNanos = Math.min(nextNanos, clock.nanos() + (clock.nanos() - beganNanos) / 2);
+      scheduleNext();
     }
-    if (booked == burst || burstNanos < nowNanos) {
-      burstNanos = Math.max(burstNanos + intervalNanos, nowNanos);
-      booked = 0;
+  }
+
+  private boolean admit(StepTrigger replica) {
+    if (clock.nanos() >= nextNanos) {
+      beganNanos = clock.nanos();
+      nextNanos = beganNanos + intervalNanos;
+      free = burst;
+      working.clear();
     }
-    booked++;
-    if (burstNanos > nowNanos) {
-      slots.put(group.number(), burstNanos);
+    if (free == 0) {
+      return false;
     }
-    return burstNanos;
+    free--;
+    working.add(replica);
+    return true;
+  }
+
+  private void callWaiting() {
+    for (var each = waiting.iterator(); each.hasNext(); ) {
+      StepTrigger replica = each.next();
+      if (!admit(replica)) {
+        break;
+      }
+      each.remove();
+      called.add(replica);
+      replica.wake();
+    }
+    scheduleNext();
+  }
+
+  private void scheduleNext() {
+    if (!waiting.isEmpty()) {
+      timer.setWithin(nextNanos - clock.nanos());
+    }
   }
 }
