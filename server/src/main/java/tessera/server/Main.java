@@ -46,6 +46,7 @@ import tessera.server.runtime.StartupException;
     versionProvider = ReleaseInfo.class,
     footer = {
       "  build     Builds the server and the planners' page, which needs npm.",
+      "  prepare   Archives the server's classes for this Java, so that it starts sooner.",
       "  release   Makes an archive of both that needs only Java.",
       "Tools, each with its own --help:",
       "  bench     Measures a cluster under load.",
@@ -73,20 +74,7 @@ public final class Main {
     // Commands print JSON, which must not depend on a locale that cron or a container leaves unset.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     var commands =
-        new CommandLine(new Main())
-            .addSubcommand(new DevCommand())
-            .addSubcommand(
-                ServerCommands.isMeantBy(args) ? new ServerCommands() : new ServerCommand())
-            .addSubcommand(new InitCommand())
-            .addSubcommand(new TokenCommand())
-            .addSubcommand(new SecretsCommand())
-            .addSubcommand(new StatusCommand())
-            .addSubcommand(new BoardCommands())
-            .addSubcommand(new AuditCommand())
-            .addSubcommand(new BackupCommand())
-            .addSubcommand(new RestoreCommand())
-            .addSubcommand(new VerifyCommand())
-            .addSubcommand(new SalvageCommand())
+        commandsFor(args)
             .setExpandAtFiles(false)
             .registerConverter(Address.class, Main::parseAddress)
             .setParameterExceptionHandler(
@@ -114,6 +102,28 @@ public final class Main {
       Logging.printError(String.valueOf(mistake.getMessage()));
       System.exit(CommandLine.ExitCode.USAGE);
     }
+  }
+
+  /** A server leaves out the other commands, since picocli takes long to inspect them. */
+  private static CommandLine commandsFor(String[] args) {
+    var commands = new CommandLine(new Main());
+    Object server = ServerCommands.isMeantBy(args) ? new ServerCommands() : new ServerCommand();
+    if (args.length > 0 && args[0].equals("server")) {
+      return commands.addSubcommand(server);
+    }
+    return commands
+        .addSubcommand(new DevCommand())
+        .addSubcommand(server)
+        .addSubcommand(new InitCommand())
+        .addSubcommand(new TokenCommand())
+        .addSubcommand(new SecretsCommand())
+        .addSubcommand(new StatusCommand())
+        .addSubcommand(new BoardCommands())
+        .addSubcommand(new AuditCommand())
+        .addSubcommand(new BackupCommand())
+        .addSubcommand(new RestoreCommand())
+        .addSubcommand(new VerifyCommand())
+        .addSubcommand(new SalvageCommand());
   }
 
   private static String[] completed(String[] args, CommandLine commands) {
