@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param segmentBytes the size of a new log's segments; an existing log keeps the size that it has
  * @param batchBytes the maximum size of one write, which is at most a quarter of a segment
  * @param spareSegments how many segments are preallocated at least, as the reserve for a full disk
- * @param budgetBytes the size above which history is discarded. The log exceeds it only to keep
+ * @param budgetBytes the most that the log takes. It exceeds that only to keep
  *     twice the size of all checkpoints, or while an owner declines to make one
  * @param backlogBytes how much may wait to be synced before {@link Log#hasRoom} is false
  * @param lingerNanos how long a history record, or the seal of the last batch, waits for other
@@ -16,6 +16,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param reclaimPauseNanos the time between two small steps of reclamation
  * @param retryNanos the delay before a retry after the disk was full or an owner made no checkpoint
  * @param maxBatchDelayNanos how long a busy log may rest after it has begun a write
+ * @param length how far the log grows within its budget
  */
 public record LogSettings(
     int segmentBytes,
@@ -26,10 +27,12 @@ public record LogSettings(
     long lingerNanos,
     long reclaimPauseNanos,
     long retryNanos,
-    long maxBatchDelayNanos) {
+    long maxBatchDelayNanos,
+    LogLength length) {
 
   private static final int MIN_BATCH_BYTES = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int SEGMENTS_PER_DISK = 32;
 
   static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
 
@@ -56,7 +59,7 @@ public record LogSettings(
     }
   }
 
-  /** Creates settings with the usual delay between batches. */
+  /** Creates settings with the usual delay between batches, and the usual length. */
   public LogSettings(
       int segmentBytes,
       int batchBytes,
@@ -75,7 +78,8 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        MILLISECONDS.toNanos(2));
+        MILLISECONDS.toNanos(2),
+        LogLength.DEFAULT);
   }
 
   /**
@@ -104,7 +108,8 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        maxBatchDelayNanos);
+        maxBatchDelayNanos,
+        length);
   }
 
   /** Returns the share of one of so many logs that have one disk and one heap between them. */
@@ -119,7 +124,24 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        maxBatchDelayNanos);
+        maxBatchDelayNanos,
+        length.dividedBy(logs));
+  }
+
+  /** Keeps the log, with its spare segments, to about a third of a small disk. */
+  public LogSettings forDisk(long diskBytes) {
+    long segment = Math.min(segmentBytes, Long.highestOneBit(diskBytes / SEGMENTS_PER_DISK));
+    return new LogSettings(
+        Math.max(4 * batchBytes, (int) segment),
+        batchBytes,
+        spareSegments,
+        budgetBytes,
+        backlogBytes,
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos,
+        maxBatchDelayNanos,
+        length.forDisk(diskBytes));
   }
 
   public LogSettings withMaxBatchDelayNanos(long nanos) {
@@ -132,6 +154,7 @@ public record LogSettings(
         lingerNanos,
         reclaimPauseNanos,
         retryNanos,
-        nanos);
+        nanos,
+        length);
   }
 }

@@ -37,6 +37,10 @@ final class SegmentPins {
     }
   }
 
+  int count() {
+    return pins.size();
+  }
+
   long oldestSegment() {
     return bySegment.isEmpty() ? Long.MAX_VALUE : bySegment.firstKey();
   }

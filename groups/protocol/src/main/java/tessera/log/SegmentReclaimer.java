@@ -81,7 +81,7 @@ final class SegmentReclaimer {
     if (!segments.isFull()) {
       nextShrinkNanos = Clock.NEVER;
     }
-    if (segments.hasTooMany()) {
+    if (isTooLong()) {
       timer.setWithin(settings.reclaimPauseNanos());
     }
   }
@@ -102,8 +102,14 @@ final class SegmentReclaimer {
         && !segments.isRetrying();
   }
 
+  private boolean isTooLong() {
+    long filledBytes = (LogOffset.segment(writer.end()) - segments.oldest()) * segments.segmentBytes();
+    return segments.hasTooMany()
+        || filledBytes > settings.length().bytesFor(pins.baseBytes(), pins.count());
+  }
+
   private void step() {
-    if (!segments.hasTooMany() || isOldestKept()) {
+    if (!isTooLong() || isOldestKept()) {
       return;
     }
     long oldest = segments.oldest();

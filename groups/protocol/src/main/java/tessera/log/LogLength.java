@@ -1,0 +1,30 @@
+package tessera.log;
+
+/**
+ * How much of its past a log keeps. A restart reads all of it, but each time that the log goes
+ * round, every ledger needs a new base. So the length is a multiple of what those bases cost. They
+ * then take about a tenth of the writes, and reading the log takes about as long as restoring them.
+ */
+public record LogLength(long minBytes, long maxBytes) {
+  static final LogLength DEFAULT = new LogLength(64 << 20, Long.MAX_VALUE);
+
+  private static final int BYTES_PER_BASE_BYTE = 10;
+
+  /** Moving or opening an empty ledger costs about as much as this many bytes of a checkpoint. */
+  private static final int LEDGER_BYTES = 4 << 10;
+
+  private static final int LENGTHS_PER_DISK = 5;
+
+  long bytesFor(long baseBytes, long ledgers) {
+    long worthBytes = BYTES_PER_BASE_BYTE * (baseBytes + ledgers * LEDGER_BYTES);
+    return Math.min(Math.max(minBytes, worthBytes), maxBytes);
+  }
+
+  LogLength dividedBy(int logs) {
+    return new LogLength(minBytes / logs, maxBytes / logs);
+  }
+
+  LogLength forDisk(long diskBytes) {
+    return new LogLength(minBytes, Math.min(maxBytes, diskBytes / LENGTHS_PER_DISK));
+  }
+}
