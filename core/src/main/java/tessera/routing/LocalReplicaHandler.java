@@ -94,6 +94,7 @@ final class LocalReplicaHandler {
   }
 
   private void dispatch(Board board, Request request, Consumer<Answer> answer) {
+    board.group().onWanted();
     if (request instanceof Request.Edit edit) {
       board.edit(edit, answer);
     } else if (request instanceof MultiBoardStep step) {

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 /** A log that is far below its budget has one ledger, and is given 8 MB of dispensable records. */
 final class LogLengthTest {
   private static final int SEGMENT = 16 << 10;
+  private static final long RECORDS = 4_400;
+  private static final int RECORD_BYTES = 1_850;
   private static final LogSettings SETTINGS =
       new LogSettings(
           SEGMENT, 2 << 10, 3, 1 << 30, 256 << 10, 1, 1, 1, 0, new LogLength(4 * SEGMENT, 1 << 30));
@@ -30,7 +32,7 @@ final class LogLengthTest {
     writeBeside(40_000);
 
     assertThat(mostUsed).isBetween(400_000L, 700_000L);
-    assertThat(checkpointBytes).isLessThan(rig.metric("log_written_bytes_total") / 8);
+    assertThat(checkpointBytes).isLessThan(RECORDS * RECORD_BYTES / 8);
   }
 
   @Test
@@ -51,8 +53,8 @@ final class LogLengthTest {
         };
     checkpoint.run();
     rig.group(1).onCheckpointWanted(checkpoint);
-    for (int index = 1; index <= 4_400; index++) {
-      rig.history(1).append(index, new byte[1_850]);
+    for (int index = 1; index <= RECORDS; index++) {
+      rig.history(1).append(index, new byte[RECORD_BYTES]);
       rig.sync();
       mostUsed = Math.max(mostUsed, rig.disk.usedBytes());
     }

@@ -1,5 +1,6 @@
 package tessera.group.membership;
 
+import tessera.group.schedule.StepScheduler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -37,12 +38,20 @@ public final class ReplicaAvailability {
    */
   private static final long LOW_PRIORITY_NANOS = MILLISECONDS.toNanos(900);
 
+  /**
+   * Those two limits do not run while nobody waits for the group and its view change is queued
+   * behind many others, for up to this long. Or else all idle groups would become urgent together.
+   */
+  private static final long MAX_QUEUED_NANOS = MILLISECONDS.toNanos(20_000);
+
   private final GroupPeers peers;
   private final Reconfiguration reconfiguration;
   private final DivergenceDetector divergenceDetector;
   private final StepTrigger trigger;
+  private final StepScheduler scheduler;
   private boolean hasCaughtUp;
   private long unhealthySinceNanos = Clock.NEVER;
+  private long patientUntilNanos = Clock.NEVER;
   private boolean isChanging;
   private boolean seesGroupAtWork;
 
@@ -50,18 +59,26 @@ public final class ReplicaAvailability {
       GroupPeers peers,
       Reconfiguration reconfiguration,
       DivergenceDetector divergenceDetector,
-      StepTrigger trigger) {
+      StepTrigger trigger,
+      StepScheduler scheduler) {
+    this.scheduler = scheduler;
     this.peers = peers;
     this.reconfiguration = reconfiguration;
     this.divergenceDetector = divergenceDetector;
     this.trigger = trigger;
   }
 
-  /** Returns the replica's status, given whether it is delivering in a view. */
-  public Group.Status assess(boolean isDelivering) {
+  /** Returns the replica's status, given whether it is delivering in a view, and whether a request waits for it. */
+  public Group.Status assess(boolean isDelivering, boolean isAwaited) {
     hasCaughtUp |= isDelivering;
     isChanging = false;
     boolean isHealthy = isDelivering && peers.self().memberStatus().activity().isSatisfied();
+    if (isHealthy && unhealthySinceNanos != Clock.NEVER) {
+      scheduler.onSettled();
+    }
+    if (isHealthy || isAwaited) {
+      patientUntilNanos = isHealthy ? Clock.NEVER : Math.min(patientUntilNanos, trigger.nowNanos());
+    }
     unhealthySinceNanos =
         isHealthy ? Clock.NEVER : Math.min(unhealthySinceNanos, trigger.nowNanos());
     seesGroupAtWork = isHealthy || isLeftOut();
@@ -83,10 +100,19 @@ public final class ReplicaAvailability {
         reachesMajority
             && !isLeftOut()
             && !(hasLostQuorum() && trigger.isPast(unhealthySinceNanos + NO_QUORUM_NANOS))
-            && !(trigger.isPast(unhealthySinceNanos + LOW_PRIORITY_NANOS)
-                && trigger.isPast(unhealthySinceNanos + STALL_TIMEOUT_NANOS));
+            && !(trigger.isPast(lateSinceNanos() + LOW_PRIORITY_NANOS)
+                && trigger.isPast(lateSinceNanos() + STALL_TIMEOUT_NANOS));
     seesGroupAtWork |= isChanging;
+    if (!isChanging) {
+      patientUntilNanos = unhealthySinceNanos; // A later flood must not end the stall.
+    }
     return isChanging ? Group.Status.CHANGING_VIEW : Group.Status.STALLED;
+  }
+
+  private long lateSinceNanos() {
+    long queuedUntilNanos = Math.min(scheduler.floodAdvancedNanos(), patientUntilNanos);
+    return Math.min(
+        Math.max(unhealthySinceNanos, queuedUntilNanos), unhealthySinceNanos + MAX_QUEUED_NANOS);
   }
 
   /** A majority is not enough for a view change if some of it has restarted or lost its disk. */
@@ -106,7 +132,7 @@ public final class ReplicaAvailability {
 
   /** Whether the replica has been between views for so long that it will soon count as stalled. */
   boolean isOverdue() {
-    return isChanging && trigger.nowNanos() - unhealthySinceNanos >= LOW_PRIORITY_NANOS;
+    return isChanging && trigger.nowNanos() - lateSinceNanos() >= LOW_PRIORITY_NANOS;
   }
 
   /**

@@ -1,5 +1,7 @@
 package tessera.group.membership;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import tessera.group.schedule.StepTrigger;
 import tessera.group.order.ReadBarriers;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
@@ -13,25 +15,53 @@ import tessera.group.store.PendingMulticasts;
  * member status. Priority affects only latency, never correctness.
  */
 public final class StepPriority {
+  /** A client that was refused asks again well within this time. */
+  private static final long WANTED_NANOS = SECONDS.toNanos(1);
+
   private final GroupPeers peers;
   private final PendingMulticasts pendingMulticasts;
   private final ReadBarriers barriers;
   private final ReplicaAvailability availability;
+  private final StepTrigger trigger;
+  private long wantedUntilNanos;
 
   public StepPriority(
       GroupPeers peers,
       PendingMulticasts pendingMulticasts,
       ReadBarriers barriers,
-      ReplicaAvailability availability) {
+      ReplicaAvailability availability,
+      StepTrigger trigger) {
+    this.trigger = trigger;
     this.peers = peers;
     this.pendingMulticasts = pendingMulticasts;
     this.barriers = barriers;
     this.availability = availability;
   }
 
-  /** Whether a multicast or a read is waiting at this replica, or its view change is overdue. */
+  /** See {@link tessera.group.api.Group#onWanted}. Nobody waits if the group works elsewhere. */
+  public void onWanted() {
+    if (!availability.isAbsent()) {
+      boolean wasWanted = isWanted();
+      wantedUntilNanos = trigger.nowNanos() + WANTED_NANOS;
+      if (!wasWanted) {
+        trigger.wake();
+      }
+    }
+  }
+
+  private boolean isWanted() {
+    return trigger.nowNanos() < wantedUntilNanos
+        && !peers.self().memberStatus().activity().isSatisfied();
+  }
+
+  /** Whether a multicast or a read is waiting at this replica. */
+  public boolean hasRequests() {
+    return !pendingMulticasts.isEmpty() || barriers.latest() != 0;
+  }
+
+  /** Whether a client is waiting for this replica, or its view change is overdue. */
   boolean isAwaited() {
-    return !pendingMulticasts.isEmpty() || barriers.latest() != 0 || availability.isOverdue();
+    return hasRequests() || isWanted() || availability.isOverdue();
   }
 
   /** Whether something is waiting at this replica, or at another member that it may be delaying. */

@@ -30,6 +30,11 @@ public final class MembershipBatcher implements Links.Source {
   /** A view change has eight steps, and should finish within a second even for an idle board. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(40);
 
+  /** So many groups fill a datagram. While batches are that full, they linger only briefly. */
+  private static final int MANY_SLOTS = 32;
+
+  private static final long BRIEF_LINGER_NANOS = MILLISECONDS.toNanos(2);
+
   /**
    * Limits the size of a batch, because the recipient handles it all at once and a high-priority
    * batch may be next.
@@ -74,14 +79,17 @@ public final class MembershipBatcher implements Links.Source {
 
   private final StepScheduler scheduler;
   private final Links.Channel channel;
+  private final Clock clock;
   private final Clock.Timer timer;
   private final ArrayDeque<GroupSlot> highPriority = new ArrayDeque<>();
   private final ArrayDeque<GroupSlot> lingering = new ArrayDeque<>();
   private final Set<GroupId> groupsWithNotice = new HashSet<>();
   private boolean isDue;
+  private long busyUntilNanos;
 
   public MembershipBatcher(ServerId recipient, Links links, StepScheduler scheduler, Clock clock) {
     this.scheduler = scheduler;
+    this.clock = clock;
     this.channel = links.channel(recipient, Links.Protocol.MEMBERSHIP_BATCH, 0, this);
     this.timer = clock.timer(this::release);
   }
@@ -143,8 +151,11 @@ public final class MembershipBatcher implements Links.Source {
   }
 
   private void onLingering() {
+    if (lingering.size() >= MANY_SLOTS) {
+      busyUntilNanos = clock.nanos() + LINGER_NANOS;
+    }
     if (scheduler.isFlooded()) {
-      timer.setWithin(LINGER_NANOS);
+      timer.setWithin(clock.nanos() < busyUntilNanos ? BRIEF_LINGER_NANOS : LINGER_NANOS);
     } else {
       release();
     }

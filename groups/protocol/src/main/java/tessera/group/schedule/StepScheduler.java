@@ -44,6 +44,7 @@ public final class StepScheduler {
   private final int workPerTurn;
   private final Clock clock;
   private long floodUntilNanos;
+  private long floodAdvancedNanos;
   private int lowPrioritySteps = MIN_LOW_PRIORITY_STEPS;
 
   /** When the last run began, if it left low-priority work for the next turn. */
@@ -69,6 +70,18 @@ public final class StepScheduler {
 
   public boolean isFlooded() {
     return clock.nanos() < floodUntilNanos;
+  }
+
+  /** Records that a replica has come through a view change. */
+  public void onSettled() {
+    if (isFlooded()) {
+      floodAdvancedNanos = clock.nanos();
+    }
+  }
+
+  /** Returns when a view change last ended in a flood of them, so that others may be queueing. */
+  public long floodAdvancedNanos() {
+    return floodAdvancedNanos;
   }
 
   public boolean isEmpty() {

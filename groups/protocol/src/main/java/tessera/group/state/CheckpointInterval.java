@@ -23,6 +23,9 @@ final class CheckpointInterval {
   /** No checkpoint comes after a log that is this many times shorter or longer than usual. */
   private static final int RANGE = 8;
 
+  /** A replay takes one turn, so a log of this many times the least size waits for one gap only. */
+  private static final int LONG_LOG = 16;
+
   private final GroupSettings settings;
   private long stateBytes;
   private long sinceNanos;
@@ -54,6 +57,8 @@ final class CheckpointInterval {
     return loggedBytes >= usualBytes
         && (stateBytes == 0
             || loggedBytes >= RANGE * usualBytes
+            || (loggedBytes >= (long) LONG_LOG * settings.checkpointBytes()
+                && nowNanos - sinceNanos >= settings.checkpointGapNanos())
             || hasCostOf(GAPS_UNTIL_DUE, nowNanos));
   }
 
