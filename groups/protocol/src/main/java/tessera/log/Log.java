@@ -72,6 +72,9 @@ public interface Log {
   /** Works like {@link #keepNewSegments}, for the present segments too. */
   Runnable keepAllSegments();
 
+  /** Returns what it takes to restore, or to rewrite, every ledger's base, as a number of bytes. */
+  long costOfBases();
+
   /** Counts the bytes of the records that have been appended to any ledger since the start. */
   long recordBytes();
 

@@ -10,14 +10,10 @@ public record LogLength(long minBytes, long maxBytes) {
 
   private static final int BYTES_PER_BASE_BYTE = 10;
 
-  /** Moving or opening an empty ledger costs about as much as this many bytes of a checkpoint. */
-  private static final int LEDGER_BYTES = 4 << 10;
-
   private static final int LENGTHS_PER_DISK = 5;
 
-  long bytesFor(long baseBytes, long ledgers) {
-    long worthBytes = BYTES_PER_BASE_BYTE * (baseBytes + ledgers * LEDGER_BYTES);
-    return Math.min(Math.max(minBytes, worthBytes), maxBytes);
+  long bytesFor(long costOfBases) {
+    return Math.min(Math.max(minBytes, BYTES_PER_BASE_BYTE * costOfBases), maxBytes);
   }
 
   LogLength dividedBy(int logs) {

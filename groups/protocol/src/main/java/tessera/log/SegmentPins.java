@@ -14,6 +14,9 @@ import java.util.TreeMap;
 final class SegmentPins {
   private record Pin(long segment, long baseBytes) {}
 
+  /** Moving or opening an empty ledger costs about as much as this many bytes of a checkpoint. */
+  private static final long LEDGER_BYTES = 4 << 10;
+
   private final Map<StoredLedger, Pin> pins = new HashMap<>();
   private final TreeMap<Long, Set<StoredLedger>> bySegment = new TreeMap<>();
   private long baseBytes;
@@ -37,8 +40,9 @@ final class SegmentPins {
     }
   }
 
-  int count() {
-    return pins.size();
+  /** See {@link Log#costOfBases}. */
+  long costOfBases() {
+    return baseBytes + pins.size() * LEDGER_BYTES;
   }
 
   long oldestSegment() {

@@ -105,7 +105,7 @@ final class SegmentReclaimer {
   private boolean isTooLong() {
     long filledBytes = (LogOffset.segment(writer.end()) - segments.oldest()) * segments.segmentBytes();
     return segments.hasTooMany()
-        || filledBytes > settings.length().bytesFor(pins.baseBytes(), pins.count());
+        || filledBytes > settings.length().bytesFor(pins.costOfBases());
   }
 
   private void step() {

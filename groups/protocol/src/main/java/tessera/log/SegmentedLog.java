@@ -170,6 +170,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public long costOfBases() {
+    return pins.costOfBases();
+  }
+
+  @Override
   public long recordBytes() {
     return writer.recordBytes();
   }

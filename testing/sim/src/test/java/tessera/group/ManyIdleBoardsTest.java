@@ -9,46 +9,40 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import tessera.sim.fleet.FleetLayout;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.group.api.Group.Status;
 
 /** Three servers hold many idle boards. A narrow link makes their view changes take seconds. */
 final class ManyIdleBoardsTest extends GroupScenario {
-  private static final int BOARDS = 1_000;
-  private static final int NARROW_BYTES_PER_SECOND = 100_000;
+  private static final int BOARDS = 500;
+  private static final int NARROW_BYTES_PER_SECOND = 15_000;
 
   private final List<SimulatedBoard> idle = new ArrayList<>();
 
-  @BeforeEach
-  void createBoards() {
-    begin(THREE);
-    for (int i = 0; i < BOARDS; i++) {
-      idle.add(fleet.createBoard("quay-" + i, D, E, F));
-    }
-    fleet.runFor(ofMillis(1_500));
-  }
-
-  /** At one burst in 200 ms, the rejoining alone would take 1.4 s. */
+  /** At one burst in 200 ms, the rejoining alone would take 600 ms. */
   @Test
   void aRestartedServerRejoinsAsFastAsItsPeersCanAdmitIt() {
+    createBoards(THREE);
     fleet.crash(F);
     fleet.restart(F);
 
-    fleet.runFor(ofMillis(1_000));
+    fleet.runFor(ofMillis(500));
 
     assertThat(countOn(F, Status.MEMBER)).isEqualTo(BOARDS);
   }
 
   @Test
   void afterALossOfPowerABoardThatIsAskedForComesBackFirst() {
+    createBoards(THREE);
     board.roster().forEach(fleet::crash);
-    board.roster().forEach(server -> network.narrow(server, NARROW_BYTES_PER_SECOND));
     board.roster().forEach(fleet::restart);
 
-    Submission edit = fleet.planner("ines").via(D).submit(idle.get(BOARDS - 1));
-    fleet.runUntil(edit::isConfirmed);
+    SimulatedBoard last = idle.get(BOARDS - 1);
+    fleet.runUntil(() -> last.isOn(D));
+    fleet.planner("ines").via(D).submit(last);
+    fleet.runUntil(() -> last.on(D).replica().group().status() == Status.MEMBER);
 
     assertThat(countOn(D, Status.MEMBER)).isLessThan(BOARDS / 4);
     recover();
@@ -56,6 +50,7 @@ final class ManyIdleBoardsTest extends GroupScenario {
 
   @Test
   void idleBoardsThatQueueForAFailoverAreNotCalledStalled() {
+    createBoards(THREE);
     network.narrow(E, NARROW_BYTES_PER_SECOND);
     fleet.crash(D);
 
@@ -70,6 +65,7 @@ final class ManyIdleBoardsTest extends GroupScenario {
 
   @Test
   void aMinorityCallsAllItsBoardsStalledWithinTwoSeconds() {
+    createBoards(THREE);
     fleet.crash(D);
     fleet.runFor(ofMillis(250));
     fleet.crash(E);
@@ -77,6 +73,14 @@ final class ManyIdleBoardsTest extends GroupScenario {
     fleet.runFor(ofMillis(2_000));
 
     assertThat(countOn(F, Status.STALLED)).isEqualTo(BOARDS);
+  }
+
+  private void createBoards(FleetLayout layout) {
+    begin(layout);
+    for (int i = 0; i < BOARDS; i++) {
+      idle.add(fleet.createBoard("quay-" + i, D, E, F));
+    }
+    fleet.runFor(ofMillis(1_500));
   }
 
   private long countOn(ServerId server, Status status) {

@@ -1,5 +1,6 @@
 package tessera.group.state;
 
+import java.util.function.LongSupplier;
 import tessera.group.api.GroupSettings;
 
 /**
@@ -8,7 +9,8 @@ import tessera.group.api.GroupSettings;
  * <p>A checkpoint costs in proportion to the state's size. The log after it costs in proportion to
  * its size and to its age, since a restart may come at any time. So a checkpoint is due when the
  * product of those two passes a multiple of the state's size. That is Young's rule (CACM 1974): a
- * group that is a hundred times as busy takes ten times as many checkpoints.
+ * group that is a hundred times as busy takes ten times as many checkpoints. The multiple grows with
+ * the sum of the server's states, because one log matters less to a restart that has much to restore.
  *
  * <p>A server with few groups can afford far more. So a checkpoint is also taken early, as long as
  * a small allowance of the whole server covers it.
@@ -17,8 +19,8 @@ final class CheckpointInterval {
   /** Checkpoints that are due add at most a quarter to what a group writes. */
   private static final int LOGGED_BYTES_PER_CHECKPOINT_BYTE = 4;
 
-  /** A log of the usual size is due after this many gaps, and may be replaced early after one. */
-  private static final int GAPS_UNTIL_DUE = 30;
+  /** A log of the usual size waits a gap for each such part of the server's states. */
+  private static final long STATE_BYTES_PER_GAP = 8 << 20;
 
   /** No checkpoint comes after a log that is this many times shorter or longer than usual. */
   private static final int RANGE = 8;
@@ -27,11 +29,13 @@ final class CheckpointInterval {
   private static final int LONG_LOG = 16;
 
   private final GroupSettings settings;
+  private final LongSupplier allStatesBytes;
   private long stateBytes;
   private long sinceNanos;
   private long loggedBytes;
 
-  CheckpointInterval(GroupSettings settings, long nowNanos) {
+  CheckpointInterval(GroupSettings settings, LongSupplier allStatesBytes, long nowNanos) {
+    this.allStatesBytes = allStatesBytes;
     this.settings = settings;
     this.sinceNanos = nowNanos;
   }
@@ -59,7 +63,7 @@ final class CheckpointInterval {
             || loggedBytes >= RANGE * usualBytes
             || (loggedBytes >= (long) LONG_LOG * settings.checkpointBytes()
                 && nowNanos - sinceNanos >= settings.checkpointGapNanos())
-            || hasCostOf(GAPS_UNTIL_DUE, nowNanos));
+            || hasCostOf(1 + allStatesBytes.getAsLong() / STATE_BYTES_PER_GAP, nowNanos));
   }
 
   boolean allowsEarly(long nowNanos) {
@@ -71,7 +75,7 @@ final class CheckpointInterval {
     return loggedBytes >= LOGGED_BYTES_PER_CHECKPOINT_BYTE * bytes;
   }
 
-  private boolean hasCostOf(int gaps, long nowNanos) {
+  private boolean hasCostOf(long gaps, long nowNanos) {
     return (double) loggedBytes * (nowNanos - sinceNanos)
         >= (double) usualBytes() * gaps * settings.checkpointGapNanos();
   }

@@ -10,10 +10,19 @@ import tessera.group.api.GroupSettings;
 final class CheckpointIntervalTest {
   private static final int STATE_BYTES = 40_000;
 
+  private long allStatesBytes = 6_000L * STATE_BYTES;
+
   @Test
-  void aGroupThatIsSixteenTimesAsBusyLogsFourTimesAsMuchBetweenCheckpoints() {
-    assertThat(bytesUntil(CheckpointInterval::isDue, 64_000))
-        .isCloseTo(4 * bytesUntil(CheckpointInterval::isDue, 4_000), withinPercentage(1));
+  void aServerWithFewGroupsKeepsTheirLogsShort() {
+    allStatesBytes = 100 * STATE_BYTES;
+
+    assertThat(bytesUntil(CheckpointInterval::isDue, 25_000)).isEqualTo(4 * STATE_BYTES);
+  }
+
+  @Test
+  void aGroupThatIsNineTimesAsBusyLogsThreeTimesAsMuchBetweenCheckpoints() {
+    assertThat(bytesUntil(CheckpointInterval::isDue, 36_000))
+        .isCloseTo(3 * bytesUntil(CheckpointInterval::isDue, 4_000), withinPercentage(1));
   }
 
   @Test
@@ -28,8 +37,8 @@ final class CheckpointIntervalTest {
     assertThat(bytesUntil(CheckpointInterval::allowsEarly, STATE_BYTES)).isEqualTo(4 * STATE_BYTES);
   }
 
-  private static long bytesUntil(BiPredicate<CheckpointInterval, Long> rule, long bytesPerSecond) {
-    var interval = new CheckpointInterval(GroupSettings.DEFAULT, 0);
+  private long bytesUntil(BiPredicate<CheckpointInterval, Long> rule, long bytesPerSecond) {
+    var interval = new CheckpointInterval(GroupSettings.DEFAULT, () -> allStatesBytes, 0);
     interval.onCheckpoint(STATE_BYTES, 0);
     long bytes = 0;
     while (!rule.test(interval, bytes * 1_000_000_000 / bytesPerSecond)) {
