@@ -132,6 +132,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public long costOfBases() {
+    return 0;
+  }
+
+  @Override
   public long recordBytes() {
     throw new UnsupportedOperationException();
   }

@@ -23,7 +23,7 @@ final class SegmentAllocator {
   private final int segmentBytes;
   private final byte[] trailer;
   private final LogSettings settings;
-  private final Supplier<MoveCosts> moveCosts;
+  private final MoveSurvey survey;
   private final Runnable onCreationEnded;
   private final Clock clock;
   private final Clock.Timer retry;
@@ -57,7 +57,7 @@ final class SegmentAllocator {
       Disk disk,
       LogTail tail,
       LogSettings settings,
-      Supplier<MoveCosts> moveCosts,
+      MoveSurvey survey,
       Runnable onCreationEnded,
       Clock clock) {
     this.disk = disk;
@@ -66,7 +66,7 @@ final class SegmentAllocator {
     this.settings = settings;
     this.spareSegments = settings.spareSegments();
     this.heldSegments = spareSegments;
-    this.moveCosts = moveCosts;
+    this.survey = survey;
     this.onCreationEnded = onCreationEnded;
     this.clock = clock;
     this.retry = clock.timer(this::onRetry);
@@ -102,8 +102,11 @@ final class SegmentAllocator {
   }
 
   private void resizeReserve() {
-    isReserveStale = false;
-    MoveCosts costs = moveCosts.get();
+    MoveCosts costs = survey.step();
+    isReserveStale = costs == null;
+    if (costs == null) {
+      return;
+    }
     allMovesBytes = costs.totalBytes();
     // Rounding takes one segment, and another may be used up before a creation fails. Half of one
     // is left for view changes.
@@ -165,7 +168,9 @@ final class SegmentAllocator {
 
   private void onRetry() {
     wantedEnd = 0;
-    resizeReserve();
+    do {
+      resizeReserve();
+    } while (isReserveStale);
     createSpare();
   }
 

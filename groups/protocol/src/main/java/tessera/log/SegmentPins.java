@@ -60,8 +60,11 @@ final class SegmentPins {
     return ledgers;
   }
 
-  void addMovesTo(MoveCosts costs) {
-    pins.forEach((ledger, pin) -> ledger.addMoveTo(costs, pin.segment()));
+  void addMoveTo(MoveCosts costs, StoredLedger ledger) {
+    Pin pin = pins.get(ledger);
+    if (pin != null) {
+      ledger.addMoveTo(costs, pin.segment());
+    }
   }
 
   /** Returns roughly how many bytes it would take to rewrite every ledger. */

@@ -49,13 +49,14 @@ final class SegmentReclaimer {
   private long nextRoundNanos;
   private long nextShrinkNanos = Clock.NEVER;
 
-  private final List<StoredLedger> ledgers = new ArrayList<>();
+  private final List<StoredLedger> ledgers;
 
   SegmentReclaimer(
       SegmentAllocator segments,
       GroupCommitWriter writer,
       LedgerCarrier carrier,
       SegmentPins pins,
+      List<StoredLedger> ledgers,
       LogSettings settings,
       Clock clock,
       Metrics metrics) {
@@ -63,17 +64,13 @@ final class SegmentReclaimer {
     this.writer = writer;
     this.carrier = carrier;
     this.pins = pins;
-
+    this.ledgers = ledgers;
     this.settings = settings;
     this.clock = clock;
     this.timer = clock.timer(this::step);
     this.reclaimed = metrics.counter("log_segments_reclaimed_total", "Segments deleted.");
     this.moves =
         metrics.counter("log_ledgers_moved_total", "Times a ledger was asked to free a segment.");
-  }
-
-  void onOpened(StoredLedger ledger) {
-    ledgers.add(ledger);
   }
 
   /** Is called after a change that may require or allow reclamation. */

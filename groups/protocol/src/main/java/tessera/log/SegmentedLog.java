@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,9 @@ public final class SegmentedLog implements Log {
   /** Every ledger that was recovered or requested, by key. */
   private final Long2ObjectHashMap<StoredLedger> ledgers = new Long2ObjectHashMap<>();
 
+  /** The same ledgers, for those who visit a few at a time. */
+  private final List<StoredLedger> inOrder = new ArrayList<>();
+
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
   private final SegmentAllocator segments;
@@ -34,14 +38,19 @@ public final class SegmentedLog implements Log {
   private SegmentedLog(
       Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
     this.settings = settings;
+    var survey =
+        new MoveSurvey(
+            inOrder,
+            pins,
+            () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.sectorBytes()));
     segments =
-        new SegmentAllocator(disk, tail, settings, this::moveCosts, this::wakeReclaimer, clock);
+        new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
             disk, segments, tail, settings, pins::oldestSegment, this::onSynced, clock, metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
-    reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, settings, clock, metrics);
+    reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, inOrder, settings, clock, metrics);
     rewriter = new LedgerRewriter(writer, pins, settings, clock, metrics);
     disk.onLoss(rewriter::onLost);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
@@ -125,7 +134,7 @@ public final class SegmentedLog implements Log {
   private StoredLedger open(long key, LedgerContents contents) {
     var ledger = new StoredLedger(key, contents, writer, reader, carrier, pins, segments);
     ledgers.put(key, ledger);
-    reclaimer.onOpened(ledger);
+    inOrder.add(ledger);
     return ledger;
   }
 
@@ -202,12 +211,6 @@ public final class SegmentedLog implements Log {
         || writer.wantsFlush()
         || segments.wantsFlush()
         || hasDueRoomWaiters();
-  }
-
-  private MoveCosts moveCosts() {
-    var costs = new MoveCosts(segments.segmentBytes(), settings.batchBytes(), writer.sectorBytes());
-    pins.addMovesTo(costs);
-    return costs;
   }
 
   private boolean hasDueRoomWaiters() {
