@@ -1,5 +1,6 @@
 package tessera.group;
 
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -9,22 +10,20 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 import java.util.ArrayList;
 import java.util.List;
-import tessera.sim.fleet.FleetLayout;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.group.api.Group.Status;
 
-/** Three servers hold many idle boards. A narrow link makes their view changes take seconds. */
+/** Three servers hold many idle boards. */
 final class ManyIdleBoardsTest extends GroupScenario {
   private static final int BOARDS = 500;
-  private static final int NARROW_BYTES_PER_SECOND = 15_000;
 
   private final List<SimulatedBoard> idle = new ArrayList<>();
 
   /** At one burst in 200 ms, the rejoining alone would take 600 ms. */
   @Test
   void aRestartedServerRejoinsAsFastAsItsPeersCanAdmitIt() {
-    createBoards(THREE);
     fleet.crash(F);
     fleet.restart(F);
 
@@ -35,14 +34,16 @@ final class ManyIdleBoardsTest extends GroupScenario {
 
   @Test
   void afterALossOfPowerABoardThatIsAskedForComesBackFirst() {
-    createBoards(THREE);
     board.roster().forEach(fleet::crash);
     board.roster().forEach(fleet::restart);
 
     SimulatedBoard last = idle.get(BOARDS - 1);
     fleet.runUntil(() -> last.isOn(D));
     fleet.planner("ines").via(D).submit(last);
-    fleet.runUntil(() -> last.on(D).replica().group().status() == Status.MEMBER);
+    for (int rounds = 0; last.on(D).replica().group().status() != Status.MEMBER; rounds++) {
+      assertThat(rounds).isLessThan(100);
+      runSlowly(D);
+    }
 
     assertThat(countOn(D, Status.MEMBER)).isLessThan(BOARDS / 4);
     recover();
@@ -50,22 +51,20 @@ final class ManyIdleBoardsTest extends GroupScenario {
 
   @Test
   void idleBoardsThatQueueForAFailoverAreNotCalledStalled() {
-    createBoards(THREE);
-    network.narrow(E, NARROW_BYTES_PER_SECOND);
     fleet.crash(D);
 
     int rounds = 0;
-    for (; countOn(F, Status.MEMBER) < BOARDS || rounds < 10; rounds++) {
+    for (; countOn(F, Status.MEMBER) < BOARDS || rounds < 50; rounds++) {
+      assertThat(rounds).isLessThan(2_000);
       assertThat(countOn(F, Status.STALLED)).as("after %d rounds", rounds).isZero();
-      fleet.runFor(ofMillis(100));
+      runSlowly(E);
     }
 
-    assertThat(rounds).as("rounds, which must outlast the stall's timeout").isGreaterThan(18);
+    assertThat(rounds).as("rounds, which must outlast the stall's timeout").isGreaterThan(150);
   }
 
   @Test
   void aMinorityCallsAllItsBoardsStalledWithinTwoSeconds() {
-    createBoards(THREE);
     fleet.crash(D);
     fleet.runFor(ofMillis(250));
     fleet.crash(E);
@@ -75,12 +74,21 @@ final class ManyIdleBoardsTest extends GroupScenario {
     assertThat(countOn(F, Status.STALLED)).isEqualTo(BOARDS);
   }
 
-  private void createBoards(FleetLayout layout) {
-    begin(layout);
+  @BeforeEach
+  void createBoards() {
+    begin(THREE);
     for (int i = 0; i < BOARDS; i++) {
       idle.add(fleet.createBoard("quay-" + i, D, E, F));
     }
     fleet.runFor(ofMillis(1_500));
+  }
+
+  /** Gives the server a moment in 12 ms, as if its turns were that long. */
+  private void runSlowly(ServerId server) {
+    fleet.pause(server);
+    fleet.runFor(ofMillis(12));
+    fleet.resume(server);
+    fleet.runFor(Duration.ofNanos(1_000));
   }
 
   private long countOn(ServerId server, Status status) {

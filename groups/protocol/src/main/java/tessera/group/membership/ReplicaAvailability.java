@@ -1,5 +1,7 @@
 package tessera.group.membership;
 
+import tessera.group.message.MemberStatus;
+import org.jspecify.annotations.Nullable;
 import tessera.group.schedule.StepScheduler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -49,6 +51,7 @@ public final class ReplicaAvailability {
   private final DivergenceDetector divergenceDetector;
   private final StepTrigger trigger;
   private final StepScheduler scheduler;
+  private MemberStatus.@Nullable Activity activity;
   private boolean hasCaughtUp;
   private long unhealthySinceNanos = Clock.NEVER;
   private long patientUntilNanos = Clock.NEVER;
@@ -73,8 +76,9 @@ public final class ReplicaAvailability {
     hasCaughtUp |= isDelivering;
     isChanging = false;
     boolean isHealthy = isDelivering && peers.self().memberStatus().activity().isSatisfied();
-    if (isHealthy && unhealthySinceNanos != Clock.NEVER) {
-      scheduler.onSettled();
+    if (activity != peers.self().memberStatus().activity()) {
+      activity = peers.self().memberStatus().activity();
+      scheduler.onAdvanced();
     }
     if (isHealthy || isAwaited) {
       patientUntilNanos = isHealthy ? Clock.NEVER : Math.min(patientUntilNanos, trigger.nowNanos());

@@ -36,6 +36,9 @@ public final class StepScheduler {
 
   private static final long FLOOD_NANOS = SECONDS.toNanos(2);
 
+  /** A flood that queues on a slower peer arrives here as a trickle, with gaps below this. */
+  private static final long TRICKLE_NANOS = MILLISECONDS.toNanos(200);
+
   // A replica is in each queue at most once.
   private final ArrayDeque<StepTrigger> highPriority = new ArrayDeque<>();
   private final ArrayDeque<StepTrigger> lowPriority = new ArrayDeque<>();
@@ -44,7 +47,7 @@ public final class StepScheduler {
   private final int workPerTurn;
   private final Clock clock;
   private long floodUntilNanos;
-  private long floodAdvancedNanos;
+  private long floodAdvancedNanos = -TRICKLE_NANOS;
   private int lowPrioritySteps = MIN_LOW_PRIORITY_STEPS;
 
   /** When the last run began, if it left low-priority work for the next turn. */
@@ -72,14 +75,14 @@ public final class StepScheduler {
     return clock.nanos() < floodUntilNanos;
   }
 
-  /** Records that a replica has come through a view change. */
-  public void onSettled() {
-    if (isFlooded()) {
+  /** Records that a replica has taken a step of a view change. */
+  public void onAdvanced() {
+    if (isFlooded() || clock.nanos() < floodAdvancedNanos + TRICKLE_NANOS) {
       floodAdvancedNanos = clock.nanos();
     }
   }
 
-  /** Returns when a view change last ended in a flood of them, so that others may be queueing. */
+  /** Returns when a view change last advanced in a flood of them, so that others may be queueing. */
   public long floodAdvancedNanos() {
     return floodAdvancedNanos;
   }
