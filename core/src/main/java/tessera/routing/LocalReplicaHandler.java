@@ -81,6 +81,7 @@ final class LocalReplicaHandler {
   }
 
   private @Nullable Answer refusalBy(Board board, Request request) {
+    board.group().onWanted();
     if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
       return noCopy();
     }
@@ -94,7 +95,6 @@ final class LocalReplicaHandler {
   }
 
   private void dispatch(Board board, Request request, Consumer<Answer> answer) {
-    board.group().onWanted();
     if (request instanceof Request.Edit edit) {
       board.edit(edit, answer);
     } else if (request instanceof MultiBoardStep step) {

@@ -412,6 +412,9 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public void onWanted() {}
+
+  @Override
   public void onObserved() {}
 
   @Override

@@ -8,8 +8,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param segmentBytes the size of a new log's segments; an existing log keeps the size that it has
  * @param batchBytes the maximum size of one write, which is at most a quarter of a segment
  * @param spareSegments how many segments are preallocated at least, as the reserve for a full disk
- * @param budgetBytes the most that the log takes. It exceeds that only to keep
- *     twice the size of all checkpoints, or while an owner declines to make one
+ * @param budgetBytes the most that the log takes. It exceeds that only to keep twice the size of
+ *     all checkpoints, or while an owner declines to make one
  * @param backlogBytes how much may wait to be synced before {@link Log#hasRoom} is false
  * @param lingerNanos how long a history record, or the seal of the last batch, waits for other
  *     changes to share its write

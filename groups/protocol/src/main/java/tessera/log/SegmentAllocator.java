@@ -2,7 +2,6 @@ package tessera.log;
 
 import static tessera.base.Invariants.invariant;
 
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;

@@ -1,7 +1,6 @@
 package tessera.log;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import tessera.base.Counter;
@@ -100,9 +99,9 @@ final class SegmentReclaimer {
   }
 
   private boolean isTooLong() {
-    long filledBytes = (LogOffset.segment(writer.end()) - segments.oldest()) * segments.segmentBytes();
-    return segments.hasTooMany()
-        || filledBytes > settings.length().bytesFor(pins.costOfBases());
+    long filledBytes =
+        (LogOffset.segment(writer.end()) - segments.oldest()) * segments.segmentBytes();
+    return segments.hasTooMany() || filledBytes > settings.length().bytesFor(pins.costOfBases());
   }
 
   private void step() {

@@ -43,14 +43,14 @@ public final class SegmentedLog implements Log {
             inOrder,
             pins,
             () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.sectorBytes()));
-    segments =
-        new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
+    segments = new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
             disk, segments, tail, settings, pins::oldestSegment, this::onSynced, clock, metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
-    reclaimer = new SegmentReclaimer(segments, writer, carrier, pins, inOrder, settings, clock, metrics);
+    reclaimer =
+        new SegmentReclaimer(segments, writer, carrier, pins, inOrder, settings, clock, metrics);
     rewriter = new LedgerRewriter(writer, pins, settings, clock, metrics);
     disk.onLoss(rewriter::onLost);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);

@@ -1,19 +1,19 @@
 package tessera.group;
 
-import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
-import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.fleet.Submission;
+
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.group.api.Group.Status;
+import tessera.sim.fleet.SimulatedBoard;
 
 /** Three servers hold many idle boards. */
 final class ManyIdleBoardsTest extends GroupScenario {
@@ -42,7 +42,7 @@ final class ManyIdleBoardsTest extends GroupScenario {
     fleet.planner("ines").via(D).submit(last);
     for (int rounds = 0; last.on(D).replica().group().status() != Status.MEMBER; rounds++) {
       assertThat(rounds).isLessThan(100);
-      runSlowly(D);
+      runSlowly(D, E, F);
     }
 
     assertThat(countOn(D, Status.MEMBER)).isLessThan(BOARDS / 4);
@@ -83,11 +83,11 @@ final class ManyIdleBoardsTest extends GroupScenario {
     fleet.runFor(ofMillis(1_500));
   }
 
-  /** Gives the server a moment in 12 ms, as if its turns were that long. */
-  private void runSlowly(ServerId server) {
-    fleet.pause(server);
+  /** Gives the servers a moment in 12 ms, as if their turns were that long. */
+  private void runSlowly(ServerId... servers) {
+    List.of(servers).forEach(fleet::pause);
     fleet.runFor(ofMillis(12));
-    fleet.resume(server);
+    List.of(servers).forEach(fleet::resume);
     fleet.runFor(Duration.ofNanos(1_000));
   }
 

@@ -1,17 +1,17 @@
 package tessera.group.membership;
 
-import tessera.group.message.MemberStatus;
-import org.jspecify.annotations.Nullable;
-import tessera.group.schedule.StepScheduler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.message.LogEntry;
 import tessera.group.message.LogTrust;
+import tessera.group.message.MemberStatus;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.StepScheduler;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
 import tessera.runtime.Clock;
@@ -71,7 +71,10 @@ public final class ReplicaAvailability {
     this.trigger = trigger;
   }
 
-  /** Returns the replica's status, given whether it is delivering in a view, and whether a request waits for it. */
+  /**
+   * Returns the replica's status, given whether it is delivering in a view, and whether a request
+   * waits for it.
+   */
   public Group.Status assess(boolean isDelivering, boolean isAwaited) {
     hasCaughtUp |= isDelivering;
     isChanging = false;

@@ -1,10 +1,11 @@
 package tessera.group.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import tessera.group.schedule.StepTrigger;
+
 import tessera.group.order.ReadBarriers;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.StepTrigger;
 import tessera.group.store.PendingMulticasts;
 
 /**

@@ -14,7 +14,6 @@ import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.SequencerBalancer;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
-import tessera.runtime.Clock;
 
 /**
  * Decides whether the sequencer keeps the ordering token and, if not, which member receives it.

@@ -82,7 +82,9 @@ public final class StepScheduler {
     }
   }
 
-  /** Returns when a view change last advanced in a flood of them, so that others may be queueing. */
+  /**
+   * Returns when a view change last advanced in a flood of them, so that others may be queueing.
+   */
   public long floodAdvancedNanos() {
     return floodAdvancedNanos;
   }

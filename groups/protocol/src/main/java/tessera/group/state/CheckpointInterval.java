@@ -9,8 +9,9 @@ import tessera.group.api.GroupSettings;
  * <p>A checkpoint costs in proportion to the state's size. The log after it costs in proportion to
  * its size and to its age, since a restart may come at any time. So a checkpoint is due when the
  * product of those two passes a multiple of the state's size. That is Young's rule (CACM 1974): a
- * group that is a hundred times as busy takes ten times as many checkpoints. The multiple grows with
- * the sum of the server's states, because one log matters less to a restart that has much to restore.
+ * group that is a hundred times as busy takes ten times as many checkpoints. The multiple grows
+ * with the sum of the server's states, because one log matters less to a restart that has much to
+ * restore.
  *
  * <p>A server with few groups can afford far more. So a checkpoint is also taken early, as long as
  * a small allowance of the whole server covers it.
