@@ -82,7 +82,7 @@ final class RpcStreams {
     RpcStream rpcStream = streamTo(peer, stream);
     long queued = queuedBytes.value();
     if (!rpcStream.hasRoom()
-        || (queued >= SOFT_LIMIT_BYTES
+        || (queued >= links.partOf(SOFT_LIMIT_BYTES)
             && stream != CALLS
             && rpcStream.queuedBytes() >= SHARE_BYTES)) {
       return null;

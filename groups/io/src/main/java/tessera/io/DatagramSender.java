@@ -57,6 +57,7 @@ final class DatagramSender {
   DatagramSender(DatagramChannel channel) {
     this.channel = channel;
     helper.setDaemon(true);
+    helper.start();
   }
 
   long unsent() {
@@ -90,9 +91,7 @@ final class DatagramSender {
     int count = waiting.size();
     boolean handsOff = mayHandOff && hasSpareCore && count >= HAND_OFF_THRESHOLD;
     if (count > 0 && (handsOff || !trySendAll())) {
-      if (helper.getState() == Thread.State.NEW) {
-        helper.start();
-      }
+
       LockSupport.unpark(helper);
     }
   }

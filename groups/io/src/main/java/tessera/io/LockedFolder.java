@@ -17,11 +17,14 @@ import java.nio.file.attribute.BasicFileAttributeView;
 
 /** The log's folder, which one process at a time holds by a lock on a file in it. */
 final class LockedFolder implements Closeable {
-  private static final Path LOCK = Path.of("log.lock");
+  static final Path LOCK = Path.of("log.lock");
 
   private final FileChannel lock;
   private final FileIdentity lockIdentity;
   private final FileIdentity identity;
+
+  /** The nearest folder above this one that is not another log's, which would be put back too. */
+  private final Path surroundings;
 
   /** Stays open, so that syncing the folder needs no descriptor. */
   private final FileChannel entries;
@@ -32,6 +35,8 @@ final class LockedFolder implements Closeable {
   @SuppressWarnings("StreamResourceLeak") // It is closed with this object.
   private LockedFolder(Path path, FileChannel lock) throws IOException {
     this.lock = lock;
+    Path above = path.toAbsolutePath().resolve("..").normalize();
+    this.surroundings = Files.exists(above.resolve(LOCK)) ? above.resolve("..").normalize() : above;
     this.lockIdentity = FileIdentity.of(path.resolve(LOCK));
     this.identity = FileIdentity.of(path);
     this.entries = FileChannel.open(path, READ);
@@ -80,7 +85,7 @@ final class LockedFolder implements Closeable {
    */
   LockedFolder takeAgain() throws IOException {
     Path path = identity.path();
-    if (!identity.isInPlace() && !(wasEmptied() && hasParent(path))) {
+    if (!identity.isInPlace() && !(wasEmptied() && Files.isDirectory(surroundings))) {
       throw new IOException(
           lockIdentity.path()
               + " is no longer the file that this server opened: was the data folder moved,"
@@ -89,11 +94,6 @@ final class LockedFolder implements Closeable {
     LockedFolder again = take(path);
     close();
     return again;
-  }
-
-  private static boolean hasParent(Path path) {
-    Path parent = path.toAbsolutePath().getParent();
-    return parent != null && Files.isDirectory(parent);
   }
 
   private boolean wasEmptied() throws IOException {

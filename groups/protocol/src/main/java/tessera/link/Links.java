@@ -112,4 +112,9 @@ public interface Links {
    * Returns the incarnation of {@code peer} in the current session, or null if there is no session.
    */
   @Nullable Member sessionWith(ServerId peer);
+
+  /** Returns this node's part of a limit on a whole server's queues, which its lanes divide. */
+  default long partOf(long serverBytes) {
+    return serverBytes;
+  }
 }

@@ -15,6 +15,9 @@ final class LocalEndpoint {
   /** The least time between two datagrams of one link. See {@link DatagramLinks#setGap}. */
   long gapNanos;
 
+  /** See {@link DatagramLinks#setLanes}. */
+  int lanes = 1;
+
   // These buffers are shared, because only one datagram is written and one read at a time.
   final Encoder message = new Encoder();
   final PayloadWriter writer = new PayloadWriter();

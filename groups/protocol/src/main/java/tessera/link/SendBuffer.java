@@ -25,8 +25,8 @@ final class SendBuffer {
   static final int MAX_SPLIT_BYTES = 8 << 20;
 
   /**
-   * While all send buffers together hold this much, each starts a message only if it holds less
-   * than {@link #SHARE_BYTES}.
+   * While all of a server's send buffers together hold this much, each starts a message only if it
+   * holds less than {@link #SHARE_BYTES}.
    */
   static final int TOTAL_SOFT_LIMIT_BYTES = 4 << 20;
 
@@ -46,6 +46,7 @@ final class SendBuffer {
     }
   }
 
+  private final int softLimitBytes;
   private final SendWindow window;
   private final Member peer;
   private final DeficitRoundRobin scheduler;
@@ -62,6 +63,7 @@ final class SendBuffer {
   private long unframedBytes;
 
   SendBuffer(SendWindow window, Member peer, DeficitRoundRobin scheduler, LocalEndpoint endpoint) {
+    this.softLimitBytes = TOTAL_SOFT_LIMIT_BYTES / endpoint.lanes;
     this.window = window;
     this.peer = peer;
     this.scheduler = scheduler;
@@ -111,7 +113,7 @@ final class SendBuffer {
 
   private boolean mayBegin() {
     return splitBytes < MAX_SPLIT_BYTES
-        && (allHeldBytes.value() < TOTAL_SOFT_LIMIT_BYTES || heldBytes() < SHARE_BYTES);
+        && (allHeldBytes.value() < softLimitBytes || heldBytes() < SHARE_BYTES);
   }
 
   /** Frames the message that has just been polled, and sets aside what does not fit. */

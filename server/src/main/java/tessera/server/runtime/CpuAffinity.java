@@ -55,13 +55,13 @@ public final class CpuAffinity {
 
   /** Returns whether each of so many lanes will have a core to itself. */
   public boolean reservesCores(int lanes) {
-    return ThreadPlacement.reservesCores(cpus, lanes);
+    return new ThreadPlacement(cpus, lanes).reservesCores();
   }
 
   /** Starts to pin threads. Call it after everything that asks how many cores there are. */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
-  public void pinThreads(int lanes, int gatewayThreads) {
-    var placement = new ThreadPlacement(cpus, lanes, gatewayThreads);
+  public void pinThreads(int lanes) {
+    var placement = new ThreadPlacement(cpus, lanes);
     Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("affinity", true))
         .scheduleWithFixedDelay(() -> pinNewThreads(placement), 0, 1, SECONDS);
   }

@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.ServerId;
+import tessera.io.FileDisk;
 import tessera.io.FileSync;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
@@ -135,6 +136,7 @@ public final class DataFolder implements AutoCloseable {
   /** Records the number of lanes. A full disk does not stop a server that has them already. */
   public void storeLanes(int count) {
     try {
+      FileDisk.announce(path);
       if (count != LaneFolders.storedCount(path)) {
         write(path.resolve(LaneFolders.COUNT_FILE), count + "\n");
       }

@@ -38,6 +38,8 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
     builder
         .environment()
         .put("TESSERA_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx512m " + javaOptions);
+    // So small a heap would get one lane, whereas most real servers have several.
+    builder.environment().putIfAbsent("TESSERA_LANES", "2");
     return new LaunchedProcess(
         builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start(), out, err);
   }

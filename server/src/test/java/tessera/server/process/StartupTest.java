@@ -123,9 +123,10 @@ final class StartupTest {
       Await.until(
           "each thread is on its core",
           () ->
-              coresOf(server, "protocol").equals(own.subList(0, 1))
-                  && coresOf(server, "gateway").equals(own.subList(1, 2))
-                  && coresOf(server, "log-writer").equals(own.subList(1, 2))
+              coresOf(server, "protocol\n").equals(own.subList(0, 1))
+                  && coresOf(server, "protocol-1").equals(own.subList(1, 2))
+                  && coresOf(server, "gateway").equals(own.subList(2, 3))
+                  && coresOf(server, "log-writer").equals(own.subList(2, 3))
                   && coresOf(server, "udp-sender").equals(own.subList(2, 3))
                   && coresOf(server, "VM Thread").equals(own));
     }

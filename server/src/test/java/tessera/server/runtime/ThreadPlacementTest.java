@@ -14,22 +14,20 @@ final class ThreadPlacementTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "5     | 5 5 5 5 5 5",
-        "5,2   | 5 2 2 2 2 5,2",
-        "4-6   | 4 5 6 5 6 4,5,6",
-        "0-3,9 | 0 1 2 1 3,9 0,1,2,3,9"
+        "5     | 1 | 5 5 5 5 5",
+        "5,2   | 1 | 5 2 2 2 5,2",
+        "4-6   | 2 | 4 5 6 6 6 4,5,6",
+        "0-3,9 | 3 | 0 1 2 3,9 3,9 3,9 0,1,2,3,9",
+        "5,2   | 2 | 5,2 5,2 5,2 5,2 5,2 5,2"
       })
-  void theBusiestThreadsGetCoresOfTheirOwnWhileOneRemainsForTheRest(String cpus, String expected) {
-    var placement = new ThreadPlacement(CpuList.parse(cpus), 1, 2);
+  void lanesGetCoresOfTheirOwnWhileAThirdRemainsForTheRest(
+      String cpus, int lanes, String expected) {
+    var placement = new ThreadPlacement(CpuList.parse(cpus), lanes);
 
     assertThat(
-            Stream.of(
-                    "protocol",
-                    "gateway-2-1",
-                    "gateway-2-2",
-                    "log-writer",
-                    "C2 CompilerThre",
-                    "GC Thread#0")
+            Stream.concat(
+                    Stream.of("protocol", "protocol-1", "protocol-2").limit(lanes),
+                    Stream.of("gateway-2-1", "log-writer", "C2 CompilerThre", "GC Thread#0"))
                 .map(thread -> placement.coresOf(thread).toString())
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expected);

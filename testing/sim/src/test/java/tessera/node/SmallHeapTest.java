@@ -51,6 +51,39 @@ class SmallHeapTest {
   }
 
   @Test
+  void oneBoardMayFillThePoolOfAllLanesAndLeavesTheOthersLittle() {
+    fleet = withSmallHeap(FleetLayout.of(4).withLanes(3));
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    SimulatedBoard south = fleet.createBoard("south", A, B, C);
+    assertThat(north.lanes()).doesNotContainAnyElementsOf(south.lanes());
+
+    grow(north, 200);
+    assertThat(stateBytesOfAllLanes(C)).isGreaterThan(HEAP_BYTES / 5);
+
+    assertThat(grow(south, 200).lastAnswer()).isInstanceOf(Answer.Refused.class);
+    assertThat(stateBytesOfAllLanes(C)).isLessThan(HEAP_BYTES / 2);
+  }
+
+  @Test
+  void lanesThatCatchUpTogetherStayBelowOneCeiling() {
+    fleet = withSmallHeap(FleetLayout.of(4).withLanes(3));
+    var boards =
+        Stream.of("north", "south", "west").map(it -> fleet.createBoard(it, A, B, C)).toList();
+    fleet.crash(C);
+    fleet.runFor(Duration.ofMinutes(1));
+    boards.forEach(board -> grow(board, 100));
+
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(30));
+
+    assertThat(stateBytesOfAllLanes(C)).isBetween(HEAP_BYTES / 4, HEAP_BYTES / 5 * 3);
+  }
+
+  private long stateBytesOfAllLanes(ServerId server) {
+    return fleet.server(server).node(0).metrics().value("board_state_bytes");
+  }
+
+  @Test
   void anIdleBoardForgetsTheOutcomesThatFillAFollowersHeap() {
     SimulatedBoard north = fleet.createBoard("north", A, B, C);
     SimulatedClient flood = fleet.planner("flood").via(A);

@@ -37,9 +37,14 @@ public record GroupSettings(
    * server asks them for little at a time, and thus for less when they answer late.
    */
   public static GroupSettings forProcessors(int processors) {
-    int catchUps = 2 * Math.min(processors, MAX_PROCESSORS);
+    return forLane(processors, 1);
+  }
+
+  /** Returns one lane's part of the limits for a server of this size. */
+  public static GroupSettings forLane(int processors, int lanes) {
+    int catchUps = Math.max(2, 2 * Math.min(processors, MAX_PROCESSORS) / lanes);
     return new GroupSettings(
-        64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 20 << 20, 100, 1024, catchUps);
+        64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, (20 << 20) / lanes, 100, 1024, catchUps);
   }
 
   /** Returns limits so small that a short simulation reaches all of them. */

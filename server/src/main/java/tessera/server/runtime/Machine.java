@@ -1,0 +1,49 @@
+package tessera.server.runtime;
+
+import java.nio.file.Path;
+
+/**
+ * What a server may use, and how many threads that is worth. journal/lanes-in-one-process.md has
+ * the measurements.
+ *
+ * @param cores those that {@code --cpus}, the process's affinity and its container's quota allow
+ * @param isShared whether other servers probably run on the same cores
+ */
+public record Machine(int cores, long heapBytes, long freeDiskBytes, boolean isShared) {
+  /** Each lane has its own queues, and may be copying a large board while the others do. */
+  private static final long HEAP_PER_LANE = 448 << 20;
+
+  /** Each log keeps spare segments, which must not fill a small disk. */
+  private static final long DISK_PER_LANE = 1 << 30;
+
+  private static final int MAX_LANES = 16;
+
+  /** Every lane has its own heartbeats and syncs, and gains nothing without a core to run on. */
+  private static final int MAX_LANES_IF_SHARED = 4;
+
+  /** Measures this process's machine, and the disk of its data folder. */
+  public static Machine around(Path data, boolean isShared) {
+    Runtime runtime = Runtime.getRuntime();
+    return new Machine(
+        runtime.availableProcessors(),
+        runtime.maxMemory(),
+        data.toFile().getUsableSpace(),
+        isShared);
+  }
+
+  /** The gateway, the logs' writers and the collector need the last third of the cores. */
+  static int lanesWorth(int cores) {
+    return 2 * cores / 3;
+  }
+
+  public int lanes() {
+    long affordable = Math.min(heapBytes / HEAP_PER_LANE, freeDiskBytes / DISK_PER_LANE);
+    int useful = Math.min(lanesWorth(cores), isShared ? MAX_LANES_IF_SHARED : MAX_LANES);
+    return (int) Math.max(1, Math.min(useful, affordable));
+  }
+
+  /** The gateway has about half as much work as the lanes. */
+  public int gatewayThreads(int lanes) {
+    return Math.max(1, Math.min(Math.max(2, lanes / 2 + 1), cores / 2));
+  }
+}
