@@ -32,8 +32,6 @@ public final class EditHistory {
   /** Is missing from when a peer's snapshot is logged until it is known where that ends. */
   private static final long OPEN_END = Long.MAX_VALUE;
 
-  private static final int NEGLIGIBLE_BYTES = 32 << 10;
-
   private final Group group;
   private final HistoryStore store;
   private final BoardCounters counters;
@@ -103,10 +101,9 @@ public final class EditHistory {
     jumps.write(out);
   }
 
-  /** Returns how much {@link #write} would log, or 0 if that is not worth a wait. */
+  /** Returns how much {@link #write} would log. */
   public long unprotectedBytes() {
-    long bytes = stream.unprotectedBytes();
-    return bytes < NEGLIGIBLE_BYTES ? 0 : bytes;
+    return stream.unprotectedBytes();
   }
 
   /** Any snapshot since the one that was logged was for a peer, and so was confirmed too. */

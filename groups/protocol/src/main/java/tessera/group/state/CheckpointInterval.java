@@ -73,7 +73,8 @@ final class CheckpointInterval {
 
   /** Returns whether the log is long enough for a checkpoint that writes this much besides. */
   boolean outweighs(long bytes) {
-    return loggedBytes >= LOGGED_BYTES_PER_CHECKPOINT_BYTE * bytes;
+    return bytes <= settings.checkpointBytes()
+        || loggedBytes >= LOGGED_BYTES_PER_CHECKPOINT_BYTE * bytes;
   }
 
   private boolean hasCostOf(long gaps, long nowNanos) {
