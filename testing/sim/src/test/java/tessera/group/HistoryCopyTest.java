@@ -57,7 +57,7 @@ final class HistoryCopyTest extends GroupScenario {
     awaitSnapshot(E);
     fleet.crash(D, F);
 
-    var request = fleet.planner("ines").via(E).withAttempts(1).history(board, 69, 1);
+    var request = fleet.planner("ines").via(E).withAttempts(1).history(board, 40, 1);
 
     assertThat(answerTo(request)).isInstanceOf(Answer.Refused.class);
     recover();
