@@ -90,7 +90,12 @@ final class WriteBuffer {
       if (after < ordinal && ordinal <= last) {
         long millis = in.getLong(at + MILLIS);
         found.add(
-            new Entry(ordinal, millis, in.array(), at + HEADER_BYTES, in.getInt(at + LENGTH)));
+            new Entry(
+                ordinal,
+                millis,
+                in.array(),
+                in.arrayOffset() + at + HEADER_BYTES,
+                in.getInt(at + LENGTH)));
       }
       address = in.getLong(at + PREVIOUS);
     }
