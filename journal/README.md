@@ -375,6 +375,7 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [A member that the majority needed fetched for ever](bug-needed-member-fetches-for-ever.md)
+- [A roster of three shrank to two](bug-roster-shrinks-to-a-short-target.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
