@@ -45,6 +45,19 @@
 #define majority(roster) (size(roster) / 2 + 1)
 #define isMajority(set, roster) (size((set) & (roster)) >= majority(roster))
 
+/* With -DSIBLINGS, server 0 and the first spare are lanes of one host, whose disks count as one. */
+#ifdef SIBLINGS
+#define LANES (only(0) | only(FOUNDERS))
+#else
+#define LANES 0
+#endif
+#define hostOf(m) (has(LANES, m) -> LANES : only(m))
+#ifdef SIBLINGS_TOGETHER
+#define hasOneLanePerHost(roster) true
+#else
+#define hasOneLanePerHost(roster) (size((roster) & LANES) <= 1)
+#endif
+
 #define editOf(n) (1 << (2 * (n)))
 #define recordOf(n) (editOf(n) >> 1) /* The founding view's precedes the log, and has no bit. */
 #define isPrefix(log, of) (((log) & ~(of)) == 0)
@@ -423,7 +436,7 @@ proctype Coordinator() {
       withdraw();
       chooseRoster();
       if
-      :: d_step { size(roster) >= SMALLEST -> startView() }
+      :: d_step { size(roster) >= SMALLEST && hasOneLanePerHost(roster) -> startView() }
 #ifdef WITHDRAWALS
         if
         :: isJoint(views) -> view[views].isUnheard = true
@@ -486,17 +499,21 @@ inline erase(e) {
 #endif
 
 inline mayGoBad(looksIntact) {
-  allowed = (!looksIntact || (bad & ~notIntact & ~only(me)) == 0);
+  allowed = (!looksIntact || (bad & ~notIntact & ~hostOf(me)) == 0);
   for (i : 0 .. views) {
     set = only(me);
-    for (j : 0 .. SERVERS - 1) { set = set | ((has(bad, j) && server[j].knows <= view[i].epoch) << j) }
+    for (j : 0 .. SERVERS - 1) { set = set | ((has(bad & ~hostOf(me), j) && server[j].knows <= view[i].epoch) << j) }
     allowed = allowed &&
       (!counts(i) || !has(view[i].roster, me) || 2 * size(set & view[i].roster) < size(view[i].roster))
   }
 }
 
 /* Founders 1 and up are alike, so the first of them to go bad may as well be server 1. */
+#ifdef SIBLINGS
+#define mayBeNext has(LANES, me)
+#else
 #define mayBeNext (badDisks > 0 || me <= 1 || me >= FOUNDERS)
+#endif
 
 /* Its log and tombstone are gone. What it holds instead is chosen when it reports, in `extendCut`. */
 inline goBad(looksIntact) {
