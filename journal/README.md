@@ -131,6 +131,7 @@ system as it is now, and explains its terms.
 - [Storing edit history as an index into the log](history.md). How watchers resume from a sequence number.
 - [The berth plan: validating an edit on a draft before applying it](berth-plan.md). The first version of the
   application that schedules ships.
+- [A shorter path for a single edit](shorter-path.md). A fifth less garbage and 6% less CPU, and why the gateway and the rest stay as they are.
 - [Storing the berth plan in flat arrays](berth-plan-speed.md). Each optimisation measured, and a target that was
   missed.
 - [Trimming what the berth plan and the gateway cost an edit](app-and-gateway-costs.md). A fast path among holds, less
