@@ -12,6 +12,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.log.LogSettings;
@@ -77,6 +78,7 @@ final class LargeCheckpointTest extends GroupScenario {
 
     int[] edits = {0};
     int[] editsMeanwhile = {0};
+    var durations = new IntSummaryStatistics();
     editUntilTheLogHasTurnedOver(
         () -> {
           fleet.runFor(ofMillis(5));
@@ -85,11 +87,15 @@ final class LargeCheckpointTest extends GroupScenario {
           }
           if (fleet.server(F).metric("group_checkpoint_bytes") >= BOARD_BYTES) {
             editsMeanwhile[0]++;
+          } else if (editsMeanwhile[0] > 0) {
+            durations.accept(editsMeanwhile[0]);
+            editsMeanwhile[0] = 0;
           }
         });
     fleet.server(F).disk().stallWrites(false);
 
-    assertThat(editsMeanwhile[0]).as("edits during checkpoints").isLessThan(edits[0] * 46 / 100);
+    assertThat(durations.getCount()).isGreaterThan(4);
+    assertThat(durations.getAverage()).as("edits during a checkpoint").isLessThan(30);
     recover();
   }
 
