@@ -55,11 +55,13 @@ public final class LaneThreads implements ServiceThread, Lanes {
   public LaneThreads(
       InetSocketAddress listen, Address advertised, int count, boolean haveOwnCores) {
     boards = new BoardLanes(count);
-    var port = new SharedPort(listen, advertised, count);
+    // A pinned thread would count only its own core.
+var turns = new TurnLimiter(count, haveOwnCores || count == 1 ? () -> count : Runtime.getRuntime()::availableProcessors);
+var port = new SharedPort(listen, advertised, count);
     for (int each = 0; each < count; each++) {
       int lane = each;
       try {
-        lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores));
+        lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores, turns));
       } catch (IOException e) {
         throw NettyTransport.cannotListen("UDP", listen, e);
       }
