@@ -214,6 +214,8 @@ system as it is now, and explains its terms.
   clients could exhaust a server.
 - [The launcher: builds named by a hash of their sources](launcher.md). Why a rebuild cannot harm a running server.
 - [Pinning a server to its cluster](pinning-the-cluster.md). What an empty disk cannot know.
+- [Running several lanes in one process](lanes-in-one-process.md). Why gateway threads stayed, and why a lane on every core lost.
+- [Dividing the heap once](dividing-the-heap.md). Pools for all lanes, and budgets for clients that shrink.
 - [Showing several lanes as one server](one-server-of-many-lanes.md). Who answers for the whole, and why each lane keeps its own cluster id.
 - [What changed in each format](format-history.md). Disk formats 6 to 11.
 - [Disk format 8 is no longer read](unreleased-formats.md). Only releases keep their replay rules.

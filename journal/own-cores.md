@@ -1,5 +1,7 @@
 # Polling on a core of one's own
 
+[Lanes](lanes-in-one-process.md) have since changed which threads get which cores.
+
 **Decision:** A busy server with `--cpus` polls instead of pacing itself, sends its own datagrams, and rests its log for at most 0.5 ms. The young generation
 may grow to 640 MiB on every server with several cores. **Commit:** server: let a protocol thread with its own core poll instead of pacing, and pin nine servers on 32 cores.
 **Status:** still holds. It meets the target for the median at 30,000 edits/s, and misses those for the p99 and for a lone edit.
