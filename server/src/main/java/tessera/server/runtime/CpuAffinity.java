@@ -63,17 +63,17 @@ public final class CpuAffinity {
   public void pinThreads(int lanes) {
     var placement = new ThreadPlacement(cpus, lanes);
     Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("affinity", true))
-        .scheduleWithFixedDelay(() -> pinNewThreads(placement), 0, 1, SECONDS);
+        .scheduleWithFixedDelay(() -> pinNewThreads(placement), 0, 250, java.util.concurrent.TimeUnit.MILLISECONDS);
   }
 
   private void pinNewThreads(ThreadPlacement placement) {
-    var names = new HashMap<Path, String>();
+    Trial.update();
+var names = new HashMap<Path, String>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
         try {
           String name = Files.readString(thread.resolve("comm")).strip();
-          names.put(thread, name);
-          if (!name.equals(pinned.get(thread))) {
+          String cores = name + placement.coresOf(name); names.put(thread, cores); if (!cores.equals(pinned.get(thread))) {
             pin(thread, placement.coresOf(name));
           }
         } catch (IOException e) {

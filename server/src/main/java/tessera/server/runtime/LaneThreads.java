@@ -37,7 +37,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
   private volatile List<Node> nodes = List.of();
   private @Nullable AuditLog auditLog;
 
-  private static final class LaneThread extends Thread {
+  private static final class LaneThread extends io.netty.util.concurrent.FastThreadLocalThread {
     final int lane;
 
     LaneThread(int lane, Runnable work) {
