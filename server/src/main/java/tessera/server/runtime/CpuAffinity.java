@@ -63,17 +63,17 @@ public final class CpuAffinity {
   public void pinThreads(int lanes) {
     var placement = new ThreadPlacement(cpus, lanes);
     Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("affinity", true))
-        .scheduleWithFixedDelay(() -> pinNewThreads(placement), 0, 250, java.util.concurrent.TimeUnit.MILLISECONDS);
+        .scheduleWithFixedDelay(() -> pinNewThreads(placement), 0, 1, SECONDS);
   }
 
   private void pinNewThreads(ThreadPlacement placement) {
-    Trial.update();
-var names = new HashMap<Path, String>();
+    var names = new HashMap<Path, String>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
         try {
           String name = Files.readString(thread.resolve("comm")).strip();
-          String cores = name + placement.coresOf(name); names.put(thread, cores); if (!cores.equals(pinned.get(thread))) {
+          names.put(thread, name);
+          if (!name.equals(pinned.get(thread))) {
             pin(thread, placement.coresOf(name));
           }
         } catch (IOException e) {

@@ -37,7 +37,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
   private volatile List<Node> nodes = List.of();
   private @Nullable AuditLog auditLog;
 
-  private static final class LaneThread extends io.netty.util.concurrent.FastThreadLocalThread {
+  private static final class LaneThread extends Thread {
     final int lane;
 
     LaneThread(int lane, Runnable work) {

@@ -1,6 +1,5 @@
 package tessera.server.runtime;
 
-import io.netty.channel.ManualIoEventLoop;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -105,11 +104,10 @@ final class ProtocolThread implements ServiceLane {
   private final class ClientWork implements EventLoopHooks {
     private final Node node; private final boolean isFirstLane;
     private int datagrams;
-    private int requests;
-private final @Nullable ManualIoEventLoop own = Trial.LOOPS.poll(); private boolean holdsCore;
+    private int requests; private boolean holdsCore;
 
     ClientWork(Node node) {
-      this.node = node; if (own != null) { own.setOwningThread(Thread.currentThread()); } this.isFirstLane = node.self().server().lane() == 0;
+      this.node = node; this.isFirstLane = node.self().server().lane() == 0;
       node.metrics()
           .gauge(
               "protocol_busy_nanos_total",
@@ -127,8 +125,7 @@ public void beforeTurn() { holdsCore = turns.beginTurn(); }
         node.yieldToReplication();
       }
       this.datagrams = datagrams;
-      if (own != null) { own.runNow(); }
-requests = runCalls(node.service());
+      requests = runCalls(node.service());
     }
 
     @Override
@@ -137,12 +134,12 @@ requests = runCalls(node.service());
       gate.renew(node.overloadedSubjects());
       int clientWakeUps = requests + (afterTurn.isEmpty() ? 0 : 1);
       afterTurn.forEach(Runnable::run);
-      afterTurn.clear(); if (own != null) { own.runNonBlockingTasks(0); } if (holdsCore) { turns.endTurn(); } if (isFirstLane) { turns.recount(turnEndNanos); }
+      afterTurn.clear(); if (holdsCore) { turns.endTurn(); } if (isFirstLane) { turns.recount(turnEndNanos); }
       long endNanos = turnEndNanos + System.nanoTime() - beganNanos;
       long turnNanos = endNanos - turnStartNanos;
       node.stack().clock().addBusyNanos(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
       batching.onTurn(datagrams + requests, clientWakeUps, turnNanos, endNanos);
-      node.stack().links().setGap(Trial.mode.charAt(1) == 'p' ? batching.linkGapNanos() : 0);
+      node.stack().links().setGap(batching.linkGapNanos());
       if (gatewayIntervalNanos != batching.gatewayIntervalNanos()) {
         gatewayIntervalNanos = batching.gatewayIntervalNanos();
       }
@@ -150,7 +147,7 @@ requests = runCalls(node.service());
 
     @Override
     public boolean awaitNextTurn() {
-      boolean isBusy = Trial.mode.charAt(1) != 's' && batching.intervalNanos() > 0 && !wereCallsCutShort;
+      boolean isBusy = batching.intervalNanos() > 0 && !wereCallsCutShort;
       if (isBusy) {
         pacer.await(intervalNanos());
       }
@@ -160,7 +157,7 @@ requests = runCalls(node.service());
     /** A thread that is not paced sends at once, since another would have to be woken first. */
     @Override
     public boolean maySendInBackground() {
-      return false;
+      return intervalNanos() > 0;
     }
 
     @Override
@@ -170,9 +167,8 @@ requests = runCalls(node.service());
   }
 
   private long intervalNanos() {
-    return paced(batching.intervalNanos()); }
-
-private static long paced(long nanos) { char how = Trial.mode.charAt(1); return how == 'p' ? nanos : how == 'q' ? Math.min(nanos, 300_000) : 0; }
+    return hasOwnCore ? 0 : batching.intervalNanos();
+  }
 
   private int runCalls(Service service) {
     long endNanos = System.nanoTime() + MAX_CALL_NANOS_PER_TURN;
@@ -191,7 +187,7 @@ private static long paced(long nanos) { char how = Trial.mode.charAt(1); return 
     if (gate.isActive()) {
       return OVERLOADED_PACING_NANOS;
     }
-    return paced(gatewayIntervalNanos);
+    return hasOwnCore ? 0 : gatewayIntervalNanos;
   }
 
   boolean batchesEvents() {

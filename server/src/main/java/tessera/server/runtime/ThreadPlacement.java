@@ -20,12 +20,6 @@ record ThreadPlacement(CpuList cpus, int lanes) {
 
   /** Returns the cores of the thread that the kernel knows by this name. */
   CpuList coresOf(String thread) {
-    if (Trial.mode.charAt(0) == 'f' || STOPS_THE_WORLD.matcher(thread).matches()) {
-      return cpus;
-    } else if (lanes > 1) {
-      int lane = thread.startsWith("protocol-") ? Integer.parseInt(thread.substring(9)) : 0;
-      return thread.startsWith("protocol") ? cpus.slice(lane, lane + 1) : cpus.slice(lanes % cpus.size(), cpus.size());
-    }
     if (!reservesCores() || STOPS_THE_WORLD.matcher(thread).matches()) {
       return cpus;
     }
