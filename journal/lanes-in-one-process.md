@@ -66,3 +66,5 @@ Three cold servers were confined to one core, and got 6,000 edits/s. Of 12,000 r
 | **4 lanes that take turns** | 768; 981; 2,541 |
 
 The kernel shares a core by threads, so four lanes took 36% of it where one took 19%, at the expense of the gateway and the compiler. `TurnLimiter` lets only as many lanes run as there are cores, which restores that share.
+On warm servers, in two runs, it cut the late answers from 381 and 207 to 0 and 29. It also halved the edits that were confirmed meanwhile, from about 40,000 to 17,000 and 20,000.
+It stays because an answer within its timeout is a promise, and a rate on too few cores is not.

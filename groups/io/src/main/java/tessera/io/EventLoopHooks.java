@@ -5,8 +5,8 @@ package tessera.io;
  * methods are called on that loop's thread.
  */
 public interface EventLoopHooks {
-/** Is called before a turn reads the clock, and may wait. */
-default void beforeTurn() {}
+  /** Is called before a turn reads the clock, and may wait. */
+  default void beforeTurn() {}
 
   /**
    * Is called after the datagrams and the queued tasks have been handled.

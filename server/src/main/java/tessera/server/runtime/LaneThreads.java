@@ -56,8 +56,11 @@ public final class LaneThreads implements ServiceThread, Lanes {
       InetSocketAddress listen, Address advertised, int count, boolean haveOwnCores) {
     boards = new BoardLanes(count);
     // A pinned thread would count only its own core.
-var turns = new TurnLimiter(count, haveOwnCores || count == 1 ? () -> count : Runtime.getRuntime()::availableProcessors);
-var port = new SharedPort(listen, advertised, count);
+    var turns =
+        new TurnLimiter(
+            count,
+            haveOwnCores || count == 1 ? () -> count : Runtime.getRuntime()::availableProcessors);
+    var port = new SharedPort(listen, advertised, count);
     for (int each = 0; each < count; each++) {
       int lane = each;
       try {

@@ -56,7 +56,8 @@ final class ProtocolThread implements ServiceLane {
   private final boolean hasOwnCore;
   private final BatchingPolicy batching;
   private final ThreadPacer pacer = new ThreadPacer();
-  private final GroupServer server; private final TurnLimiter turns;
+  private final GroupServer server;
+  private final TurnLimiter turns;
 
   private volatile long gatewayIntervalNanos;
   private boolean wereCallsCutShort;
@@ -65,7 +66,8 @@ final class ProtocolThread implements ServiceLane {
    * @param hasOwnCore whether no other thread will use its core, so that polling costs nobody
    *     anything, and the use of the other cores is no reason to wait
    */
-  ProtocolThread(GroupServer server, boolean hasOwnCore, TurnLimiter turns) { this.turns = turns;
+  ProtocolThread(GroupServer server, boolean hasOwnCore, TurnLimiter turns) {
+    this.turns = turns;
 
     this.server = server;
     this.hasOwnCore = hasOwnCore;
@@ -102,12 +104,15 @@ final class ProtocolThread implements ServiceLane {
 
   /** Adds the requests of clients to each turn. */
   private final class ClientWork implements EventLoopHooks {
-    private final Node node; private final boolean isFirstLane;
+    private final Node node;
+    private final boolean isFirstLane;
     private int datagrams;
-    private int requests; private boolean holdsCore;
+    private int requests;
+    private boolean holdsCore;
 
     ClientWork(Node node) {
-      this.node = node; this.isFirstLane = node.self().server().lane() == 0;
+      this.node = node;
+      this.isFirstLane = node.self().server().lane() == 0;
       node.metrics()
           .gauge(
               "protocol_busy_nanos_total",
@@ -117,9 +122,11 @@ final class ProtocolThread implements ServiceLane {
     }
 
     @Override
-public void beforeTurn() { holdsCore = turns.beginTurn(); }
+    public void beforeTurn() {
+      holdsCore = turns.beginTurn();
+    }
 
-@Override
+    @Override
     public void afterInput(int datagrams, boolean isBacklogged) {
       if (isBacklogged) {
         node.yieldToReplication();
@@ -134,7 +141,13 @@ public void beforeTurn() { holdsCore = turns.beginTurn(); }
       gate.renew(node.overloadedSubjects());
       int clientWakeUps = requests + (afterTurn.isEmpty() ? 0 : 1);
       afterTurn.forEach(Runnable::run);
-      afterTurn.clear(); if (holdsCore) { turns.endTurn(); } if (isFirstLane) { turns.recount(turnEndNanos); }
+      afterTurn.clear();
+      if (holdsCore) {
+        turns.endTurn();
+      }
+      if (isFirstLane) {
+        turns.recount(turnEndNanos);
+      }
       long endNanos = turnEndNanos + System.nanoTime() - beganNanos;
       long turnNanos = endNanos - turnStartNanos;
       node.stack().clock().addBusyNanos(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
