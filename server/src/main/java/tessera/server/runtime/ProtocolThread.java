@@ -55,6 +55,7 @@ final class ProtocolThread implements ServiceLane {
   private final int processors = Runtime.getRuntime().availableProcessors();
   private final boolean hasOwnCore;
   private final BatchingPolicy batching;
+  private final HeapWarmer heapWarmer = new HeapWarmer();
   private final ThreadPacer pacer = new ThreadPacer();
   private final GroupServer server;
   private final TurnLimiter turns;
@@ -133,6 +134,7 @@ final class ProtocolThread implements ServiceLane {
       }
       this.datagrams = datagrams;
       requests = runCalls(node.service());
+      heapWarmer.onRequests(requests);
     }
 
     @Override
