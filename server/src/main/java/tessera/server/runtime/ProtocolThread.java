@@ -55,7 +55,6 @@ final class ProtocolThread implements ServiceLane {
   private final int processors = Runtime.getRuntime().availableProcessors();
   private final boolean hasOwnCore;
   private final BatchingPolicy batching;
-  private final HeapWarmer heapWarmer = new HeapWarmer();
   private final ThreadPacer pacer = new ThreadPacer();
   private final GroupServer server;
   private final TurnLimiter turns;
@@ -134,7 +133,6 @@ final class ProtocolThread implements ServiceLane {
       }
       this.datagrams = datagrams;
       requests = runCalls(node.service());
-      heapWarmer.onRequests(requests);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the launcher as that of a release on 32 cores, with a Java that prints its arguments. */
 final class LauncherOptionsTest {
-  private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
+  private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
   private static final String FEW_COMPILERS = "-XX:CICompilerCount=3";
 
   private final Path home;
@@ -36,8 +36,8 @@ final class LauncherOptionsTest {
   }
 
   @Test
-  void aServerThatSharesItsCoresHasFewCompilerThreadsAndTouchesNoMemoryAtItsStart() throws IOException {
-    assertThat(javaArgumentsFor("server")).contains(FEW_COMPILERS).doesNotContain(PRE_TOUCH);
+  void aServerThatSharesItsCoresHasNoHugePagesAndFewCompilerThreads() throws IOException {
+    assertThat(javaArgumentsFor("server")).contains(FEW_COMPILERS).doesNotContain(HUGE_PAGES);
   }
 
   @Test
