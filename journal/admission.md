@@ -85,7 +85,7 @@ Rows 1 to 7 of the table above meet their old limits again, and row 10 does for 
 In `simulate starved`, the scenes `surge` and `power` confirm as much as before and clear their backlogs as soon, though `power` had 14 suspicions and 38 late views where it had none and 2.
 
 **We guessed that a refusal by the protocol thread was cheap enough.** Without the gate, `--workload overload` confirmed 44% of the best rate, and with it 58%, in runs of different lengths.
-With the gate and a generator that holds nothing back it [confirmed 76%](../docs/performance.md#on-one-machine-this-work-cost-speed), against 37% with no admission control.
+With the gate and a generator that holds nothing back it [confirmed 76%](earlier-measurements.md#on-one-machine-this-work-cost-speed), against 37% with no admission control.
 
 ### What made one machine slow
 

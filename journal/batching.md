@@ -1,5 +1,7 @@
 # Batching by how busy the core is
 
+Servers with several cores now [wait less](default-settings.md#pacing).
+
 **Decision:** One `BatchingPolicy` sets the pacing of threads, the gap between a link's datagrams and the batching of events, from the utilisation of the protocol thread and of the processors. **Commit:** admission: replace the load heuristics with one fair queue and one batching policy in the core. **Status:** still holds, and a link's gap now also [grows with its round trip](goodput.md).
 
 ## The problem

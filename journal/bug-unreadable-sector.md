@@ -29,7 +29,7 @@ and `RestartTest.aBoardGoesOnAfterAPowerLossThatLeavesTheNextWriteOfEveryReplica
 
 ## Cost
 
-Speed: each batch takes a second write and sync, of one sector, which runs on another thread at the same time. That doubles the number of syncs; its effect alone has not been measured, but [that of all the fixes](../docs/performance.md#what-the-bug-fixes-cost) has.
+Speed: each batch takes a second write and sync, of one sector, which runs on another thread at the same time. That doubles the number of syncs; its effect alone has not been measured, but [that of all the fixes](earlier-measurements.md#what-the-bug-fixes-cost) has.
 Format: a data folder has the file `log.marks`. Availability: a folder that was copied file by file from a running server may now count as damaged, where it used to count as old.
 
 ## The attempt to break it

@@ -24,7 +24,7 @@ and 3,200 never became ready. There were five causes, of which we had expected o
 - **A leaf keeps trying its keepers for 8 to 16 s** before it turns to the seeds (`LastResortDelay`), and a seed names three keepers instead of one.
 - **A seed admits four future keepers at a time,** and counts each until it has registered (`JoinAdmission`).
 
-[The figures](../docs/performance.md#800-and-3200-simulated-one-core-machines) are with the other measurements. These show what each step bought, in `./tessera simulate starved --scene join`.
+[The figures](earlier-measurements.md#800-and-3200-simulated-one-core-machines) are with the other measurements. These show what each step bought, in `./tessera simulate starved --scene join`.
 "In" is the most datagrams that reached the average seed in a second, over 5 s.
 
 | options | before | after causes 1 to 3 | after all five |

@@ -1,5 +1,7 @@
 # Choosing the garbage collector, the heap size and the JIT options
 
+[default-settings.md](default-settings.md) measured these choices again, kept them, and changed how the heap is sized.
+
 **Decision:** Servers run G1 with a young generation of at most 160 MiB. The JIT compiler inlines less than usual and
 compiles rare branches in advance, so that a failover does not discard compiled code. **Commit:** `c131c81`, then
 `e871dad`. **Status:** still holds. The first section describes the choice of Shenandoah, which the second reverses.
@@ -108,7 +110,7 @@ The pauses are runs of `--workload pause`, cut to 11 s, on another machine. A st
 
 **The options cost a fifth of the protocol thread, and they stay,** because without them a failover took twice as long or did not end within the run.
 No run met the target of 1 s. An operator who prefers calm speed can set `TESSERA_JAVA_OPTS="-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4"`.
-Instead we removed five capturing lambdas, which were a third of those that the protocol thread created. No gain showed: the thread then took 99, 100 and 102 µs, while `6a7a74d` took 89, 86 and 88 [side by side](../docs/performance.md#on-one-machine-this-work-cost-speed).
+Instead we removed five capturing lambdas, which were a third of those that the protocol thread created. No gain showed: the thread then took 99, 100 and 102 µs, while `6a7a74d` took 89, 86 and 88 [side by side](earlier-measurements.md#on-one-machine-this-work-cost-speed).
 
 **Two pinned cores are worse than none.** With the JVM's own trap limits, the p50 and p99 were 24 and 74 ms at 75,000/s against 11 and 73 unpinned, and 6.4 and 24 ms at 30,000/s against 6.0 and 17.
 A server on two cores uses no worker or sender thread, and `BatchingPolicy` sees full processors and delays its datagrams. So `./tessera bench` now pins only

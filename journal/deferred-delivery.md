@@ -49,7 +49,7 @@ We guess that a saturated thread never sleeps, so that 75,000/s hid the differen
 Later, `8a9eecc2` alternated three times with `09e965d7`, which has the worker and none of the work on the data path. Offered 105,000 edits/s for 5 s, unpinned, it applied 101,237, 100,406 and 96,283 a second,
 against 92,889, 93,870 and 92,738. Pinned, it applied 94,171, 91,263 and 98,327, against 91,014, 91,698 and 93,444 for the unpinned old commit. No view changed.
 So the highest rate is no lower than before all of that work. These runs do not isolate the worker, whose removal may still have cost part of the other changes' gain.
-[performance.md](../docs/performance.md#before-and-after-the-work-on-the-data-path) has every run.
+[earlier-measurements.md](earlier-measurements.md#before-and-after-the-work-on-the-data-path) has every run.
 
 ## What it costs
 

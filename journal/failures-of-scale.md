@@ -6,7 +6,7 @@ as a record of the commits that were measured.
 
 **The problem.** The simulator shows that the defences against faults are correct, but computation takes no time in it,
 so it cannot show their latency. We therefore ran each fault once, in a shortened run, on nine servers with 20,000
-boards at 50,000 edits/s. [performance.md](../docs/performance.md) has the commands, the commits, and each limit that
+boards at 50,000 edits/s. [earlier-measurements.md](earlier-measurements.md) has the commands, the commits, and each limit that
 was held or missed. This entry shows what the runs look like.
 
 ![The p99 of each second, through each fault](failures-of-scale.svg)

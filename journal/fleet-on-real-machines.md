@@ -4,7 +4,7 @@
 
 ## The runs
 
-Each ran once on 99 one-core machines at the full load per server. [performance.md](../docs/performance.md#on-separate-one-core-machines) has more figures.
+Each ran once on 99 one-core machines at the full load per server. [earlier-measurements.md](earlier-measurements.md#on-separate-one-core-machines) has more figures.
 
 | commit | what it adds | calm p99 of quiet, busy, moves (ms) | datagrams per edit | views |
 | --- | --- | --- | --- | --- |

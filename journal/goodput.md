@@ -1,7 +1,7 @@
 # A saturated server keeps its goodput
 
 **Decision:** A busy link's gap grows with its round trip. Clients ping a late server less often, watch a board at any of its members, and take a backlog away from a member that answers late.
-**Commits:** `339b0709` and `b2499af4`. **Status:** still holds. All figures here are simulated; [one run on 99 machines](../docs/performance.md#on-separate-one-core-machines) followed.
+**Commits:** `339b0709` and `b2499af4`. **Status:** still holds. All figures here are simulated; [one run on 99 machines](earlier-measurements.md#on-separate-one-core-machines) followed.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Moves when boards are late, or links are broken
 
 **Decision:** a step of a move that a live server has taken is awaited instead of being repeated. Reminders go in rounds, lookups of one board are shared, and a late server gets fewer probes. After an abort, another member coordinates.
-**Commits:** `37bae104`, `818d0fd1` and `b84f8d5e`. **Status:** still holds. All figures here are simulated; [one run on 99 machines](../docs/performance.md#on-separate-one-core-machines) followed.
+**Commits:** `37bae104`, `818d0fd1` and `b84f8d5e`. **Status:** still holds. All figures here are simulated; [one run on 99 machines](earlier-measurements.md#on-separate-one-core-machines) followed.
 
 ## The problem
 

@@ -43,7 +43,7 @@ In "hogs", a real-time process took a quarter of every sixth machine.
 
 ## What 800 machines showed
 
-[performance.md](../docs/performance.md#on-separate-one-core-machines) has the figures. After the loss of power the fleet stayed in a bad state for as long as the load went on.
+[earlier-measurements.md](earlier-measurements.md#on-separate-one-core-machines) has the figures. After the loss of power the fleet stayed in a bad state for as long as the load went on.
 Three minutes after the restart, and one after the load had ended, we read the metrics of one zone's 267 servers:
 
 | since the restart | median server | 90th percentile |

@@ -60,4 +60,4 @@ and two for clients, and the first still sets the limit. Nor would the first opt
 
 **Testing.** A third of the simulator's random runs have workers, which do a job at once, or as late as they may.
 
-**Its worth is not settled.** On [three servers with four cores each](../docs/peers.md) it bought no rate, and cost a fifth more CPU.
+**Its worth is not settled.** On [three servers with four cores each](earlier-measurements.md#one-two-and-four-cores-a-server) it bought no rate, and cost a fifth more CPU.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-At 75,000 edits a second on one machine, the p99 was [several times that of `6a7a74d`](../docs/performance.md#on-one-machine-this-work-cost-speed), and the protocol thread took 11 µs more for an edit.
+At 75,000 edits a second on one machine, the p99 was [several times that of `6a7a74d`](earlier-measurements.md#on-one-machine-this-work-cost-speed), and the protocol thread took 11 µs more for an edit.
 Profiles summed over the nine servers were flat, and showed no cause. The figures of each server did. The three seeds forwarded half as many requests as the others, and their protocol threads were
 80 to 86% busy against 88 to 91%. Three other servers were still passing 11 to 20 tokens a second, where `6a7a74d` passed none.
 

@@ -120,7 +120,7 @@ final class SceneOptions {
 
   // This measures a calm fleet whose boards were made as real ones are. It is off because it
   // lengthens a scene that is about their creation. Turn it on for figures of the whole load. The
-  // gain was not measured. No journal entry covers it; see docs/performance.md.
+  // gain was not measured. See journal/earlier-measurements.md.
   @Option(
       names = "--calm-seconds",
       description =
