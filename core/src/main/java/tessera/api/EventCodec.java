@@ -51,7 +51,7 @@ public final class EventCodec {
   public static Event read(Decoder in) {
     return switch (in.choice(Kind.values())) {
       case SNAPSHOT -> readSnapshot(in);
-      case UNTIMED_EDIT -> readEdit(in, false);
+      case UNTIMED_EDIT -> readUntimedEdit(in);
       case EDIT -> readEdit(in);
       case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
       case STALLED -> new Event.Stalled(in.string(), in.string());
@@ -87,6 +87,11 @@ public final class EventCodec {
 
   static Event.Edit readEdit(Decoder in) {
     return readEdit(in, true);
+  }
+
+  /** Reads an edit as disk formats up to 10 logged it. */
+  public static Event.Edit readUntimedEdit(Decoder in) {
+    return readEdit(in, false);
   }
 
   private static Event.Edit readEdit(Decoder in, boolean hasTime) {

@@ -30,7 +30,7 @@ public record ArchiveSettings(
     return new ArchiveSettings(
         (int) Math.min(heapBytes / 128, 8 << 20),
         Math.min(heapBytes / 16, 256 << 20),
-        32 << 10,
+        128 << 10,
         128 << 20,
         32,
         SECONDS.toNanos(10),

@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -11,7 +12,7 @@ import tessera.base.MalformedException;
 
 /**
  * Compresses and checks the blocks that a pack consists of. A block is a CRC-32C, the length of its
- * content, and that content as a Zstandard frame. The checksum also covers the block's place, so a
+ * content, and that content as Zstandard frames. The checksum also covers the block's place, so a
  * block that the disk has put elsewhere counts as damaged.
  */
 final class BlockCodec {
@@ -25,20 +26,23 @@ final class BlockCodec {
   private @Nullable ZstdDecompressCtx decompressor;
   private byte[] scratch = new byte[0];
 
-  /** Appends the content to {@code out} as a block. */
-  void encode(Encoder content, int place, Encoder out) {
+  /** Appends a block to {@code out}. Each part of its content is compressed by itself. */
+  void encode(List<Encoder> parts, int place, Encoder out) {
     if (compressor == null) {
       compressor = new ZstdCompressCtx().setLevel(LEVEL);
     }
-    int room = content.size() + content.size() / 128 + 128;
+    int contentBytes = parts.stream().mapToInt(Encoder::size).sum();
+    int room = contentBytes + contentBytes / 128 + 128 * parts.size();
     if (scratch.length < HEADER_BYTES + room) {
       scratch = new byte[HEADER_BYTES + room + room / 4];
     }
-    int length =
-        HEADER_BYTES
-            + compressor.compressByteArray(
-                scratch, HEADER_BYTES, room, content.buffer(), 0, content.size());
-    var header = ByteBuffer.wrap(scratch).putInt(Integer.BYTES, content.size());
+    int length = HEADER_BYTES;
+    for (Encoder part : parts) {
+      length +=
+          compressor.compressByteArray(
+              scratch, length, scratch.length - length, part.buffer(), 0, part.size());
+    }
+    var header = ByteBuffer.wrap(scratch).putInt(Integer.BYTES, contentBytes);
     header.putInt(0, checksumOf(scratch, length, place));
     out.raw(scratch, 0, length);
   }

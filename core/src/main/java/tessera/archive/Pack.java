@@ -133,7 +133,7 @@ final class Pack {
 
     List<Entry> entriesOf(Run run) throws IOException {
       if (!run.block().equals(block)) {
-        content = read(run.block(), List::<byte[]>of);
+        content = read(run.block(), columns -> List.<byte[]>of(Columns.join(columns)));
         block = run.block();
       }
       return content.isEmpty() ? List.of() : parse(content.get(0), run::entriesIn);

@@ -14,8 +14,7 @@ final class PackWriter {
   /** About what a run takes in a compressed page of the index. */
   private static final int INDEX_BYTES_PER_RUN = 20;
 
-  private static final int BLOCK_BYTES_PER_RUN_ON_A_PAGE = 256;
-  private static final int BLOCKS_PER_WRITE = 4;
+  private static final int BLOCK_BYTES_PER_RUN_ON_A_PAGE = 512;
 
   /** A run in the block that is being filled. */
   private static final class OpenRun {
@@ -38,6 +37,7 @@ final class PackWriter {
   private final PackName name;
   private final int blockBytes;
   private final Encoder content = new Encoder();
+  private final Columns columns = new Columns();
   private final List<OpenRun> openRuns = new ArrayList<>();
   private final List<Run> unlisted = new ArrayList<>();
   private final List<Pack.Page> pages = new ArrayList<>();
@@ -75,7 +75,8 @@ final class PackWriter {
       return Optional.empty();
     }
     content.number(Formats.DISK_WRITTEN).list(pages, Pack.Page::write);
-    byte[] trailer = ByteBuffer.allocate(Integer.BYTES).putInt(endBlock().length()).array();
+    byte[] trailer =
+        ByteBuffer.allocate(Integer.BYTES).putInt(endBlock(List.of(content)).length()).array();
     unwritten.raw(trailer, 0, trailer.length);
     write().commit();
     return Optional.of(new Pack(folder, codec, name, writtenBytes));
@@ -93,7 +94,7 @@ final class PackWriter {
       return;
     }
     long contentBytes = content.size();
-    Pack.Block block = endBlock();
+    Pack.Block block = endBlock(columns.split(content));
     for (OpenRun run : openRuns) {
       long share = (long) block.length() * (run.end - run.start) / contentBytes;
       int stored = (int) share + INDEX_BYTES_PER_RUN;
@@ -109,17 +110,19 @@ final class PackWriter {
   private void endPage() throws IOException {
     if (!unlisted.isEmpty()) {
       content.list(unlisted, Run::write);
-      pages.add(new Pack.Page(unlisted.get(0).stream(), unlisted.get(0).after(), endBlock()));
+      pages.add(
+          new Pack.Page(
+              unlisted.get(0).stream(), unlisted.get(0).after(), endBlock(List.of(content))));
       unlisted.clear();
     }
   }
 
-  private Pack.Block endBlock() throws IOException {
+  private Pack.Block endBlock(List<Encoder> parts) throws IOException {
     int start = unwritten.size();
-    codec.encode(content, name.placeOf(writtenBytes + start), unwritten);
+    codec.encode(parts, name.placeOf(writtenBytes + start), unwritten);
     content.clear();
     var block = new Pack.Block(writtenBytes + start, unwritten.size() - start);
-    if (unwritten.size() >= BLOCKS_PER_WRITE * blockBytes) {
+    if (unwritten.size() >= blockBytes) {
       write();
     }
     return block;

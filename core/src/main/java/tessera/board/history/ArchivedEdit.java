@@ -1,5 +1,6 @@
 package tessera.board.history;
 
+import java.util.List;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
@@ -10,7 +11,8 @@ import tessera.board.machine.EditPart;
 
 /**
  * Encodes an applied edit as an entry of the archive. The entry has neither the board's name nor
- * the edit's {@code seq}, because an accepted loss can change both.
+ * the edit's {@code seq}, because an accepted loss can change both. Its layout suits {@link
+ * tessera.archive.Columns}.
  */
 final class ArchivedEdit {
   /** The most that an entry takes beside its operations, unless it has unusually long names. */
@@ -19,8 +21,11 @@ final class ArchivedEdit {
   private ArchivedEdit() {}
 
   static Encoder write(StateHash hash, long view, EditPart part, Encoder out) {
-    part.id().write(out.fixed64(hash.high()).fixed64(hash.low()).number(view));
-    return out.bytes(part.opsJson()).list(part.with(), (board, to) -> to.string(board));
+    int head = out.fixed64(hash.high()).fixed64(hash.low()).size();
+    part.id().write(out.number(0).number(view));
+    out.list(part.with(), (board, to) -> to.string(board));
+    out.buffer()[head] = (byte) Math.min(out.size() - head, Byte.MAX_VALUE);
+    return out.raw(part.opsJson(), 0, part.opsJson().length);
   }
 
   static Entry toEntry(long ordinal, long millis, StateHash hash, long view, EditPart part) {
@@ -40,8 +45,11 @@ final class ArchivedEdit {
 
   static Event.Edit read(Decoder in, String board, long seq, long timeMillis) {
     var hash = new StateHash(in.fixed64(), in.fixed64());
+    in.number(); // The head's length.
     long view = in.number();
-    var part = new EditPart(EditId.read(in), in.bytes(), in.list(Decoder::string), 0);
+    EditId id = EditId.read(in);
+    List<String> with = in.list(Decoder::string);
+    var part = new EditPart(id, in.rest(), with, 0);
     return part.toEvent(board, seq, hash, view, timeMillis);
   }
 }

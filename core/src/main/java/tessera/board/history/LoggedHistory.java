@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import tessera.api.EventCodec;
 import tessera.archive.Entry;
 import tessera.base.Decoder;
 import tessera.board.machine.BoardMessage;
@@ -112,9 +113,7 @@ final class LoggedHistory {
           var entries = new ArrayList<Entry>();
           for (int i = 0; i < Math.min(events.size(), last - after); i++) {
             var in = new Decoder(events.get(i));
-            entries.add(
-                ArchivedEdit.toEntry(
-                    after + 1 + i, ArchivedEdit.read(in, in.string(), in.number(), 0)));
+            entries.add(ArchivedEdit.toEntry(after + 1 + i, EventCodec.readUntimedEdit(in)));
           }
           done.accept(new Found(entries, after + Math.max(1, entries.size())));
         });
