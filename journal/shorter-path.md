@@ -12,7 +12,7 @@ The profile is flat. The largest Java method, the look-up of a client, took 3.3%
 
 ## What each change gains
 
-Bytes are for each edit over all servers, from the allocation profiles before and after. No single change is large enough to show in a timing of the cluster.
+Bytes are for each edit over all servers, estimated from the allocation sites in profiles that were several changes apart. No single change is large enough to show in a timing of the cluster.
 
 | change | commit | by itself |
 | --- | --- | --- |
@@ -47,6 +47,8 @@ The host withheld 44 s of processor time from the start's first run, so that pai
 
 The CPU fell by 6% in each undisturbed pair, but the machine drifted by as much between them. **Two figures got worse.** A pause is 4 ms longer, probably because a quarter more edits fit between two of them.
 The p99 at saturation rose in both undisturbed pairs. The load keeps 3,000 edits in flight, and we suppose that more of them now wait at the busiest server. We tested neither explanation.
+
+In `peers-200` at 60,000 edits a second, the garbage fell from 15.3 to 10.7 KB. The CPU was 78 µs both times, in one run each, over an hour apart on a busy machine.
 
 ## The applications alone
 
