@@ -45,9 +45,18 @@ Three rules were added. The keeper judges the holdings of all lanes together, so
 Running the existing scenarios with `-Dtessera.lanes=3,2`, and the tests of real servers with `TESSERA_LANES=3`, found more than the new tests did.
 Most scenarios that fail that way only compare a lane with its server, or count messages between siblings.
 
+## Real servers with three lanes
+
+All of these ran on a machine that was overloaded several times over.
+
+- `./tessera torture --seconds 300 --rate 300 --report-timing`, seed 1799422403189, broke no check. REFUSALS_END was `slow` 63 times.
+- A run of eleven episodes of recovery, seed 1799423457102, kept 40 checks and broke RECOVERY. An `accept-loss` of the directory took effect, but its answer was `unknown` after 5 s, and every repeat was turned down because the directory had a majority.
+  That is what the manual says, so the episode now takes that refusal, but only after an attempt without an outcome.
+
 ## Limits
 
 Each lane has its own cache of boards' locations. A server that is no keeper and is cut off from all of them may therefore find a remote board through one lane and not through another.
+After a wipe, the other lanes rejoin their boards only once lane 0 has recorded the cluster's id, which takes a mirror or a replica of its own.
 The p99 in `status` is that of the slowest lane, which is never too low. The histograms in `/metrics` are merged exactly.
 
 `WholeServerTest`, `LanesAfterALossTest` and `OneServerTest` have the scenarios.

@@ -2,6 +2,7 @@ package tessera.torture.fault;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.torture.fault.Firewall.Rule;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Action;
@@ -206,10 +207,25 @@ final class AcceptLoss {
     }
   }
 
+  /**
+   * An attempt without an outcome may have recovered the board. Only after such an attempt may a
+   * repeat be turned down because the board has a majority.
+   */
   static void sendWithRetries(SideCluster side, String through, String board, String... lost)
       throws InterruptedException {
+    var mayBeDone = new AtomicBoolean();
     side.require(
-        "accept-loss on " + board, () -> command(side, Action.COMMAND, through, board, true, lost));
+        "accept-loss on " + board,
+        () -> {
+          var answer = command(side, Action.COMMAND, through, board, true, lost);
+          mayBeDone.compareAndSet(false, answer.is("unknown") || answer.is("lost"));
+          return answer;
+        },
+        answer ->
+            SideCluster.succeeded(answer)
+                || (mayBeDone.get()
+                    && answer.is("invalid")
+                    && Json.text(answer.answer(), "message").contains(board + " has a majority")));
   }
 
   /** Sends {@code accept-loss}. An empty board name means every board that lacks a majority. */
