@@ -67,3 +67,24 @@ The excess now waits among the moves, or is refused and sent again: in those run
 | 32 | 29/86 | 8,399 | 0 |
 
 We chose 48, which with three rounds carries what 64 did with four. Where every move takes 200 ms and there are no other edits, a lane starts only 240 a second.
+
+## All three together
+
+One commit ran alternately with and without the three changes, on a 32-core virtual machine, with lanes. The host withheld about 265 s of processor time from each run of the first pair, 56 and 22 s from the second, and under 4 s from the third. Times are in ms, and no answer was wrong.
+
+| | without | with |
+| --- | --- | --- |
+| `--workload quick --scale 0.2`, 8 s after 24 s of warm-up: moves, p50 | 171 · 16.2 · 16.3 | 19.3 · 14.2 · 11.2 |
+| moves, p99 | 1,185 · 73 · 80 | 73 · 65 · 85 |
+| quiet boards, p99 | 1,026 · 58 · 69 | 46 · 44 · 68 |
+| protocol threads, µs busy for each edit | 353 · 272 · 273 | 276 · 258 · 237 |
+| `--workload move-surge --threads 2`, a surge of 8 s in 14: quiet bystanders, p99 | 149 · 152 · 86 | 66 · 61 · 50 |
+| bystanders' p99 over its calm value | 4.2 · 8.7 · 3.4 | 2.4 · not measured · 1.5 |
+| moves, p50 | 173 · 91 · 81 | 120 · 73 · 55 |
+| moves, p99 | 462 · 425 · 287 | 1,252 · 1,134 · 826 |
+
+## What is left
+
+- **The p99 of moves at 30,000 edits a second misses its target of 20 ms.** In these short runs it follows that of single-board edits, which was itself over 40 ms.
+- The window makes a surge's own p99 nearly three times as long, and bystanders still notice a little. In a closed loop with half of the edits moves, three servers carried 10,346 and 10,456 edits a second with it, and 12,297 and 10,592 without, on a busy machine.
+- Four of the six surges installed a few views without a fault, two with each commit. We did not trace that.
