@@ -11,7 +11,7 @@ class ShortTargetTest {
   @Test
   void aRosterOfThreeDoesNotShrinkToATargetThatWasChosenWhileTooFewServersWereUp() {
     var fleet = new ModelFleet(1);
-    fleet.growTo(4, unused -> "");
+    fleet.growTo(9, unused -> "");
     fleet.makeBoards(1, 0);
     List<ServerId> three = List.of(ModelFleet.name(0), ModelFleet.name(1), ModelFleet.name(2));
     BoardEntry board =

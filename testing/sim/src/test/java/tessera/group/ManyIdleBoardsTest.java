@@ -1,6 +1,7 @@
 package tessera.group;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
@@ -69,7 +70,7 @@ final class ManyIdleBoardsTest extends GroupScenario {
     fleet.runFor(ofMillis(250));
     fleet.crash(E);
 
-    fleet.runFor(ofMillis(2_000));
+    fleet.runFor(ofSeconds(2));
 
     assertThat(countOn(F, Status.STALLED)).isEqualTo(BOARDS);
   }
