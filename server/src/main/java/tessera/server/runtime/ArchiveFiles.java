@@ -1,5 +1,6 @@
 package tessera.server.runtime;
 
+import com.github.luben.zstd.util.Native;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -65,6 +66,7 @@ final class ArchiveFiles implements ArchiveFolder {
 
   @Override
   public List<String> list() throws IOException {
+    loadCompressor(); // An archive lists its files before it reads or writes any.
     var names = new ArrayList<String>();
     for (String name : namesInFolder()) {
       if (name.endsWith(UNFINISHED)) {
@@ -74,6 +76,20 @@ final class ArchiveFiles implements ArchiveFolder {
       }
     }
     return names;
+  }
+
+  /** The library unpacks its native code, and many machines run none from a temporary folder. */
+  private void loadCompressor() throws IOException {
+    try {
+      Native.load();
+    } catch (LinkageError inTemporaryFolder) {
+      try {
+        Native.load(parent);
+      } catch (LinkageError e) {
+        throw new IOException(
+            "the compression library cannot be loaded; set -Djava.io.tmpdir to a folder from which programs may run", e);
+      }
+    }
   }
 
   private Set<String> namesInFolder() throws IOException {
