@@ -129,6 +129,8 @@ system as it is now, and explains its terms.
 - [Long pauses: an edit without `at` that waited in a server](long-pauses.md). How a paused server could apply an edit
   twice.
 - [Storing edit history as an index into the log](history.md). How watchers resume from a sequence number.
+- [Keeping history in an archive outside the log](archive.md). Packs against RocksDB, and what gets an edit under 100 bytes.
+- [The time of an edit](edit-times.md). Whose clock counts.
 - [The berth plan: validating an edit on a draft before applying it](berth-plan.md). The first version of the
   application that schedules ships.
 - [A shorter path for a single edit](shorter-path.md). A fifth less garbage and 6% less CPU, and why the gateway and the rest stay as they are.

@@ -1,5 +1,7 @@
 # The index of the log outgrew the heap
 
+**Replaced by [the archive](archive.md),** whose index is on disk.
+
 ## How it showed
 
 Three members of a replicated counter, with heaps of 128 MiB, all ran out of memory after 14 million messages of one byte, and again at each start. Tessera's own servers did the same after 12 million edits of one small board.

@@ -1,7 +1,9 @@
 # Storing edit history as an index into the log
 
+**Replaced by [the archive](archive.md),** except for how pages end and how watchers catch up.
+
 **Decision:** A board's history is a small note for each applied edit, which points to the message that the group has
-already logged. No edit is stored twice. **Commit:** `c009dea`, then `9e1d6ba`. **Status:** still holds.
+already logged. No edit is stored twice. **Commit:** `c009dea`, then `9e1d6ba`.
 
 **The problem.** Applied edits must be readable later, because watchers resume from a sequence number (`seq`) and
 clients look up edits whose outcome has expired. The group has already logged each message. But that log is indexed by
