@@ -1,12 +1,12 @@
 package tessera.server.runtime;
 
-import com.github.luben.zstd.util.Native;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.github.luben.zstd.util.Native;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -87,7 +87,8 @@ final class ArchiveFiles implements ArchiveFolder {
         Native.load(parent);
       } catch (LinkageError e) {
         throw new IOException(
-            "the compression library cannot be loaded; set -Djava.io.tmpdir to a folder from which programs may run", e);
+            "the compression library cannot be loaded; set -Djava.io.tmpdir to a folder from which programs may run",
+            e);
       }
     }
   }

@@ -12,7 +12,8 @@ import tessera.server.auth.Rights;
 import tessera.server.gateway.http.HttpRoutes;
 
 final class AuditedRoutesTest {
-  private static final String BODY = "{'app':'json','replicas':3,'servers':%s,'confirm':true}";
+  private static final String BODY =
+      "{'app':'json','replicas':3,'servers':%s,'confirm':true,'retainDays':9}";
   private static final String LIST_BOARDS = "\0\0";
 
   @AutoClose private final FakeServer server = new FakeServer();
