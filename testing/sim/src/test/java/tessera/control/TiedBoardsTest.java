@@ -256,7 +256,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     SimulatedBoard central = fleet.createBoard("central", A, B, C);
     fleet.runFor(NOTICED);
     submit("early", A, central, north);
-    fleet.runUntil(() -> Stream.of(A, B, C).anyMatch(id -> central.on(id).replica().seq() > 0));
+    runUntilDecided(central);
     fleet.network().partition(LOST);
     part();
     assertThat(north.on(D).replica().holds()).hasSize(1);
@@ -366,13 +366,18 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   private void partWithNorthInDoubt() {
     beginWith(64);
     submit("early", G, east, north);
-    fleet.runUntil(() -> east.on(G).replica().seq() > 0 || east.on(H).replica().seq() > 0);
+    runUntilDecided(east);
     fleet.network().partition(List.of(D, E));
     part();
     assertThat(stateOf("north", F)).contains("early");
     assertThat(north.on(D).replica().holds()).hasSize(1);
     edit("plain", D, north);
     edit("plain", G, east);
+  }
+
+  /** Stops at the first delivery of the decision, and so before any commit has left. */
+  private void runUntilDecided(SimulatedBoard decider) {
+    fleet.runUntil(() -> decider.replicas().stream().anyMatch(each -> !each.holds().isEmpty()));
   }
 
   private void reconnect(ServerId server, ServerId... others) {
