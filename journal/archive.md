@@ -50,6 +50,7 @@ A start reads no pack, because a replica's own `seq` says where its stream ends.
 
 - Random seeds with wrong clocks lost whole histories, because a majority's clocks were years ahead. Expiry now follows a leap at only twice the pace of the monotonic clock.
 - I added the edit's time to the encoding of events, which I took for a format of the wire only. The directory's mirror logs it too, so folders of the last release did not open. The stored test folders did not show that, and an upgrade of running servers did.
+- A kept copy's history began at its last checkpoint, and more frequent checkpoints made that very short. A replica that is set aside now hands its stream over to the copy (`KeptHistory`).
 - `LargeCheckpointTest` limited the share of edits that fall within checkpoints to 46%. That was 33 to 45% before the archive and 30 to 50% after it, while a checkpoint took 14 to 32 edits before and 12 to 31 after. The test now limits the mean duration, and still fails on eight seeds of eight if pieces do not catch up.
 
 ## What remains

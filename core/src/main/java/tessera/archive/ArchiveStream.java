@@ -190,6 +190,27 @@ public final class ArchiveStream {
         failed);
   }
 
+  /** Returns the lowest ordinal after which all entries up to this one are held. */
+  public long heldAfter(long ordinal) {
+    return held().ranges().stream()
+        .filter(range -> range.after() < ordinal && ordinal <= range.last())
+        .mapToLong(Ranges.Range::after)
+        .findAny()
+        .orElse(ordinal);
+  }
+
+  /** Takes the entries of another stream in place of its own, and leaves that one blank. */
+  public void takeOver(ArchiveStream source) {
+    erase();
+    if (!source.isBlank()) {
+      id = source.id;
+      gone = source.gone.plus(source.missing);
+      archive.register(this);
+      save();
+      source.erase();
+    }
+  }
+
   /** Drops the ledger's records, which are not the stream's. */
   public void reduceLedger() {
     ledger.reduceTo(state());

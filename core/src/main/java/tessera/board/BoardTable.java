@@ -1,5 +1,6 @@
 package tessera.board;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
@@ -20,11 +21,13 @@ import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.HistoryBudget;
 import tessera.board.history.HistoryStore;
+import tessera.board.history.KeptHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.group.api.EraAware;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.SetAsideCopy;
 import tessera.liveness.Liveness;
 import tessera.log.Log;
 import tessera.runtime.Clock;
@@ -171,6 +174,18 @@ public final class BoardTable {
   /** The listener is called when the edits that a history lacks change, even within a restore. */
   void setHistoryListener(Consumer<Board> listener) {
     historyListener = listener;
+  }
+
+  /** Opens a kept copy's history. A replica that is being set aside hands its own over. */
+  public KeptHistory historyOf(SetAsideCopy copy) {
+    Board replica = byId.get(copy.group());
+    if (copy.isInPlace()) {
+      return requireNonNull(replica).editHistory().asKept();
+    }
+    boolean isNew = copy.wallMillis() == resources.clock().wallMillis();
+    return resources
+        .histories()
+        .keptBy(copy, isNew && replica != null ? replica.editHistory() : null);
   }
 
   Archive archive() {

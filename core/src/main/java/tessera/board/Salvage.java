@@ -102,6 +102,10 @@ public final class Salvage {
     return firstSeq;
   }
 
+  public SeqJumps jumps() {
+    return jumps;
+  }
+
   /** Whether the replay began from a checkpoint or a backup that had edits in it. */
   public boolean mayHaveEarlierEdits() {
     return mayHaveEarlierEdits;

@@ -145,7 +145,9 @@ final class CopyReplay {
   private void finish(Salvage ended, boolean isWhole) {
     BoardStateMachine machine = ended.machine();
     if (machine == null) {
-      summary = new CopySummary("", "", 0, 0, renumbering, ended.era(), !isWhole, List.of());
+      summary =
+          new CopySummary(
+              "", "", 0, 0, renumbering, ended.jumps(), ended.era(), !isWhole, List.of());
       return;
     }
     BoardContent content = machine.content();
@@ -178,6 +180,7 @@ final class CopyReplay {
             content.seq(),
             found.applyAsLong(ended.firstSeq()),
             found,
+            ended.jumps(),
             ended.era(),
             !isWhole || !held.isEmpty(),
             last);

@@ -6,13 +6,14 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
+import tessera.board.machine.SeqJumps;
 
 /**
  * What a replay of a whole copy has found.
  *
  * @param board is empty if the copy ends before its board was made
  * @param app is empty then too
- * @param historyAfter the {@code seq} at which the copy's log begins
+ * @param checkpointSeq the {@code seq} at which the copy's log begins
  * @param renumbering gives an edit's final {@code seq}, from the one at which it was applied
  * @param era that of the copy's last view
  * @param isInDoubt whether the copy is damaged, or holds part of a multi-board edit
@@ -22,8 +23,9 @@ record CopySummary(
     String board,
     String app,
     long seq,
-    long historyAfter,
+    long checkpointSeq,
     LongUnaryOperator renumbering,
+    SeqJumps jumps,
     int era,
     boolean isInDoubt,
     List<Mark> lastEdits) {
@@ -40,7 +42,13 @@ record CopySummary(
     }
   }
 
+  boolean hasCheckpointedEditsAfter(long after) {
+    return after < checkpointSeq
+        && jumps.ordinalOf(jumps.lastSeqUpTo(after)) < jumps.ordinalOf(checkpointSeq);
+  }
+
   CopySummary withoutEdits() {
-    return new CopySummary(board, app, seq, historyAfter, renumbering, era, isInDoubt, List.of());
+    return new CopySummary(
+        board, app, seq, checkpointSeq, renumbering, jumps, era, isInDoubt, List.of());
   }
 }

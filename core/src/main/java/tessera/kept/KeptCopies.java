@@ -20,6 +20,9 @@ import tessera.api.Request;
 import tessera.app.App;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.board.history.HistoryPage;
+import tessera.board.history.KeptHistory;
+import tessera.board.machine.BoardRefusals;
 import tessera.directory.DirectoryApp;
 import tessera.discovery.BoardResolver;
 import tessera.group.api.GroupId;
@@ -46,14 +49,20 @@ public final class KeptCopies {
   /** A request is refused after this long, but its replay goes on for the client's next try. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
-  private static final class Kept {
+  private final class Kept {
     final String name;
     final SetAsideCopy copy;
+    final KeptHistory history;
     @Nullable CopySummary summary;
 
     Kept(String name, SetAsideCopy copy) {
+      this.history = frozen.boards().historyOf(copy);
       this.name = name;
       this.copy = copy;
+    }
+
+    long historyAfter(CopySummary known) {
+      return history.after(known.jumps(), known.checkpointSeq());
     }
 
     /** A replica that restarted before it knew its first message to be safe had no name. */
@@ -182,14 +191,33 @@ public final class KeptCopies {
               readHistory(kept, request, answer);
             }
           });
-    } else if (request.after() < summary.historyAfter()) {
+    } else if (request.after() < kept.historyAfter(summary)) {
       answer.accept(
           new Answer.Invalid(
               Answer.Invalid.Reason.GONE,
-              "the history of " + kept.name + " begins after seq " + summary.historyAfter()));
+              "the history of " + kept.name + " begins after seq " + kept.historyAfter(summary)));
+    } else if (summary.hasCheckpointedEditsAfter(request.after())) {
+      kept.history.read(
+          kept.name,
+          summary.jumps(),
+          request.after(),
+          summary.checkpointSeq(),
+          request.limit(),
+          page -> answer.accept(answerOf(page, kept.name)));
     } else {
       submit(kept, request, answer);
     }
+  }
+
+  private static Answer answerOf(HistoryPage page, String name) {
+    return switch (page.outcome()) {
+      case FOUND -> new Answer.Edits(page.events());
+      case UNREADABLE ->
+          BoardRefusals.overloaded("the history of " + name + " cannot be read just now");
+      case GONE, MISSING ->
+          new Answer.Invalid(
+              Answer.Invalid.Reason.GONE, "that part of the history of " + name + " is damaged");
+    };
   }
 
   private void submit(Kept kept, Request request, Consumer<Answer> answer) {
@@ -257,6 +285,7 @@ public final class KeptCopies {
   private void release(Kept kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
       setAside.release(kept.copy.named(kept.original()), cause, coveringEra);
+      kept.history.release();
     }
   }
 
@@ -268,7 +297,7 @@ public final class KeptCopies {
         self,
         summary == null ? "" : summary.app(),
         summary == null ? null : summary.seq(),
-        summary == null ? null : summary.historyAfter(),
+        summary == null ? null : kept.historyAfter(summary),
         kept.copy.bytes(),
         kept.copy.isInPlace() ? null : kept.copy.wallMillis());
   }

@@ -170,6 +170,17 @@ public final class EditHistory {
     return jumps.skippedUpTo(Long.MAX_VALUE);
   }
 
+  /** Returns the history of this replica, which is frozen. */
+  public KeptHistory asKept() {
+    return new KeptHistory(stream, false);
+  }
+
+  void handOverTo(ArchiveStream heir) {
+    if (upgrade == null) {
+      heir.takeOver(stream);
+    }
+  }
+
   public void erase() {
     if (upgrade != null) {
       upgrade.cancel();

@@ -1,11 +1,15 @@
 package tessera.board.history;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tessera.archive.Archive;
+import tessera.archive.ArchiveStream;
 import tessera.base.Encoder;
+import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
@@ -36,6 +40,28 @@ public final class HistoryStore {
     unclaimed.forEach(number -> log.ledger(Log.Namespace.HISTORY, number).erase());
     unclaimed.clear();
     archive.start();
+  }
+
+  /**
+   * Opens the history of a set-aside copy.
+   *
+   * @param replica the history of the replica that is becoming this copy now, if any
+   */
+  public KeptHistory keptBy(SetAsideCopy copy, @Nullable EditHistory replica) {
+    int number = Collections.max(Archive.LEDGERS) + 1 + copy.number();
+    claim(number);
+    ArchiveStream stream =
+        archive.open(log.ledger(Log.Namespace.HISTORY, number), KeptHistory.NO_OWNER);
+    if (replica != null) {
+      stream.erase();
+      replica.handOverTo(stream);
+    } else if (stream.lineage() != copy.wallMillis()) {
+      stream.erase(); // It is that of an earlier copy with this number.
+    }
+    if (!stream.isBlank()) {
+      stream.setLineage(copy.wallMillis());
+    }
+    return new KeptHistory(stream, true);
   }
 
   public Archive archive() {

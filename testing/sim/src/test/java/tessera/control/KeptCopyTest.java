@@ -324,8 +324,13 @@ class KeptCopyTest extends TwoSidesScenario {
 
     assertNoEditFailed();
     assertThat(state).contains("lost199");
-    assertThat(begin).isPositive();
-    assertTurnedDown(new Request.History(copy.board(), 0, 9), A, GONE, "after seq " + begin);
+    assertThat(begin).isZero();
+    fleet.restart(D);
+    fleet.runFor(Duration.ofSeconds(30));
+    assertThat(historyOf(copy, 0, D)).hasSize(201);
+    fleet.server(D).folder().disks().forEach(disk -> disk.archive().allow(0));
+    fleet.runFor(Duration.ofSeconds(10));
+    assertTurnedDown(new Request.History(copy.board(), 0, 9), A, GONE, "begins after seq");
     assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D))).get(0).parts()).isPositive();
   }
 

@@ -1,0 +1,86 @@
+package tessera.board.history;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Event;
+import tessera.archive.ArchiveStream;
+import tessera.archive.EntryPage;
+import tessera.board.history.HistoryPage.Outcome;
+import tessera.board.machine.SeqJumps;
+
+/**
+ * The archived edits of a superseded replica, up to its last checkpoint. Its log has the later
+ * ones. They may exist nowhere else, so those of a replica that was set aside never expire.
+ */
+public final class KeptHistory {
+  static final ArchiveStream.Owner NO_OWNER =
+      new ArchiveStream.Owner() {
+        @Override
+        public long expiredBeforeMillis() {
+          return 0;
+        }
+
+        @Override
+        public void onMissingChanged() {}
+      };
+
+  private final ArchiveStream stream;
+  private final boolean isSetAside;
+  private boolean isReading;
+
+  KeptHistory(ArchiveStream stream, boolean isSetAside) {
+    this.stream = stream;
+    this.isSetAside = isSetAside;
+  }
+
+  /** Returns the {@code seq} after which all edits up to the checkpoint are here. */
+  public long after(SeqJumps jumps, long checkpointSeq) {
+    long last = jumps.ordinalOf(checkpointSeq);
+    if (isSetAside && !stream.isBlank()) {
+      stream.endAt(last);
+    }
+    long after = stream.heldAfter(last);
+    return after == last ? checkpointSeq : jumps.seqOf(after);
+  }
+
+  /** Reads edits that follow {@code afterSeq}, up to the checkpoint, for one caller at a time. */
+  public void read(
+      String name,
+      SeqJumps jumps,
+      long afterSeq,
+      long checkpointSeq,
+      int limit,
+      Consumer<HistoryPage> done) {
+    if (isReading) {
+      done.accept(HistoryPage.empty(Outcome.UNREADABLE));
+      return;
+    }
+    isReading = true;
+    Consumer<HistoryPage> finish =
+        result -> {
+          isReading = false;
+          done.accept(result);
+        };
+    long after = jumps.ordinalOf(jumps.lastSeqUpTo(afterSeq));
+    long end =
+        Math.min(jumps.ordinalOf(checkpointSeq), after + Math.min(limit, HistoryPage.MAX_EDITS));
+    var page = new EntryPage(after, end, HistoryPage.MAX_BYTES);
+    stream.read(
+        page,
+        () -> {
+          List<Event.Edit> events =
+              page.entries().stream()
+                  .map(entry -> ArchivedEdit.toEvent(entry, name, jumps.seqOf(entry.ordinal())))
+                  .toList();
+          finish.accept(new HistoryPage(events, events.isEmpty() ? Outcome.GONE : Outcome.FOUND));
+        },
+        () -> finish.accept(HistoryPage.empty(Outcome.UNREADABLE)));
+  }
+
+  /** Drops the edits, unless they still belong to a replica. */
+  public void release() {
+    if (isSetAside) {
+      stream.erase();
+    }
+  }
+}
