@@ -241,6 +241,8 @@ system as it is now, and explains its terms.
 - [Measurements of earlier versions](earlier-measurements.md). The baseline, the fleets, the failures of scale and the peers.
 - [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md). No clear change up to 50,000 edits a second, and probably
   a tenth less at saturation.
+- [One sync for each batch](one-sync.md). The marks move into the segments, and a check of 1 µs turns out to cost a third wait for the disk.
+- [Restarts that do not depend on the history](quick-restarts.md). The log's length, checkpoints by cost, the class archive, and rejoining many boards.
 
 ### Clients and the web page
 

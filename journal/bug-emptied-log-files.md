@@ -1,5 +1,7 @@
 # Servers confirmed edits into files that a clean-up job had emptied
 
+The check after a sync cost more than is said here, and [has been changed](one-sync.md).
+
 ## How it showed
 
 A job emptied every `*.log` file in place, on all servers. Edits were still confirmed a minute later, nothing was logged, and a restart of all servers lost everything.

@@ -1,5 +1,7 @@
 # One unreadable sector kept a server from starting
 
+The marks have since [moved into the segments](one-sync.md).
+
 ## How it showed
 
 After a power loss, the sector after the last batch gave `Input/output error` on all three servers. None of them started, although that sector held nothing.

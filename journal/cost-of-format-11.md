@@ -1,5 +1,7 @@
 # What disk format 11 and the new recovery cost in speed
 
+The check after a sync [turned out to cost about 60 µs](one-sync.md).
+
 [A later profile](default-settings.md#the-tenth-that-format-11-seemed-to-cost) found that the additions take about 1.5% of the protocol thread.
 
 **Decision:** The changes stay, because they close ways to lose an edit or get a wrong answer. They probably cost about a tenth of the highest throughput, and the cause has not been found.

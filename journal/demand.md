@@ -1,5 +1,7 @@
 # After a failure, boards with waiting clients change views first
 
+Idle boards [no longer become urgent together](quick-restarts.md#many-idle-boards).
+
 **Decision:** When one failure starts thousands of view changes, the boards that a client is waiting for get high
 priority (called *pressed* here). The others get a small share of each event-loop iteration. **Commit:** `be9f2b5`, then
 `a283326`. **Status:** still holds.

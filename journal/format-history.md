@@ -51,7 +51,7 @@ Both numbers cover all the commits of those fixes, none of which was released, s
 - The ledger of copied history has a state, the last edit that is still wanted. Wire: a status says whether its replica holds leavers, and `HistoryCopy` asks one peer for a page.
 - An edit's timestamps may be of format 9, and then say for how many days tombstones keep their clients' names. Only such an edit is refused, instead of `expired`, for a time that a nameless tombstone covers.
 - Wire: a member's status says whether its replica is waiting for memory, or for disk space for what it fetches.
-- A data folder has the file `log.marks`, which says which batch of the log was begun last. It is made if it is missing. The log has a new kind of frame, `LOST_PIECE`.
+- A data folder has the file `log.marks`, which says which batch of the log was begun last. It is made if it is missing. The log has a new kind of frame, `LOST_PIECE`. Since format 11, that file is [only a copy](one-sync.md).
 - A server's ledger 10 records the size of its heap, and the heap that its boards need. A folder without it starts with any heap.
 - A forced roster's mandate ends with how far the forced replica had come. A third bit announces that, and the directory's JSON omits it when there is none.
 - Wire: replicas of rival chains exchange a `Stance`, and one that has heard of a later choice sends one to its peers.

@@ -1,5 +1,7 @@
 # Recovering on one core: a zone that returns, and a loss of power
 
+Only the optimising compiler [still has a low priority](quick-restarts.md#the-jvm).
+
 **Decision:** limits on open edits no longer shrink when answers are late. A small server catches up two replicas for each processor at a time, a turn may read for 40 ms, and on one core the compiler has a low priority.
 **Commits:** `3a85d31`, `5f0a63c` and `44b0828`. **Status:** still holds, but it is not enough at 800 servers, and the compiler's priority is in doubt. [A later entry](goodput.md) reproduces the collapse in the simulator.
 

@@ -1,5 +1,7 @@
 # Batching the acknowledgements of many groups in one message
 
+The gap between checkpoints is now [part of a rule by cost](quick-restarts.md#checkpoints).
+
 **Decision:** Acknowledgements, and notices that a majority has logged an edit, travel in one shared message for many
 groups instead of on each group's stream. It saved less CPU than we had hoped. **Commit:** `23c3a2d`. **Status:** still
 holds.
