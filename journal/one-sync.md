@@ -34,7 +34,7 @@ One case is weaker than before. If the power fails **and** the newest segment is
 
 ## The log's rest
 
-Nine servers on 32 cores switched their rest every second, at 28,500 edits/s. Each cell is the mean p50 in ms of four or five seconds of one run.
+In the commit "log: try eight kinds of rest in running servers", nine servers on 32 cores switched their rest every second, at 28,500 edits/s. Each cell is the mean p50 in ms of four or five seconds of one run.
 
 | rest | 2 ms | 1 ms | 0.5 ms | 0.25 ms | none | 1 ms, and a sync ends a paced sleep |
 | --- | --- | --- | --- | --- | --- | --- |
