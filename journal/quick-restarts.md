@@ -17,7 +17,7 @@ All timings here are from a machine that other work kept busy, and are single ru
 | and only the optimising compiler at low priority | | 6.4 · 6.5 | |
 | everything, in a later run | 3.2 | 7.5 | 13 |
 
-FULL
+With a folder of 1.3 GiB, on cores that other work shared, a server was ready after 7.6 s on four cores and 7.5 s on one, and the backlog was gone after 12 s. That misses the goals of 3 and 7 s, and the slow start on four cores is unexplained.
 
 ## The log's length
 
