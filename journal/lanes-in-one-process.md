@@ -68,3 +68,17 @@ Three cold servers were confined to one core, and got 6,000 edits/s. Of 12,000 r
 The kernel shares a core by threads, so four lanes took 36% of it where one took 19%, at the expense of the gateway and the compiler. `TurnLimiter` lets only as many lanes run as there are cores, which restores that share.
 On warm servers, in two runs, it cut the late answers from 381 and 207 to 0 and 29. It also halved the edits that were confirmed meanwhile, from about 40,000 to 17,000 and 20,000.
 It stays because an answer within its timeout is a promise, and a rate on too few cores is not.
+
+## The result
+
+With the default lanes, `./tessera bench --workload cores` ran twice at each size on 32 cores, with 20 s of warm-up and rungs of 4 s.
+
+| cores each | lanes | highest rung with a p50 under 100 ms, edits/s | what gave out above it |
+| --- | --- | --- | --- |
+| 2 | 1 | 45,000; 40,000 | The servers did. |
+| 8 | 5 | 80,000; 80,000 | The generator fell seconds behind, while the lanes were 46 to 90% busy over the run. |
+
+So eight cores were shown to carry about twice as much as two, and not the three times that we aimed for. One run with six lanes ended at 60,000/s, also with a late generator.
+The generator had seven pinned threads, and one core for its collector and compiler. We suspect that core.
+
+Sixty servers with default flags, and so four lanes each, were ready in 14 s on that machine, and then made and edited 600 boards. Idle, each took 7% of a core, 259 MiB of memory and 64 MiB of disk.
