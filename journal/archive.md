@@ -37,6 +37,11 @@ A buffer for each board would have missed the cache on every edit, so all boards
 I had guessed 60 bytes, and measured only after the first version was finished. A higher level gains nothing, since the bytes are mostly literals. What helps is a Huffman code for each kind of them.
 The sample includes the large edits that fill the boards, which add about 3 bytes to each figure. With all steps, real packs took 93.5 to 94.1 bytes for each edit of the steady load, and a merge saves another 1.5.
 
+## The cost on a server
+
+In two profiles of one of three saturated servers, the archive had 4.5% and 2.6% of the process's CPU time. In the first, which is from before the columns, the protocol thread's part was 1%.
+Other work disturbed both runs. I did not compare the top rate with and without the archive.
+
 ## Surviving a crash
 
 A replay gives the archive the edits after a board's checkpoint again. Those before it must be somewhere else by then. Making each checkpoint wait for a sync of the archive would have meant many small packs, and keeping the old notes in the log would have kept two mechanisms.
