@@ -54,7 +54,7 @@ Then three unpinned servers with one lane and 6,000 boards got 16,500 edits a se
 | G1, the JVM's trap limits | 116 | 181 | 4.2 |
 | ZGC, the JVM's trap limits | 160 | saturated | 25 |
 
-The machine was busiest during ZGC's run, and no run met the limit of 1 s. But both tables point the same way as the older ones: ZGC costs a lane 15% or more and Shenandoah a third, and processor time is what a failover and the peak lack.
+When that server was killed instead, the longest wait was 1.2 s with the launcher's trap limits, and 3.0 s with the JVM's. The machine was busiest during ZGC's run, and no run met the limit of 1 s. But both tables point the same way as the older ones: ZGC costs a lane 15% or more and Shenandoah a third, and processor time is what a failover and the peak lack.
 The JVM's trap limits save 4 to 10%, and make a failover half as long again. **So G1 and the trap limits stay.**
 
 ## The heap
@@ -101,4 +101,10 @@ Its links get a gap only when its processors are 70% busy. Its log rests for 0.5
 We hoped to bring it from 54 to 73 µs an edit down to 25, and did not. The kernel takes 40% of its time, because each of 6,000 connections has its own send and receive, and on loopback the sender also pays for the delivery.
 The rest is flat: no Java method takes over 2.3%, and the largest are the first reads of a session's or a board's objects. A driver without the client library would save some of that, but would no longer test what users run, so we did not build one.
 
-Since the cost is cache and TLB misses, the generator changed from ZGC to Shenandoah, which has short pointers and gets huge pages. Against `bench sink`, with 6,000 boards, it took 0.5 cores in place of 0.6 in one run. With 200 boards nothing changed.
+Since the cost is cache and TLB misses, we changed the generator from ZGC to Shenandoah, which has short pointers and gets huge pages. Against `bench sink` it took 0.5 cores in place of 0.6 in one run.
+But a pinned generator then fell behind from 80,000 edits a second while its threads were partly idle. We suspect that Shenandoah, which marks the whole heap in each cycle, could not keep up on its one core. We did not confirm that, and went back to ZGC.
+
+## Cores for nine servers
+
+We gave each of nine servers two polling lanes, which left six cores for 18 gateway threads, the logs and the compilers. In its one run, of `6af11cff`, that layout had a median of 399 ms at 30,000 edits a second, and 33 KB of garbage an edit.
+The host withheld 390 s of processor time from that run, so the cause is not certain. The rig is back to one lane and one gateway thread on each server's two cores, which is what a server with two cores chooses.

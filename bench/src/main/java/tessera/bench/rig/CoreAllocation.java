@@ -57,7 +57,10 @@ public final class CoreAllocation {
     server.environment().put("TESSERA_CPUS", String.join(",", usable));
     if (!sharedCores.isEmpty()) {
       // The server would take the shared cores for its own, and start threads for them too.
-      String lanes = server.environment().computeIfAbsent("TESSERA_LANES", unset -> "" + Math.max(1, coresEach - 1));
+      String lanes =
+          server
+              .environment()
+              .computeIfAbsent("TESSERA_LANES", unset -> "" + Math.max(1, coresEach - 1));
       int gateways = lanes.equals("1") ? Math.max(1, coresEach - 1) : coresEach;
       server.environment().putIfAbsent("TESSERA_GATEWAY_THREADS", "" + gateways);
     }
