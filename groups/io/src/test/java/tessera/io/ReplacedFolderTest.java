@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +39,21 @@ final class ReplacedFolderTest {
 
       assertThat(nextEvent()).isEqualTo("synced");
       assertThat(Files.readAllBytes(folder().resolve(SEGMENT))).hasSize(4096).startsWith(1, 0);
+    }
+  }
+
+  @Test
+  void aLogInsideAnotherLogsFolderPutsBothFoldersBack() throws Exception {
+    FileDisk.announce(parent);
+    try (FileDisk disk = openWithOneSegment()) {
+      try (var files = Files.walk(parent)) {
+        files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+      }
+
+      disk.write(1, 0, new byte[] {1}, () -> events.add("synced"));
+
+      assertThat(nextEvent()).isEqualTo("synced");
+      assertThat(Files.readAllBytes(folder().resolve(SEGMENT))).startsWith(1, 0);
     }
   }
 
