@@ -137,7 +137,7 @@ final class HistoryCopyTest extends GroupScenario {
 
   @Test
   void aRebuiltReplicaCopiesAHistoryOfAnySize() {
-    beginWithALargeHistory();
+    beginWithLargeEdits(200);
 
     board.on(F).replica().tamper();
     confirmVia(D);
@@ -149,9 +149,9 @@ final class HistoryCopyTest extends GroupScenario {
 
   @Test
   void aCopyWaitsForADiskThatIsSlowerThanItsLink() {
-    beginWithALargeHistory();
-    board.on(F).replica().tamper();
-    confirmVia(D);
+    beginWithLargeEdits(400); // More than the log keeps.
+    fleet.wipe(F); // A rebuilt replica keeps most of its history, and would have little to copy.
+    fleet.restart(F);
     awaitSnapshot(F);
     fleet.server(F).disk().slowDown(ofMillis(200).toNanos());
 
@@ -202,11 +202,11 @@ final class HistoryCopyTest extends GroupScenario {
     assertHasAllHistory(F);
   }
 
-  private void beginWithALargeHistory() {
+  private void beginWithLargeEdits(int count) {
     begin(THREE);
     confirmVia(D, book("c", "B1", 0, 5));
     var notes = IntStream.range(0, 60).mapToObj(i -> annotate("c", 4_000)).toArray(String[]::new);
-    for (int edit = 0; edit < 200; edit++) {
+    for (int edit = 0; edit < count; edit++) {
       confirmVia(D, notes);
     }
   }
