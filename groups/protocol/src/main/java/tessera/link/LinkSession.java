@@ -160,7 +160,11 @@ final class LinkSession {
 
   /** Ends the session and removes its buffered bytes from the server's total. */
   void end() {
-    endpoint.metrics.heldBytes.add(-sendBuffer.heldBytes());
+    endpoint.metrics.heldBytes.add(-heldBytes());
+  }
+
+  long heldBytes() {
+    return sendBuffer.heldBytes();
   }
 
   /**

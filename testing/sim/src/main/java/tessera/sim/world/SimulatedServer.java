@@ -477,6 +477,10 @@ public final class SimulatedServer {
     }
   }
 
+  public long heldBytesFor(ServerId peer) {
+    return lanes().stream().mapToLong(it -> it.node().stack().links().heldBytesFor(peer)).sum();
+  }
+
   /** Returns the servers with which it has a session. */
   public List<ServerId> peers() {
     return node().stack().links().peers();
