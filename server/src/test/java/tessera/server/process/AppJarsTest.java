@@ -10,9 +10,12 @@ import example.stock.StockApp;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.app.App;
+import tessera.app.State;
 import tessera.server.apps.AppJar;
 import tessera.server.apps.AppLoader;
 import tessera.server.runtime.StartupException;
@@ -57,6 +60,46 @@ class AppJarsTest {
             .collect(joining(",", "{", "}"));
 
     assertDoesNotThrow(() -> JsonMapper.shared().readTree(members.getBytes(UTF_8)));
+  }
+
+  /** An app that was written for one thread may keep a buffer in a static field. */
+  @Test
+  void lanesShareNoStaticFieldOfAnApp(@TempDir Path dir) throws Exception {
+    Path jar = dir.resolve("app.jar");
+    String file = NumberedApp.class.getName().replace('.', '/') + ".class";
+    try (var code = NumberedApp.class.getResourceAsStream("/" + file)) {
+      Jars.put(jar, file, code.readAllBytes());
+    }
+    Jars.put(jar, SERVICES, NumberedApp.class.getName().getBytes(UTF_8));
+
+    assertThat(AppLoader.forLanes(List.of(jar), 3))
+        .hasSize(3)
+        .allMatch(apps -> apps.get(apps.size() - 1).name().startsWith("number-1@"));
+  }
+
+  /** Its name tells how many instances its class has made. */
+  public static final class NumberedApp implements App {
+    private static final AtomicInteger INSTANCES = new AtomicInteger();
+
+    private final int number = INSTANCES.incrementAndGet();
+
+    @Override
+    public String name() {
+      return "number-" + number;
+    }
+
+    @Override
+    public State create(byte[] initJson) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public State restore(byte[] stateJson) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void validate(byte[] opsJson) {}
   }
 
   private static void assertRefused(Path jar, String advice) {
