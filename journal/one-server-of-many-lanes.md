@@ -20,7 +20,7 @@ The contract names servers, and clients cannot choose a lane.
 None of these is on the path of an edit, so they were not timed.
 
 A survey's answer has each lane's incarnation, and so tells three cases apart. A lane that runs has listed its copies. A lane that the server no longer has, after a wipe, holds nothing and is no survivor.
-A lane that follows another directory is silent, so it stops `accept-loss` as a silent server does.
+A lane that follows another directory is silent, so it stops `accept-loss` as a silent server does, [except for the directory](lanes-in-an-interrupted-recovery.md).
 
 ## Names
 

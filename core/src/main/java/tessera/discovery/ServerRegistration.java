@@ -34,7 +34,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
-  private final Siblings<Member> lanes;
+  private final Siblings<ServerRegistration> lanes;
   private final ServerIdentity identity;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
@@ -54,7 +54,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   public ServerRegistration(
       ServerEntry self,
-      Siblings<Member> lanes,
+      Siblings<ServerRegistration> lanes,
       ServerIdentity identity,
       DatagramLinks links,
       DirectoryMirror mirror,
@@ -86,7 +86,8 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     if (!hasAskedLanes) {
       hasAskedLanes = true;
       lanes.readAll(
-          Member::incarnation, all -> self = self.withSiblings(all.subList(1, all.size())));
+          lane -> lane.self.member().incarnation(),
+          all -> self = self.withSiblings(all.subList(1, all.size())));
     }
     return self.laneCount() == lanes.count();
   }
@@ -191,7 +192,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     followHistory();
     joinClusterOfSeeds();
     ClusterId listed = mirror.directory().clusterId();
-    if (identity.cluster() == 0 || identity.cluster() == listed.id()) {
+    if (identity.cluster() == 0 && !isFirstLane()) {
+      poller.setWithin(0);
+    } else if (identity.cluster() == 0 || identity.cluster() == listed.id()) {
       join(mirror.directory().awaitsId() ? identity.clusterId() : listed);
     } else if (listed.id() != 0
         && ClusterId.lineageOf(identity.cluster()) != ClusterId.lineageOf(listed.id())) {
@@ -216,6 +219,18 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private void joinClusterOfSeeds() {
     if (hasHeldReplica && identity.cluster() == 0) {
       join(links.withAncestors(links.clusterOfSeeds()));
+    }
+  }
+
+  /**
+   * The mirror's id may not be lane 0's, because servers take the id of a recovery before its era
+   * begins. A lane that took it from there would fence its own server.
+   */
+  private void joinClusterOfFirstLane() {
+    if (!isFirstLane() && cluster() == 0 && mirror.seq() > 0 && !mirror.directory().awaitsId()) {
+      Consumer<ClusterId> answer =
+          lanes.callbackFrom(0, first -> join(cluster() == 0 ? first : identity.clusterId()));
+      lanes.tell(0, first -> answer.accept(first.identity.clusterId()));
     }
   }
 
@@ -250,6 +265,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       return; // The next snapshot sets the timer again.
     }
     joinClusterOfSeeds();
+    joinClusterOfFirstLane();
     if (hasJoined()) {
       if (!joined && isFirstLane()) {
         LOG.info("{} has joined cluster {}", self.id(), Long.toHexString(identity.cluster()));

@@ -25,6 +25,8 @@ import tessera.sim.fleet.FleetLayout;
 /** Tests the recovery commands on servers with three lanes. The board "north" is on no lane 0. */
 final class LanesAfterALossTest extends TwoDirectoriesScenario {
   private static final int LANES = 3;
+  private static final Command LOSS_OF_DIRECTORY =
+      new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true);
 
   private int laneOfNorth;
 
@@ -147,7 +149,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     var earlier = fleet.server(D).folder().disk(lane).image();
     fleet.wipe(A, B);
     fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
+    order(LOSS_OF_DIRECTORY, C);
     fleet.runFor(NOTICED);
 
     fleet.server(D).restoreLane(lane, earlier);
@@ -157,6 +159,39 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     assertThat(clustersOf(D)).isEqualTo(clustersOf(C));
     assertThat(fleet.server(D).isReady()).isTrue();
     assertReunitedWith("before");
+  }
+
+  @Test
+  void theDirectorysLastCopyIsRecoveredBesideALaneThatAwaitsAdoption() {
+    beginWithNorthOn(6, D, E, F);
+    var earlier = fleet.server(C).folder().disk(1).image();
+    interruptARecovery();
+    fleet.server(C).restoreLane(1, earlier);
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+    assertThat(clustersOf(C)).hasSize(2);
+
+    order(LOSS_OF_DIRECTORY, C);
+    fleet.restart(A, B);
+    fleet.runFor(AGES);
+
+    assertThat(clustersOf(C)).isEqualTo(clustersOf(D));
+    assertReunitedWith("before");
+  }
+
+  @Test
+  void aServerThatIsWipedDuringARecoveryTakesOneIdOnAllLanes() {
+    beginUnchecked(FleetLayout.of(6).withLanes(LANES));
+    assertThat(fleet.createBoard("first", D, E, F).lanes()).contains(D);
+    fleet.runFor(NOTICED);
+    interruptARecovery();
+
+    fleet.wipe(D);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+
+    assertThat(clustersOf(D)).isEqualTo(clustersOf(C));
+    assertThat(isFenced(D)).isFalse();
   }
 
   @Test
@@ -186,6 +221,19 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     confirm("working", A);
     fleet.network().heal();
     fleet.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Only the process that was chosen may begin the era, so the mirrors keep the former id. */
+  private void interruptARecovery() {
+    long former = fleet.server(C).identity().cluster();
+    fleet.wipe(A, B);
+    fleet.runFor(NOTICED);
+    fleet.order(LOSS_OF_DIRECTORY, E, 1);
+    fleet.runUntil(() -> fleet.server(E).identity().cluster() != former);
+    fleet.restart(C);
+    fleet.runFor(AGES);
+    assertThat(clustersOf(C)).doesNotContain(former);
+    assertThat(status(E).troubles()).map(Report.Trouble::board).contains(DirectoryApp.NAME);
   }
 
   private void beginWithNorthOn(int servers, ServerId... roster) {

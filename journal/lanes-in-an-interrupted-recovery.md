@@ -1,0 +1,25 @@
+# Lanes in an interrupted recovery
+
+**Decision:** an empty lane takes its cluster id from lane 0, and never from its mirror. A recovery of the directory waits only for first lanes. This still holds.
+
+## The problem
+
+In seed 72002673 (commit a5d0fb28), the directory's survivor crashed after the servers had taken the new id, and before the era began. Every mirror thus still named the former id.
+Then a server with three lanes was wiped. Lane 0 took the new id from the seeds, and the others took the former one from their mirrors, so the server fenced itself.
+
+That showed a second fault. `accept-loss` waited for those lanes as silent, and they could be adopted only by a working directory.
+The operator could have named the running server as lost, but not if it held the directory's last copy, since such a server is refused as lost. A crash during an adoption, or one old lane, leads to the same state.
+
+## The fixes
+
+Each of the two makes the seed pass by itself.
+
+- A lane asks lane 0 in memory for its first id. Lanes now differ only through an adoption that is under way or was cut short, or through their disks.
+- The directory is only ever on lane 0, so no other lane is a possible holder of it. Other boards still wait for every lane, which can be adopted by then.
+
+## What we rejected
+
+- We first let a lane pass over the mirror's id if its links had heard another from lane 0. The seed still failed, and we did not look further, since asking needs no such knowledge.
+- One id for the whole server would let an old or wiped lane 0 adopt the others with no command ([one-server-of-many-lanes.md](one-server-of-many-lanes.md)).
+
+`LanesAfterALossTest` has a scenario for each fix.
