@@ -272,3 +272,25 @@ A further model, which had written none of them, read these. No second reader ha
 
 It also read the changes for [a sole seed's old disk](sole-seed-skips-group-numbers.md), and found that a replaced process could run on, which is fixed.
 Four real servers were founded on one seed by `b7cd8d86`, upgraded, restarted and wiped under load, with the directory grown once before the upgrade and once after it. Each run kept all of its 6,100 or so confirmed edits.
+
+## Tests that changed with lanes and the archive
+
+The reader was a model that had written none of these changes. It read the changes since `4608ac68` to existing tests, checkers and simulated operators, and the last few before that. No second reader has checked its own three changes.
+
+| change | verdict |
+| --- | --- |
+| `HistoryCopyTest.aCopyWaitsForADiskThatIsSlowerThanItsLink` (`f4b6cf4e`) | **It could no longer fail.** Its limit had become 20 MiB, while a rebuilt replica had only 12 MB left to copy. A wiped replica now copies 97 MB. Its backlog is 17 MB with the copier's wait, and all 97 MB without it. |
+| `RecoveryCheck` (`260b9304`) | **It was weaker,** since one lane that was gone excused the unacknowledged bytes of every link. Only the bytes that wait for such a lane are excused now. 401 seeds passed. |
+| The scenarios of three-round moves (`7224b45f`, `bd6291ea`) | Their faults strike at the decision, so the voter still hears no commit, and the assertions are the same. **One case of `PartlyLostMoveTest` had been left out,** so its voter could have logged the commit before it crashed. |
+| `LargeCheckpointTest` (`cb0cbb78`) | As strict. A checkpoint lasts for 23 edits, and for 40 without the fix that the test guards. The limit is 30. |
+| `UnderWayAtTheCutTest` (`b6eea9f6`) | The old set-up was wrong, and failed on 2 of 12 seeds at `4608ac68` too. The assertion still names the reason for the abort. |
+| `MajorityViews` (`260b9304`) | As strict. The reader first thought that dropping a gone lane excused a shrinking by several servers, but another rule of the checker forbids such a step. |
+| `SupplantedLogs` (`0eeb5201`, `304624a9`, `1e801fb9`) | Its demands are the same. It now waits up to 10 s for each stalled group, so a seed with a supplanted log has that much longer to recover. |
+| `RecoveringOperator` and `DirectoryLoss` | They use only documented commands, and must still bring about one working fleet. |
+| `ReferenceHistory` (`197ec977`), `TrueHolds` (`751888f6`) and `HonestErrors` (`8d181c63`) | Each allows one narrow case: a part that was held across a loss, or an edit under a used name. |
+| The other history tests, and the removal of `IndexHorizonTest` | What they dropped tested the history in the log, which is gone. Nothing bounds the log's index any more, which matters only for the first start on a long log of an earlier release. |
+| `BurstLimiterTest`, `FileDiskTest`, `KeptCopyTest` and the tests of disk format 9 | As strict or stricter. |
+| The torture's `AcceptLoss`, and its episodes that reboot | As strict. The lost servers are dead during the command, so only a recovery can give the board a majority. The episode with `vouch` now also demands that a plain restart needs none. |
+
+It also read the changes that shorten an edit's path, and the static fields that lanes share, and found no wrong answer. Nothing tested that each lane loads its own copy of a user's app, which `AppJarsTest` now does.
+The two example programs of `b7cd8d86` pass their tests unchanged.
