@@ -40,7 +40,19 @@ The sample includes the large edits that fill the boards, which add about 3 byte
 ## The cost on a server
 
 In two profiles of one of three saturated servers, the archive had 4.5% and 2.6% of the process's CPU time. In the first, which is from before the columns, the protocol thread's part was 1%.
-Other work disturbed both runs. I did not compare the top rate with and without the archive.
+Other work disturbed both runs.
+
+**The top rate fell by far more than that, so the aim of 5% is missed.** These are alternating runs of `./tessera bench --workload capacity` on a quiet machine of 32 cores, with nine servers of two lanes each. The build without the archive records no history at all, and its first run timed out.
+
+| | without | with |
+| --- | --- | --- |
+| edits a second | 58,181; 62,723 | 41,218; 43,495; 49,148 |
+| the protocol threads' busy time for each edit, µs | 193; 161 | 231; 210; 181 |
+| the archive threads' time for each edit, µs | | 8; 11; 18 |
+| the largest live heap, MiB | 807; 829 | 1,435; 1,403; 1,355 |
+| view changes | 0; 0 | 35; 27; 0 |
+
+I have not found the cause. The buffers are limited to a sixteenth of the heap, so they do not explain 550 MiB. A heap histogram is the next step, and then the effect of a pack's syncs on those of the log.
 
 ## Surviving a crash
 
