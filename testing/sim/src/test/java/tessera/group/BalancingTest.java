@@ -81,6 +81,37 @@ final class BalancingTest {
     assertThat(sequencersOf(boards)).contains(A, B);
   }
 
+  @Test
+  void tokensLeaveAThreadThatOtherWorkKeepsBusyAndFollowThatWorkWithinSeconds() {
+    List<SimulatedBoard> boards = boardsAtHomeOnA(6);
+    editFor(Duration.ofSeconds(4), boards);
+
+    for (ServerId hot : List.of(B, C, A)) {
+      assertThat(sequencersOf(boards)).contains(hot);
+      editWhileBusy(hot, 95, boards);
+      assertThat(Collections.frequency(sequencersOf(boards), hot)).isLessThan(2);
+    }
+  }
+
+  @Test
+  void aThreadThatIsLessThanHalfBusyKeepsItsTokens() {
+    List<SimulatedBoard> boards = boardsAtHomeOnA(6);
+    editFor(Duration.ofSeconds(4), boards);
+    long passes = fleet.count(RarePath.TOKENS_PASSED);
+
+    editWhileBusy(B, 45, boards);
+
+    assertThat(fleet.count(RarePath.TOKENS_PASSED)).isEqualTo(passes);
+  }
+
+  private void editWhileBusy(ServerId server, int percent, List<SimulatedBoard> boards) {
+    Duration step = ofMillis(50);
+    for (int steps = 0; steps < 60; steps++) {
+      fleet.server(server).node(0).stack().clock().addBusyNanos(step.toNanos() * percent / 100);
+      editFor(step, boards);
+    }
+  }
+
   private List<SimulatedBoard> boardsAtHomeOnA(int count) {
     List<SimulatedBoard> boards =
         IntStream.range(0, count).mapToObj(i -> fleet.createBoard("board-" + i, A, B, C)).toList();

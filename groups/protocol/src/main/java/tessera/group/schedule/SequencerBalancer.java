@@ -17,7 +17,11 @@ import tessera.runtime.Clock;
  * entries that it orders per second, and is piggybacked on its heartbeats. Twice a second, the
  * server passes busy tokens to members that would still be clearly less loaded than itself. Every
  * move therefore lowers the higher of two loads, and the placement converges. There is no
- * coordinator, and a server that orders nothing runs no timer.
+ * coordinator, and an idle server runs no timer.
+ *
+ * <p>Entries differ in cost, and a server also works for the groups that it only follows. So once
+ * its thread is more than half busy, each entry counts for more. Busy time alone would be a poor
+ * load: it is mostly noise on a quiet server, and is the same on all that are saturated.
  *
  * <p>A server is <em>reserved</em> while it is a member of a group whose traffic is heavy and at
  * least half of the server's load, whether or not it is the sequencer. It passes the other tokens
@@ -39,6 +43,14 @@ public final class SequencerBalancer {
 
   /** A server stays reserved for this many windows after the traffic has become light. */
   private static final int RESERVED_WINDOWS = 4;
+
+  /** Up to this busy time, in percent, a load is just a number of entries. */
+  private static final int EASY_PERCENT = 50;
+
+  // From its lowest bit, an announced figure holds whether the server is reserved, its busy time,
+  // and its load.
+  private static final int BUSY_MASK = 0x7f;
+  private static final int LOAD_SHIFT = 8;
 
   /** A token that can be moved. */
   public interface TokenLoad {
@@ -84,17 +96,21 @@ public final class SequencerBalancer {
 
   private final int busyEntries;
   private final Liveness liveness;
-  private final Clock.Timer timer;
+  private final Clock clock;
+ private final Clock.Timer timer;
   private final List<Tally> busy = new ArrayList<>();
   private final List<Handover> handovers = new ArrayList<>();
   private long currentWindow;
   private long windowEntries;
   private long load;
+ private long busyPercent;
+ private long measuredNanos;
+ private long measuredBusyNanos;
   private long reservedUntilWindow;
 
   public SequencerBalancer(int busyEntries, Liveness liveness, Clock clock, Metrics metrics) {
     this.busyEntries = busyEntries;
-    this.liveness = liveness;
+    this.liveness = liveness; this.clock = clock;
     this.timer = clock.timer(this::onWindowEnded);
     metrics.gauge("sequencer_load", "Entries that this server orders a second.", () -> load);
   }
@@ -126,25 +142,34 @@ public final class SequencerBalancer {
     boolean dominates = 2 * entriesInWindow * WINDOWS_PER_SECOND >= load;
     if (isHeavy && dominates) {
       reservedUntilWindow = currentWindow + RESERVED_WINDOWS;
-      timer.setWithin(WINDOW_NANOS);
-    }
+ }
+ timer.setWithin(WINDOW_NANOS);
   }
 
   private void onWindowEnded() {
     load = windowEntries * WINDOWS_PER_SECOND;
+ measureBusyTime();
     handovers.removeIf(handover -> handover.window() <= currentWindow - 3);
     // Move the lightest tokens first. A token that is busier than all the others together is best
     // left here by itself.
     busy.sort(Comparator.comparingLong(tally -> tally.entries));
     busy.forEach(this::tryHandOver);
-    // The lowest bit of the announced figure says whether this server is reserved.
-    liveness.announceLoad(2 * load + (isReserved() ? 1 : 0));
-    if (windowEntries > 0 || isReserved()) {
+    liveness.announceLoad((load << LOAD_SHIFT) | (busyPercent << 1) | (isReserved() ? 1 : 0));
+    if (windowEntries > 0 || isReserved() || busyPercent > EASY_PERCENT) {
       timer.setAfter(WINDOW_NANOS);
     }
     busy.clear();
     windowEntries = 0;
     currentWindow++;
+  }
+
+  /** Averages over about two windows, so that one pause of the collector moves no token. */
+  private void measureBusyTime() {
+    long elapsedNanos = Math.max(1, clock.nanos() - measuredNanos);
+    long percent = (long) (100.0 * (clock.busyNanos() - measuredBusyNanos) / elapsedNanos);
+    busyPercent = (busyPercent + Math.min(100, percent)) / 2;
+    measuredNanos = clock.nanos();
+    measuredBusyNanos = clock.busyNanos();
   }
 
   private void tryHandOver(Tally token) {
@@ -155,7 +180,7 @@ public final class SequencerBalancer {
         .filter(taker -> !liveness.isDistant(taker))
         .min(
             Comparator.<ServerId, Boolean>comparing(this::isReserved)
-                .thenComparingLong(this::loadOf))
+                .thenComparingDouble(taker -> strainOn(taker, weight)))
         .filter(taker -> isBetterOff(token, taker, weight))
         .ifPresent(
             taker -> {
@@ -170,11 +195,21 @@ public final class SequencerBalancer {
       // All members of a heavy group are reserved, or are about to be.
       return isReserved() && trafficOf(token.entries) != Traffic.HEAVY;
     }
-    return token.entries >= busyEntries && loadOf(taker) + weight <= load - load / MARGIN_DIVISOR;
+    return token.entries >= busyEntries && strainOn(taker, weight) <= strain(load - load / MARGIN_DIVISOR, busyPercent);
+  }
+
+  private double strainOn(ServerId taker, long extraLoad) {
+    return strain(loadOf(taker) + extraLoad, (liveness.load(taker) >> 1) & BUSY_MASK);
+  }
+
+  /** An entry counts once up to half busy, and eight times on a saturated thread. */
+  private static double strain(long load, long busyPercent) {
+    double stretch = Math.max(1, (double) busyPercent / EASY_PERCENT);
+    return load * stretch * stretch * stretch;
   }
 
   private long loadOf(ServerId server) {
-    return liveness.load(server) / 2
+    return (liveness.load(server) >> LOAD_SHIFT)
         + handovers.stream()
             .filter(handover -> handover.taker().equals(server))
             .mapToLong(Handover::load)
