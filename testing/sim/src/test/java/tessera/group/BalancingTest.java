@@ -82,26 +82,15 @@ final class BalancingTest {
   }
 
   @Test
-  void tokensLeaveAThreadThatOtherWorkKeepsBusyAndFollowThatWorkWithinSeconds() {
+  void onlyASaturatedThreadPassesTokensToAServerThatHasJustFlapped() {
     List<SimulatedBoard> boards = boardsAtHomeOnA(6);
-    editFor(Duration.ofSeconds(4), boards);
+    fleet.restart(B);
 
-    for (ServerId hot : List.of(B, C, A)) {
-      assertThat(sequencersOf(boards)).contains(hot);
-      editWhileBusy(hot, 95, boards);
-      assertThat(Collections.frequency(sequencersOf(boards), hot)).isLessThan(2);
-    }
-  }
+    editWhileBusy(A, 75, boards);
+    assertThat(sequencersOf(boards)).doesNotContain(B);
 
-  @Test
-  void aThreadThatIsLessThanHalfBusyKeepsItsTokens() {
-    List<SimulatedBoard> boards = boardsAtHomeOnA(6);
-    editFor(Duration.ofSeconds(4), boards);
-    long passes = fleet.count(RarePath.TOKENS_PASSED);
-
-    editWhileBusy(B, 45, boards);
-
-    assertThat(fleet.count(RarePath.TOKENS_PASSED)).isEqualTo(passes);
+    editWhileBusy(A, 97, boards);
+    assertThat(sequencersOf(boards)).contains(B);
   }
 
   private void editWhileBusy(ServerId server, int percent, List<SimulatedBoard> boards) {

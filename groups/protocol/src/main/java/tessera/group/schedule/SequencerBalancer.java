@@ -17,11 +17,11 @@ import tessera.runtime.Clock;
  * entries that it orders per second, and is piggybacked on its heartbeats. Twice a second, the
  * server passes busy tokens to members that would still be clearly less loaded than itself. Every
  * move therefore lowers the higher of two loads, and the placement converges. There is no
- * coordinator, and an idle server runs no timer.
+ * coordinator, and a server that orders nothing runs no timer.
  *
- * <p>Entries differ in cost, and a server also works for the groups that it only follows. So once
- * its thread is more than half busy, each entry counts for more. Busy time alone would be a poor
- * load: it is mostly noise on a quiet server, and is the same on all that are saturated.
+ * <p>A member that has recently paused or restarted gets no token for up to 80 s. After a rough
+ * patch, one member may be left with all of them. So a thread that is <em>saturated</em> also
+ * passes tokens to such members, since a possible stall is better than a certain queue.
  *
  * <p>A server is <em>reserved</em> while it is a member of a group whose traffic is heavy and at
  * least half of the server's load, whether or not it is the sequencer. It passes the other tokens
@@ -44,13 +44,8 @@ public final class SequencerBalancer {
   /** A server stays reserved for this many windows after the traffic has become light. */
   private static final int RESERVED_WINDOWS = 4;
 
-  /** Up to this busy time, in percent, a load is just a number of entries. */
-  private static final int EASY_PERCENT = 50;
-
-  // From its lowest bit, an announced figure holds whether the server is reserved, its busy time,
-  // and its load.
-  private static final int BUSY_MASK = 0x7f;
-  private static final int LOAD_SHIFT = 8;
+  /** The share of its time that a saturated thread is busy. */
+  private static final double SATURATED = 0.85;
 
   /** A token that can be moved. */
   public interface TokenLoad {
@@ -58,7 +53,7 @@ public final class SequencerBalancer {
      * Is called if the token was busy in the last window, or was used at all on a reserved server.
      * Returns the servers that could take it.
      */
-    List<ServerId> onBusy();
+    List<ServerId> onBusy(boolean isSaturated);
 
     void moveTo(ServerId taker);
   }
@@ -103,7 +98,7 @@ public final class SequencerBalancer {
   private long currentWindow;
   private long windowEntries;
   private long load;
- private long busyPercent;
+ private double busyShare;
  private long measuredNanos;
  private long measuredBusyNanos;
   private long reservedUntilWindow;
@@ -142,8 +137,8 @@ public final class SequencerBalancer {
     boolean dominates = 2 * entriesInWindow * WINDOWS_PER_SECOND >= load;
     if (isHeavy && dominates) {
       reservedUntilWindow = currentWindow + RESERVED_WINDOWS;
- }
- timer.setWithin(WINDOW_NANOS);
+      timer.setWithin(WINDOW_NANOS);
+    }
   }
 
   private void onWindowEnded() {
@@ -154,8 +149,9 @@ public final class SequencerBalancer {
     // left here by itself.
     busy.sort(Comparator.comparingLong(tally -> tally.entries));
     busy.forEach(this::tryHandOver);
-    liveness.announceLoad((load << LOAD_SHIFT) | (busyPercent << 1) | (isReserved() ? 1 : 0));
-    if (windowEntries > 0 || isReserved() || busyPercent > EASY_PERCENT) {
+    // The lowest bit of the announced figure says whether this server is reserved.
+    liveness.announceLoad(2 * load + (isReserved() ? 1 : 0));
+    if (windowEntries > 0 || isReserved()) {
       timer.setAfter(WINDOW_NANOS);
     }
     busy.clear();
@@ -165,9 +161,8 @@ public final class SequencerBalancer {
 
   /** Averages over about two windows, so that one pause of the collector moves no token. */
   private void measureBusyTime() {
-    long elapsedNanos = Math.max(1, clock.nanos() - measuredNanos);
-    long percent = (long) (100.0 * (clock.busyNanos() - measuredBusyNanos) / elapsedNanos);
-    busyPercent = (busyPercent + Math.min(100, percent)) / 2;
+    double elapsedNanos = (double) Math.max(1, clock.nanos() - measuredNanos);
+    busyShare = (busyShare + (clock.busyNanos() - measuredBusyNanos) / elapsedNanos) / 2;
     measuredNanos = clock.nanos();
     measuredBusyNanos = clock.busyNanos();
   }
@@ -175,12 +170,12 @@ public final class SequencerBalancer {
   private void tryHandOver(Tally token) {
     token.isListed = false;
     long weight = token.entries * WINDOWS_PER_SECOND;
-    token.tokenLoad.onBusy().stream()
+    token.tokenLoad.onBusy(busyShare >= SATURATED).stream()
         // A server behind a slow link looks idle, but would order far less than this one does.
         .filter(taker -> !liveness.isDistant(taker))
         .min(
             Comparator.<ServerId, Boolean>comparing(this::isReserved)
-                .thenComparingDouble(taker -> strainOn(taker, weight)))
+                .thenComparingLong(this::loadOf))
         .filter(taker -> isBetterOff(token, taker, weight))
         .ifPresent(
             taker -> {
@@ -195,21 +190,11 @@ public final class SequencerBalancer {
       // All members of a heavy group are reserved, or are about to be.
       return isReserved() && trafficOf(token.entries) != Traffic.HEAVY;
     }
-    return token.entries >= busyEntries && strainOn(taker, weight) <= strain(load - load / MARGIN_DIVISOR, busyPercent);
-  }
-
-  private double strainOn(ServerId taker, long extraLoad) {
-    return strain(loadOf(taker) + extraLoad, (liveness.load(taker) >> 1) & BUSY_MASK);
-  }
-
-  /** An entry counts once up to half busy, and eight times on a saturated thread. */
-  private static double strain(long load, long busyPercent) {
-    double stretch = Math.max(1, (double) busyPercent / EASY_PERCENT);
-    return load * stretch * stretch * stretch;
+    return token.entries >= busyEntries && loadOf(taker) + weight <= load - load / MARGIN_DIVISOR;
   }
 
   private long loadOf(ServerId server) {
-    return (liveness.load(server) >> LOAD_SHIFT)
+    return liveness.load(server) / 2
         + handovers.stream()
             .filter(handover -> handover.taker().equals(server))
             .mapToLong(Handover::load)
