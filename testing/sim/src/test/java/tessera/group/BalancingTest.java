@@ -81,26 +81,6 @@ final class BalancingTest {
     assertThat(sequencersOf(boards)).contains(A, B);
   }
 
-  @Test
-  void onlyASaturatedThreadPassesTokensToAServerThatHasJustFlapped() {
-    List<SimulatedBoard> boards = boardsAtHomeOnA(6);
-    fleet.restart(B);
-
-    editWhileBusy(A, 75, boards);
-    assertThat(sequencersOf(boards)).doesNotContain(B);
-
-    editWhileBusy(A, 97, boards);
-    assertThat(sequencersOf(boards)).contains(B);
-  }
-
-  private void editWhileBusy(ServerId server, int percent, List<SimulatedBoard> boards) {
-    Duration step = ofMillis(50);
-    for (int steps = 0; steps < 60; steps++) {
-      fleet.server(server).node(0).stack().clock().addBusyNanos(step.toNanos() * percent / 100);
-      editFor(step, boards);
-    }
-  }
-
   private List<SimulatedBoard> boardsAtHomeOnA(int count) {
     List<SimulatedBoard> boards =
         IntStream.range(0, count).mapToObj(i -> fleet.createBoard("board-" + i, A, B, C)).toList();

@@ -107,7 +107,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
   }
 
   @Override
-  public List<ServerId> onBusy(boolean isSaturated) {
+  public List<ServerId> onBusy() {
     stayUntilNanos = components.trigger().nowNanos() + STAY_NANOS;
     balancerTarget = null;
     if (components.peers().self().memberStatus().workingView() != viewMembers.viewNumber()
@@ -116,7 +116,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     }
     return components
         .peers()
-        .othersAlive(peer -> isEligible(peer) && (isSaturated ? !peer.isSlow() : peer.isSteady()) && isCaughtUp(peer))
+        .othersAlive(peer -> isEligible(peer) && peer.isSteady() && isCaughtUp(peer))
         .stream()
         .map(GroupPeer::server)
         .toList();

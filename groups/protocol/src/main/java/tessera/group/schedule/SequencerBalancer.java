@@ -19,10 +19,6 @@ import tessera.runtime.Clock;
  * move therefore lowers the higher of two loads, and the placement converges. There is no
  * coordinator, and a server that orders nothing runs no timer.
  *
- * <p>A member that has recently paused or restarted gets no token for up to 80 s. After a rough
- * patch, one member may be left with all of them. So a thread that is <em>saturated</em> also
- * passes tokens to such members, since a possible stall is better than a certain queue.
- *
  * <p>A server is <em>reserved</em> while it is a member of a group whose traffic is heavy and at
  * least half of the server's load, whether or not it is the sequencer. It passes the other tokens
  * that it uses to members that are not reserved, and those groups' clients follow the tokens. This
@@ -44,16 +40,13 @@ public final class SequencerBalancer {
   /** A server stays reserved for this many windows after the traffic has become light. */
   private static final int RESERVED_WINDOWS = 4;
 
-  /** The share of its time that a saturated thread is busy. */
-  private static final double SATURATED = 0.85;
-
   /** A token that can be moved. */
   public interface TokenLoad {
     /**
      * Is called if the token was busy in the last window, or was used at all on a reserved server.
      * Returns the servers that could take it.
      */
-    List<ServerId> onBusy(boolean isSaturated);
+    List<ServerId> onBusy();
 
     void moveTo(ServerId taker);
   }
@@ -91,21 +84,17 @@ public final class SequencerBalancer {
 
   private final int busyEntries;
   private final Liveness liveness;
-  private final Clock clock;
- private final Clock.Timer timer;
+  private final Clock.Timer timer;
   private final List<Tally> busy = new ArrayList<>();
   private final List<Handover> handovers = new ArrayList<>();
   private long currentWindow;
   private long windowEntries;
   private long load;
- private double busyShare;
- private long measuredNanos;
- private long measuredBusyNanos;
   private long reservedUntilWindow;
 
   public SequencerBalancer(int busyEntries, Liveness liveness, Clock clock, Metrics metrics) {
     this.busyEntries = busyEntries;
-    this.liveness = liveness; this.clock = clock;
+    this.liveness = liveness;
     this.timer = clock.timer(this::onWindowEnded);
     metrics.gauge("sequencer_load", "Entries that this server orders a second.", () -> load);
   }
@@ -143,7 +132,6 @@ public final class SequencerBalancer {
 
   private void onWindowEnded() {
     load = windowEntries * WINDOWS_PER_SECOND;
- measureBusyTime();
     handovers.removeIf(handover -> handover.window() <= currentWindow - 3);
     // Move the lightest tokens first. A token that is busier than all the others together is best
     // left here by itself.
@@ -159,18 +147,10 @@ public final class SequencerBalancer {
     currentWindow++;
   }
 
-  /** Averages over about two windows, so that one pause of the collector moves no token. */
-  private void measureBusyTime() {
-    double elapsedNanos = (double) Math.max(1, clock.nanos() - measuredNanos);
-    busyShare = (busyShare + (clock.busyNanos() - measuredBusyNanos) / elapsedNanos) / 2;
-    measuredNanos = clock.nanos();
-    measuredBusyNanos = clock.busyNanos();
-  }
-
   private void tryHandOver(Tally token) {
     token.isListed = false;
     long weight = token.entries * WINDOWS_PER_SECOND;
-    token.tokenLoad.onBusy(busyShare >= SATURATED).stream()
+    token.tokenLoad.onBusy().stream()
         // A server behind a slow link looks idle, but would order far less than this one does.
         .filter(taker -> !liveness.isDistant(taker))
         .min(
