@@ -173,6 +173,7 @@ system as it is now, and explains its terms.
   limits each kind of request.
 - [Starting a whole fleet at once](cold-start.md). Five ways in which starting servers swamped the seeds.
 - [Only 64 servers keep the whole directory](excerpts.md). How the other servers manage with a part of it.
+- [Placing replicas on lanes](hosts-and-lanes.md). One record for each host, no direct move between siblings, and why busy time moves no token.
 - [Placing boards in cells of up to 30 servers](placement.md). How a server's peers stay bounded, and what growth costs.
 - [Moving and deleting boards, and distributing the directory](moving-boards.md). Who chooses the moves, and who
   declares a server dead.
