@@ -42,6 +42,18 @@ The second run failed because the model let a deposit outlive a flush. A copy fr
 
 An heir could report as merely intact, and take up its proof a moment later. If the third member then dropped out, the coordinator saw a quorum in the statuses but none in the reports, and waited for its timeout of 15 s. It now judges a member by its report once it has one.
 
+## A true `vouch` and one old disk
+
+The model has no `vouch`, and the argument above fails with it: a process that is vouched for is admitted without a majority of other servers, so a member that is cut off never learns of it.
+On three real servers, s2 deposited with s1, s1 was cut off, and s2 was vouched for and went on with s3. Then s3 died, and s2 was started on a copy from just after its stop. It got the deposit back from s1, and the two lost every edit since the `vouch`.
+
+A log that ends before the mark now drops its record of a deposit, which closes this on the same boot and path. After a reboot or elsewhere, the copy and s1 see exactly what they would see after an ordinary restart.
+The same holds for a mark that stays behind when a folder is copied to another place and vouched for there. No rule can both let that restart go on and stop the copy.
+So a `vouch` now also asserts that no other copy is started while a missing member still runs. A member that has been switched off has forgotten its deposits, and is no proven peer.
+
 ## What is left
+
+A deposit is lost if its holder stops before the depositor is back. With one zone of three down, stopping both servers of a second zone in turn left one board of five replicas waiting for `vouch`, out of ten boards.
+The holder could log its deposits for its own heir, but that needs a place in the model first.
 
 A server that loses its power beside a dead one still needs `vouch`, and so does one that is rebooting when the other dies. `vouch --server '*'` now does that for a whole fleet.

@@ -179,6 +179,32 @@ class InheritedProofTest extends GroupScenario {
   }
 
   @Test
+  void anOldCopyCannotClaimTheDepositOfADiskThatWasVouchedFor() {
+    begin(THREE);
+    network.partition(List.of(F));
+    fleet.runFor(ofSeconds(2));
+    stop(E, Stop.TERMINATE);
+    SimulatedFolder.Image left = fleet.server(E).image();
+    network.heal();
+    network.partition(List.of(D));
+    fleet.restart(E);
+    assertStuck(E, F);
+    fleet.ask(new Command.Vouch(List.of(E), board.name(), true), A);
+    confirmVia(F);
+
+    stop(E, Stop.KILL);
+    fleet.server(E).restoreDisk(left);
+    network.heal();
+    network.partition(List.of(F));
+    fleet.restart(E);
+
+    assertStuck(D, E);
+    fleet.restart(E); // This process agrees with the mark.
+    assertStuck(D, E);
+    recover();
+  }
+
+  @Test
   void damageThatLooksLikeATornWriteCostsTheProof() {
     begin(THREE);
     lose(F);

@@ -13,6 +13,7 @@ import tessera.group.message.LogTrust;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.Standing;
 import tessera.log.Ledger;
+import tessera.log.Lineage;
 
 /**
  * The durable voting state of a replica, as in Raft: its promise, its roster, and how far its log
@@ -61,10 +62,9 @@ public final class HardState {
    * tombstone of an earlier replica on this server.
    *
    * @param incarnation this process's, which becomes the identity of a log that it creates
-   * @param lineage this process's {@link tessera.log.Lineage}
    */
-  public HardState(Ledger ledger, Tombstone earlier, long incarnation, long lineage) {
-    this.lineage = lineage;
+  public HardState(Ledger ledger, Tombstone earlier, long incarnation, Lineage lineage) {
+    this.lineage = lineage.id();
     this.copy = incarnation;
     this.ledger = ledger;
     this.roster = earlier.roster();
@@ -91,7 +91,9 @@ public final class HardState {
       }
     }
     observeView(earlier.promise());
-    if (state == null || ledger.wasDamaged()) {
+    // The peer may still hold the deposit of an old copy, if an operator vouched for the real disk.
+    if (state == null || ledger.wasDamaged() || (depositor != 0 && lineage.isBehindMark())) {
+      depositor = 0;
       save();
     }
   }
