@@ -47,9 +47,11 @@ An heir could report as merely intact, and take up its proof a moment later. If 
 The model has no `vouch`, and the argument above fails with it: a process that is vouched for is admitted without a majority of other servers, so a member that is cut off never learns of it.
 On three real servers, s2 deposited with s1, s1 was cut off, and s2 was vouched for and went on with s3. Then s3 died, and s2 was started on a copy from just after its stop. It got the deposit back from s1, and the two lost every edit since the `vouch`.
 
-A log that ends before the mark now drops its record of a deposit, which closes this on the same boot and path. After a reboot or elsewhere, the copy and s1 see exactly what they would see after an ordinary restart.
-The same holds for a mark that stays behind when a folder is copied to another place and vouched for there. No rule can both let that restart go on and stop the copy.
-So a `vouch` now also asserts that no other copy is started while a missing member still runs. A member that has been switched off has forgotten its deposits, and is no proven peer.
+The first fix let a log that ends before the mark drop its record of a deposit ("let no disk that is behind the boot mark claim a deposit"). That helps only on the same boot and path.
+Now the record names the peer, and a `vouch` has no effect while that peer is out of reach. A peer that is in reach has spent or lost the deposit. The price is an `accept-loss` if that peer is gone for good.
+
+A mark has the same weakness if a folder is copied to another place and vouched for there, and the original is then started beside a member that was cut off all the while.
+Those two see exactly what they would see after an ordinary restart, so no rule can stop them. A `vouch` for a copy therefore also asserts that the original stays off.
 
 ## What is left
 

@@ -23,8 +23,7 @@ import tessera.directory.BoardEntry;
 record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand command) {
   private static final String WARNING =
       "If the disk of %s is in fact an older copy, such as a restored backup, confirmed edits may"
-          + " be lost without a trace. The same holds if another copy of that disk is started before"
-          + " the missing servers are back or switched off.";
+          + " be lost without a trace. Never start a folder that such a disk was copied from.";
 
   private static final String FROZEN =
       "board %s has since gone on without the copy on %s: bring back %s, or accept their loss";

@@ -10,27 +10,28 @@ import tessera.runtime.BootMark;
  *
  * <p>The log says which process last wrote it, and so does the {@link BootMark}, which moves before
  * any sync is reported. An old copy of the disk names another process, or ends before the mark.
- *
- * @param id the incarnation of the first of these processes
- * @param isBehindMark whether this process has found fewer batches than were synced on this machine
  */
-public record Lineage(long id, boolean isBehindMark) {
+public final class Lineage {
   private static final int LEDGER = 7;
 
-  /** Returns the lineage of this process. Call this before the log's first flush. */
-  public static Lineage enter(SegmentedLog log, BootMark mark, long incarnation) {
+  private Lineage() {}
+
+  /**
+   * Returns the lineage of this process, which is the incarnation of its first. Call this before
+   * the log's first flush.
+   */
+  public static long enter(SegmentedLog log, BootMark mark, long incarnation) {
     Ledger ledger = log.ledger(Log.Namespace.SERVER, LEDGER);
     byte[] state = ledger.state();
     long lineage = incarnation;
-    boolean isBehindMark = log.syncedBatch() < mark.batch();
     if (state != null && !ledger.wasDamaged()) {
       var in = new Decoder(state);
-      if (in.fixed64() == mark.writer() && !isBehindMark) {
+      if (in.fixed64() == mark.writer() && log.syncedBatch() >= mark.batch()) {
         lineage = in.fixed64();
       }
     }
     ledger.putState(new Encoder().fixed64(incarnation).fixed64(lineage).toBytes());
     log.onBatchSynced(batch -> mark.set(incarnation, batch));
-    return new Lineage(lineage, isBehindMark);
+    return lineage;
   }
 }

@@ -178,29 +178,35 @@ class InheritedProofTest extends GroupScenario {
     recover();
   }
 
+  /** The keeper would return the proof to an old copy, and the two would lose the later edits. */
   @Test
-  void anOldCopyCannotClaimTheDepositOfADiskThatWasVouchedFor() {
+  void aVouchHasNoEffectWhileTheKeeperOfTheProofIsOutOfReach() {
     begin(THREE);
     network.partition(List.of(F));
     fleet.runFor(ofSeconds(2));
-    stop(E, Stop.TERMINATE);
-    SimulatedFolder.Image left = fleet.server(E).image();
+    stop(E, Stop.TERMINATE_AND_REBOOT);
     network.heal();
     network.partition(List.of(D));
     fleet.restart(E);
     assertStuck(E, F);
+
     fleet.ask(new Command.Vouch(List.of(E), board.name(), true), A);
-    confirmVia(F);
 
-    stop(E, Stop.KILL);
-    fleet.server(E).restoreDisk(left);
-    network.heal();
-    network.partition(List.of(F));
-    fleet.restart(E);
+    assertStuck(E, F);
+    recover();
+  }
 
+  @Test
+  void aVouchReplacesAProofThatItsKeeperHasLost() {
+    begin(THREE);
+    lose(F);
+    stop(E, Stop.TERMINATE_AND_REBOOT);
+    fleet.restart(D, E);
     assertStuck(D, E);
-    fleet.restart(E); // This process agrees with the mark.
-    assertStuck(D, E);
+
+    fleet.ask(new Command.Vouch(List.of(), board.name(), true), A);
+
+    confirmVia(E);
     recover();
   }
 

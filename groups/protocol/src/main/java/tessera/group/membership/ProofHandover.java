@@ -58,7 +58,7 @@ public final class ProofHandover {
   private void deposit(GroupPeer keeper) {
     long depositor = peers.identity().incarnation();
     awaitsReceipt = true;
-    hardState.deposit(depositor);
+    hardState.deposit(depositor, keeper.server());
     resources.log().afterSync(() -> keeper.send(new ProofMessage(Step.DEPOSIT, depositor)));
     resources.counters().proofsDeposited.increment();
   }
@@ -80,6 +80,17 @@ public final class ProofHandover {
     if (peer.depositor() != 0 && process != null && process.incarnation() != peer.depositor()) {
       peer.send(new ProofMessage(Step.RETURN, peer.depositor()));
       peer.setDepositor(0);
+    }
+  }
+
+  /**
+   * Takes an operator's word, unless the proof is with a peer that is out of reach. That peer would
+   * not learn that the group has gone on, and would return the proof to an old copy of this disk.
+   */
+  public void vouch() {
+    GroupPeer keeper = hardState.keeper().map(peers::find).orElse(null);
+    if (keeper == null || (keeper.isAlive() && keeper.isHeard())) {
+      hardState.vouch();
     }
   }
 

@@ -5,12 +5,12 @@ import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.group.api.GroupSettings;
 import tessera.group.api.ScrubLimiter;
-import tessera.log.Lineage;
 import tessera.log.Log;
 
 /**
  * The resources that all replicas on one server share.
  *
+ * @param lineage see {@link tessera.log.Lineage}
  * @param donations limits the memory of the responses to other servers' fetches
  * @param checkpoints limits the memory of the checkpoints that are under way
  * @param catchUps limits the state transfers of joiners
@@ -21,7 +21,7 @@ import tessera.log.Log;
  */
 public record GroupResources(
     Member self,
-    Lineage lineage,
+    long lineage,
     Log log,
     GroupSettings settings,
     RandomGenerator random,

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.ServerId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.group.message.Admissions;
@@ -13,7 +14,6 @@ import tessera.group.message.LogTrust;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.Standing;
 import tessera.log.Ledger;
-import tessera.log.Lineage;
 
 /**
  * The durable voting state of a replica, as in Raft: its promise, its roster, and how far its log
@@ -52,6 +52,7 @@ public final class HardState {
   /** The process that left the proof with a peer, or 0. */
   private long depositor;
 
+  private @Nullable ServerId keeper;
   private boolean hasDeposited;
 
   /** Whether this log predates a forced roster that names this server, and has yet to report. */
@@ -62,9 +63,10 @@ public final class HardState {
    * tombstone of an earlier replica on this server.
    *
    * @param incarnation this process's, which becomes the identity of a log that it creates
+   * @param lineage this process's {@link tessera.log.Lineage}
    */
-  public HardState(Ledger ledger, Tombstone earlier, long incarnation, Lineage lineage) {
-    this.lineage = lineage.id();
+  public HardState(Ledger ledger, Tombstone earlier, long incarnation, long lineage) {
+    this.lineage = lineage;
     this.copy = incarnation;
     this.ledger = ledger;
     this.roster = earlier.roster();
@@ -88,12 +90,11 @@ public final class HardState {
         successor = in.flag() ? Roster.read(in) : null;
         provenLineage = in.fixed64();
         depositor = in.number();
+        keeper = depositor == 0 ? null : ServerId.read(in);
       }
     }
     observeView(earlier.promise());
-    // The peer may still hold the deposit of an old copy, if an operator vouched for the real disk.
-    if (state == null || ledger.wasDamaged() || (depositor != 0 && lineage.isBehindMark())) {
-      depositor = 0;
+    if (state == null || ledger.wasDamaged()) {
       save();
     }
   }
@@ -200,11 +201,17 @@ public final class HardState {
   }
 
   /** Logs that this process takes no further part. Nobody may hear of it before it is synced. */
-  public void deposit(long incarnation) {
+  public void deposit(long incarnation, ServerId peer) {
     dropProof();
     depositor = incarnation;
+    keeper = peer;
     hasDeposited = true;
     save();
+  }
+
+  /** Returns the peer that may still have this log's proof. */
+  public Optional<ServerId> keeper() {
+    return depositor == 0 ? Optional.empty() : Optional.ofNullable(keeper);
   }
 
   /** Takes back a proof, if this log has the record of its deposit and so all that came before. */
@@ -316,6 +323,7 @@ public final class HardState {
       issued.write(out);
     }
     out.fixed64(hasProof() ? lineage : 0).number(depositor);
+    keeper().ifPresent(peer -> peer.write(out));
     ledger.putState(out.toBytes());
   }
 }
