@@ -25,6 +25,10 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
       "If the disk of %s is in fact an older copy, such as a restored backup, confirmed edits may"
           + " be lost without a trace. Never start a folder that such a disk was copied from.";
 
+  private static final String NOT_TAKEN =
+      "not every replica took the order: look at the status. One that left its proof with a missing"
+          + " server needs that server back, or accept-loss";
+
   private static final String FROZEN =
       "board %s has since gone on without the copy on %s: bring back %s, or accept their loss";
 
@@ -124,6 +128,6 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
     command.finish(
         answers.stream().allMatch(Report.class::isInstance)
             ? report
-            : new Answer.Unknown("not every server took the order: look at the status"));
+            : new Answer.Unknown(NOT_TAKEN));
   }
 }

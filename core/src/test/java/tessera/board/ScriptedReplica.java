@@ -343,7 +343,7 @@ final class ScriptedReplica implements Group {
   public void holdLeavers(boolean isHeld) {}
 
   @Override
-  public void vouch() {
+  public boolean vouch() {
     throw new UnsupportedOperationException();
   }
 

@@ -87,11 +87,14 @@ public final class ProofHandover {
    * Takes an operator's word, unless the proof is with a peer that is out of reach. That peer would
    * not learn that the group has gone on, and would return the proof to an old copy of this disk.
    */
-  public void vouch() {
+  public boolean vouch() {
     GroupPeer keeper = hardState.keeper().map(peers::find).orElse(null);
-    if (keeper == null || (keeper.isAlive() && keeper.isHeard())) {
-      hardState.vouch();
+    if (keeper != null && !(keeper.isAlive() && keeper.isHeard())) {
+      return false;
     }
+    hardState.vouch();
+    resources.counters().vouched.increment();
+    return true;
   }
 
   private List<GroupPeer> provenPeers() {
