@@ -354,7 +354,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   private Report.Foreigner describe(Standing other) {
     Report.Introduction latest = met.get(other.address());
     return new Report.Foreigner(
-        other.server(),
+        other.server().host(),
         other.address().toString(),
         relationOf(other),
         latest != null && !latest.fencedBy().isEmpty(),

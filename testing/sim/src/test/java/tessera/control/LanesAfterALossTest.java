@@ -122,7 +122,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     allBut(C).forEach(via -> assertThat(stateVia(via)).contains("working"));
     assertThat(add("refused", C)).asString().contains("C is fenced");
     assertThat(lanesOf(C)).allMatch(it -> it.metrics().value("fenced") == 1);
-    assertThat(status(A).unadopted()).map(it -> it.name().host()).containsExactly(C);
+    assertThat(status(A).unadopted()).map(Report.Foreigner::name).containsExactly(C);
 
     adopt(List.of(C), A);
     assertThat(clustersOf(C)).isEqualTo(clustersOf(A));
