@@ -23,3 +23,12 @@ Each of the two makes the seed pass by itself.
 - One id for the whole server would let an old or wiped lane 0 adopt the others with no command ([one-server-of-many-lanes.md](one-server-of-many-lanes.md)).
 
 `LanesAfterALossTest` has a scenario for each fix.
+
+## Two more seeds with lanes (commit a58d4c3a)
+
+In seed 73009869, `status` listed a lane as unadopted, where it should list the server. The two print alike, so users would only have seen a server twice. But the simulated operator passed the id on to `server adopt`, which found no such server.
+The list now names servers. A scenario had hidden this by converting the id itself.
+
+In seed 73010463 the check was wrong. Its last edit went through the sequencer, and took its `at` from that server's clock, which was 41 minutes slow. Such an edit may be `expired` (P37, P49).
+It had passed so far because a replica expires nothing that is fresh by its own clock. Here the edit came in on another lane than the replica's, and was answered as expired.
+Only that answer, to an edit with such a time, is now followed by a second edit, through a server with a tame clock, and that one must be confirmed. Correcting the clocks first would have checked less.

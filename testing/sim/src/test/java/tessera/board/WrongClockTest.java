@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
@@ -39,6 +40,20 @@ class WrongClockTest {
     edit.resendVia(A);
 
     assertAppliedOnce(edit);
+  }
+
+  @Test
+  void oneSlowClockExpiresOnlyTheEditsThatItStamps() {
+    setClocks(ofHours(-1), D);
+
+    Submission backdated = sendUnstampedVia(D);
+    fleet.runUntil(backdated::isAnswered);
+
+    assertThat(backdated.lastAnswer())
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class,
+            it -> assertThat(it.reason()).isEqualTo(Answer.Invalid.Reason.EXPIRED));
+    fleet.runUntil(sendUnstampedVia(A)::isConfirmed);
   }
 
   @Test
