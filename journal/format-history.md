@@ -96,3 +96,7 @@ Disk format 11 and wire 8 came with [the eras that the directory issues](issued-
 - The directory has the change `SkipGroups`, which only a directory that was founded on one seed takes.
 - `Create` may end with the board's first `seq`, and a copy may be set aside as `REDUNDANT`.
 - A backup's header names the oldest format that can read its records.
+- A segment ends with [a trailer of two marks](one-sync.md). History is in the archive's packs, and no longer in the log.
+- A server's ledger 7 names its last process and its lineage, and a replica's hard state says where [its proof](restart-beside-a-dead-server.md) is.
+- A data folder records its number of lanes, and a roster may name a lane.
+- A board's message has the time that a majority has reached, and may carry [steps of moves](cheaper-moves.md).
