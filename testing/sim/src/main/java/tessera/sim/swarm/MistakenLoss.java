@@ -64,7 +64,8 @@ final class MistakenLoss {
   private static boolean knowsARelay(SimulatedServer via, List<ServerId> unreached) {
     return via.isUp()
         && Stream.concat(
-                via.directory().positions().stream().map(FleetPosition::id), via.peers().stream().map(ServerId::host))
+                via.directory().positions().stream().map(FleetPosition::id),
+                via.peers().stream().map(ServerId::host))
             .anyMatch(other -> !other.equals(via.id()) && !unreached.contains(other));
   }
 
