@@ -290,6 +290,8 @@ The reader was a model that had written none of these changes. It read the chang
 | `ReferenceHistory` (`197ec977`), `TrueHolds` (`751888f6`) and `HonestErrors` (`8d181c63`) | Each allows one narrow case: a part that was held across a loss, or an edit under a used name. |
 | The other history tests, and the removal of `IndexHorizonTest` | What they dropped tested the history in the log, which is gone. Nothing bounds the log's index any more, which matters only for the first start on a long log of an earlier release. |
 | `BurstLimiterTest`, `FileDiskTest`, `KeptCopyTest` and the tests of disk format 9 | As strict or stricter. |
+| `RivalEdits` (`36276e3e`) and `MistakenLoss` (`b561fdde`) | Both were wrong. The first excuses only an `expired` probe with a wildly slow time, and its second probe must be confirmed. The second took a server's own lane for another server. |
+| `InheritedProofTest` (`61d98d6c`) | The `vouch` of its old story is now refused, which the new case demands. |
 | The torture's `AcceptLoss`, and its episodes that reboot | As strict. The lost servers are dead during the command, so only a recovery can give the board a majority. The episode with `vouch` now also demands that a plain restart needs none. |
 
 It also read the changes that shorten an edit's path, and the static fields that lanes share, and found no wrong answer. Nothing tested that each lane loads its own copy of a user's app, which `AppJarsTest` now does.
