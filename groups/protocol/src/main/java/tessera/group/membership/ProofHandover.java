@@ -1,7 +1,6 @@
 package tessera.group.membership;
 
 import java.util.List;
-import tessera.base.Member;
 import tessera.group.message.LogTrust;
 import tessera.group.message.ProofMessage;
 import tessera.group.message.ProofMessage.Step;
@@ -71,15 +70,6 @@ public final class ProofHandover {
       }
       case RECEIPT -> awaitsReceipt = false;
       case RETURN -> hardState.onReturned(message.depositor());
-    }
-  }
-
-  /** Returns a proof to the first later process of the depositor's server that is heard. */
-  public void onHeard(GroupPeer peer) {
-    Member process = peer.incarnation();
-    if (peer.depositor() != 0 && process != null && process.incarnation() != peer.depositor()) {
-      peer.send(new ProofMessage(Step.RETURN, peer.depositor()));
-      peer.setDepositor(0);
     }
   }
 

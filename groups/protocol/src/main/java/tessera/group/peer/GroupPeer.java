@@ -234,6 +234,7 @@ public final class GroupPeer implements Links.Source {
     isHeard = false;
     change = null;
     proof = null;
+    returnProof();
     request = null;
     refusal = null;
     dropDonation();
@@ -291,12 +292,17 @@ public final class GroupPeer implements Links.Source {
     post();
   }
 
-  public long depositor() {
-    return depositor;
-  }
-
+  /** Keeps a proof until the first session with another process of the peer's server. */
   public void setDepositor(long incarnation) {
     depositor = incarnation;
+  }
+
+  /** Whoever has heard this replica can thus be sure that no later process gets the proof. */
+  private void returnProof() {
+    if (depositor != 0 && depositor != requireNonNull(incarnation()).incarnation()) {
+      proof = new ProofMessage(ProofMessage.Step.RETURN, depositor);
+      depositor = 0;
+    }
   }
 
   public void request(StateTransferMessage.Fetch fetch) {

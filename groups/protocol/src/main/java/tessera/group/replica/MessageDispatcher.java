@@ -54,7 +54,6 @@ record MessageDispatcher(
   private void dispatch(GroupPeer from, GroupMessage message) {
     if (message instanceof MemberStatus memberStatus) {
       components.reconfiguration().onMemberStatus(from, memberStatus);
-      membership.handover().onHeard(from);
     } else if (message instanceof MemberStatus.Update update) {
       // An update needs a full status to apply to. A new replica has already asked for one.
       if (from.isHeard()) {
