@@ -12,7 +12,7 @@ The operator could have named the running server as lost, but not if it held the
 
 ## The fixes
 
-Each of the two makes the seed pass by itself.
+Each of the two makes the seed pass by itself. The same holds for seeds 73026669 and 73031604 (commit a58d4c3a), in which the empty lanes were added at a restart.
 
 - A lane asks lane 0 in memory for its first id. Lanes now differ only through an adoption that is under way or was cut short, or through their disks.
 - The directory is only ever on lane 0, so no other lane is a possible holder of it. Other boards still wait for every lane, which can be adopted by then.
