@@ -432,6 +432,7 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A server that was cut off called history gone that its peers still kept](bug-history-called-gone-behind-a-partition.md)
 - [A copy of history could chase a busy board for ever](bug-history-copy-chases-new-edits.md)
 - [A copy of the history outran its disk](bug-history-copy-outruns-its-disk.md)
+- [A copy of the history skipped the edits between two gaps](bug-history-copy-skips-edits-between-gaps.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
 - [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
 - [The page's history left out edits](bug-history-panel-has-gaps.md)

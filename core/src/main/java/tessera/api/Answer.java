@@ -25,6 +25,7 @@ public sealed interface Answer
         Answer.Marked,
         Answer.Listing,
         Answer.Batch,
+        Answer.Lacking,
         Report {
   /** A final outcome: the edit is durable, and was applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
@@ -136,6 +137,12 @@ public sealed interface Answer
 
   /** Consecutive edits from a board's history. */
   record Edits(List<Event.Edit> events) implements Answer {}
+
+  /**
+   * The replica lacks the edits from the first that a {@link Request.HistoryCopy} asks for, up to
+   * this ordinal at least. It has given them up if they are gone, and otherwise still seeks them.
+   */
+  record Lacking(long lastOrdinal, boolean isGone) implements Answer {}
 
   /**
    * The board or cluster exists and accepts edits. It is {@code fresh} if this request created it.

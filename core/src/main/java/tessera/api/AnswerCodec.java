@@ -28,7 +28,8 @@ public final class AnswerCodec {
     REPORT,
     MARKED,
     LISTING,
-    BATCH
+    BATCH,
+    LACKING
   }
 
   private AnswerCodec() {}
@@ -55,6 +56,8 @@ public final class AnswerCodec {
       out.choice(Kind.REACHED).number(reached.seq());
     } else if (answer instanceof Answer.Edits edits) {
       out.choice(Kind.EDITS).list(edits.events(), EventCodec::writeEdit);
+    } else if (answer instanceof Answer.Lacking lacking) {
+      out.choice(Kind.LACKING).number(lacking.lastOrdinal()).flag(lacking.isGone());
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
     } else if (answer instanceof Answer.Cut cut) {
@@ -107,6 +110,7 @@ public final class AnswerCodec {
       case FOUND -> new Answer.Found(EventCodec.readSnapshot(in));
       case REACHED -> new Answer.Reached(in.number());
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
+      case LACKING -> new Answer.Lacking(in.number(), in.flag());
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));

@@ -144,6 +144,12 @@ public final class ArchiveStream {
     return gone.contains(ordinal);
   }
 
+  /** Returns the end of the gone or wanted range that has this ordinal, or else the ordinal. */
+  public long lackingThrough(long ordinal) {
+    Ranges lacking = isGone(ordinal) ? gone : wanted();
+    return lacking.plus(Ranges.of(0, ordinal)).prefix();
+  }
+
   /** Returns the first ordinal that is not gone, which may be one beyond the last. */
   public long first() {
     return gone.prefix() + 1;

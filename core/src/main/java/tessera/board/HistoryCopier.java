@@ -143,20 +143,11 @@ public final class HistoryCopier {
       }
     }
 
-    private void copy(Ranges.Range range) {
-      fetch(
-          range.after(),
-          (int) Math.min(pageEdits, range.last() - range.after()),
-          page -> {
-            if (page.isEmpty()) {
-              search(range.after(), range.after(), range.last());
-            } else {
-              history.addCopies(page);
-              failures = 0;
-              pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
-              archive.afterRoom(this::resume);
-            }
-          });
+    private void take(List<Event.Edit> page) {
+      history.addCopies(page);
+      failures = 0;
+      pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
+      archive.afterRoom(this::resume);
     }
 
     private void giveUp(long after, long last) {
@@ -164,23 +155,7 @@ public final class HistoryCopier {
       resume();
     }
 
-    /**
-     * Goes on from a point between {@code gone} and {@code kept} at which the peers' history
-     * begins.
-     */
-    private void search(long after, long gone, long kept) {
-      if (kept - gone <= 1) {
-        giveUp(after, kept);
-        return;
-      }
-      long middle = gone + (kept - gone) / 2;
-      fetch(
-          middle,
-          1,
-          page -> search(after, page.isEmpty() ? middle : gone, page.isEmpty() ? kept : middle));
-    }
-
-    private void fetch(long after, int count, Consumer<List<Event.Edit>> taker) {
+    private void copy(Ranges.Range range) {
       // The roster may change between two pages. The sequencer comes last, as it is the busiest.
       List<ServerId> roster = board.group().roster().servers();
       peers.retainAll(roster);
@@ -189,8 +164,10 @@ public final class HistoryCopier {
           peers.add(server.equals(board.group().sequencer()) ? peers.size() : 0, server);
         }
       }
-      var page = new Request.History(board.name(), board.jumps().seqOf(after + 1) - 1, count);
-      new Inquiry(new Request.HistoryCopy(board.group().roster().era(), page), taker).askNext();
+      int count = (int) Math.min(pageEdits, range.last() - range.after());
+      var page =
+          new Request.History(board.name(), board.jumps().seqOf(range.after() + 1) - 1, count);
+      new Inquiry(new Request.HistoryCopy(board.group().roster().era(), page), range).askNext();
     }
 
     /** Returns false, and ends this attempt, if the replica was erased or its state is in doubt. */
@@ -218,21 +195,22 @@ public final class HistoryCopier {
     }
 
     /**
-     * Asks one peer after another for a page. The taker gets an empty one if the page is gone,
-     * which drops all that was copied before it. A silent peer may hold the only copy, so it is
-     * passed over only after a while, and only if a peer that has finished its own copying lacks
-     * the page too.
+     * Asks one peer after another for a page, and gives up only the edits that all of them lack. A
+     * silent peer may hold the only copy, so it is passed over only after a while, and only if a
+     * peer that has finished its own copying lacks the page too.
      */
     private final class Inquiry {
       private final Request.HistoryCopy request;
-      private final Consumer<List<Event.Edit>> taker;
+      private final long after;
+      private long lackingThrough;
       private int asked;
       private boolean isAnySilent;
       private boolean isDiscarded;
 
-      Inquiry(Request.HistoryCopy request, Consumer<List<Event.Edit>> taker) {
+      Inquiry(Request.HistoryCopy request, Ranges.Range range) {
         this.request = request;
-        this.taker = taker;
+        this.after = range.after();
+        this.lackingThrough = range.last();
       }
 
       void askNext() {
@@ -240,7 +218,7 @@ public final class HistoryCopier {
           long deadlineNanos = clock.nanos() + PAGE_NANOS;
           sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
         } else if (!isAnySilent || (isDiscarded && failures == PATIENT_FAILURES)) {
-          taker.accept(List.of());
+          giveUp(after, lackingThrough);
         } else {
           retryLater();
         }
@@ -252,13 +230,13 @@ public final class HistoryCopier {
         }
         if (answer instanceof Answer.Edits edits && !edits.events().isEmpty()) {
           peers.add(0, peers.remove(asked));
-          taker.accept(edits.events());
+          take(edits.events());
           return;
         }
-        if (answer instanceof Answer.Invalid invalid
-            && invalid.reason() == Answer.Invalid.Reason.GONE) {
-          isDiscarded = true;
-        } else if (!(answer instanceof Answer.Edits)) {
+        if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {
+          lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
+          isDiscarded |= lacking.isGone();
+        } else {
           isAnySilent = true;
         }
         asked++;

@@ -159,31 +159,31 @@ final class ReadHandler {
    * one is available. An empty page means the end, and is never given without one.
    */
   void history(Request.History request, Consumer<Answer> answer) {
-    history(request, BoardRefusals.stillCopying(), answer);
+    history(request, false, answer);
   }
 
   void shareHistory(Request.History request, Consumer<Answer> answer) {
-    history(request, new Answer.Edits(List.of()), answer);
+    history(request, true, answer);
   }
 
-  private void history(Request.History request, Answer ifNotCopied, Consumer<Answer> answer) {
+  private void history(Request.History request, boolean isForPeer, Consumer<Answer> answer) {
     if (!admit(answer)) {
       return;
     }
     long id = lastId;
     if (editsAfter(history.jumps().skipGapsAfter(request.after())) >= request.limit()
         || board.isStalled()) {
-      readPage(id, request, ifNotCopied, false);
+      readPage(id, request, isForPeer, false);
     } else {
       board
           .group()
           .afterBarrier(
-              () -> readPage(id, request, ifNotCopied, true),
-              () -> readPage(id, request, ifNotCopied, false));
+              () -> readPage(id, request, isForPeer, true),
+              () -> readPage(id, request, isForPeer, false));
     }
   }
 
-  private void readPage(long id, Request.History request, Answer ifNotCopied, boolean current) {
+  private void readPage(long id, Request.History request, boolean isForPeer, boolean current) {
     boolean canAnswer = board.canAnswer();
     long after = history.jumps().skipGapsAfter(request.after());
     long count = Math.min(request.limit(), editsAfter(after));
@@ -209,15 +209,17 @@ final class ReadHandler {
           },
           page ->
               finish(
-                  id, board.canAnswer() ? answerOf(page, request, ifNotCopied) : board.refusal()));
+                  id,
+                  board.canAnswer() ? answerOf(page, request, after, isForPeer) : board.refusal()));
     }
   }
 
-  private Answer answerOf(HistoryPage page, Request.History request, Answer ifNotCopied) {
+  private Answer answerOf(
+      HistoryPage page, Request.History request, long after, boolean isForPeer) {
     return switch (page.outcome()) {
       case FOUND -> new Answer.Edits(page.events());
-      case GONE -> gone(request);
-      case MISSING -> ifNotCopied;
+      case GONE -> isForPeer ? history.lackAfter(after) : gone(request);
+      case MISSING -> isForPeer ? history.lackAfter(after) : BoardRefusals.stillCopying();
       case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");
     };
   }

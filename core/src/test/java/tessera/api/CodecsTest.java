@@ -182,6 +182,7 @@ class CodecsTest {
             new Answer.Found(SNAPSHOT),
             new Answer.Reached(9),
             new Answer.Edits(List.of(EDIT)),
+            new Answer.Lacking(40, true),
             new Answer.Created(true),
             new Answer.Watching(),
             new Answer.Marked(

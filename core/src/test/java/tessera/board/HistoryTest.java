@@ -219,7 +219,7 @@ class HistoryTest {
     // The peers have discarded their history, and each answer takes as long as an edit.
     for (int i = 0; i < 100 && copier.isBusy(); i++) {
       lagging.applyEdits(1, "1");
-      answers.remove(0).accept(new Answer.Invalid(Answer.Invalid.Reason.GONE, ""));
+      answers.remove(0).accept(new Answer.Lacking(lagging.board.seq(), true));
     }
 
     assertThat(lagging.board.seq()).isGreaterThan(3);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.archive.ArchiveStream;
@@ -193,6 +194,12 @@ public final class EditHistory {
   /** Returns the {@code seq} of the oldest edit that is kept, or of the next edit if none is. */
   public long oldestSeq() {
     return jumps.seqOf(stream.first());
+  }
+
+  /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */
+  public Answer.Lacking lackAfter(long seq) {
+    long ordinal = jumps.ordinalOf(seq) + 1;
+    return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
   }
 
   /** Returns whether edits have yet to be copied from peers, or to reach the disk after that. */

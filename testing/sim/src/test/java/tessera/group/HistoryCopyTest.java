@@ -49,6 +49,29 @@ final class HistoryCopyTest extends GroupScenario {
   }
 
   @Test
+  void aReplicaCopiesTheEditsBetweenTwoStretchesThatNobodyHas() {
+    begin(THREE);
+    for (int edits : List.of(2, 2, 12)) {
+      confirmManyVia(D, edits);
+      readEverywhere(0);
+      fleet.runFor(ofSeconds(15));
+    }
+    for (ServerId server : List.of(D, E, F)) {
+      var folder = fleet.server(server).disk().archive();
+      assertThat(folder.names()).containsExactly("1-1.pack", "2-2.pack", "3-3.pack");
+      List.of("1-1.pack", "3-3.pack").forEach(folder::remove);
+    }
+    fleet.server(F).disk().archive().remove("2-2.pack");
+
+    List.of(0L, 2L, 4L).forEach(this::readEverywhere);
+    fleet.runFor(ofSeconds(30));
+
+    assertThat(fleet.server(F).isReady()).isTrue();
+    assertThat(readAlone(F, 2))
+        .isInstanceOfSatisfying(Answer.Edits.class, it -> assertThat(it.events()).hasSize(2));
+  }
+
+  @Test
   void replicasThatAreStillCopyingDoNotSayThatAnEditIsGone() {
     beginWithAHistory();
     fallBehind(E);
@@ -235,6 +258,13 @@ final class HistoryCopyTest extends GroupScenario {
   private void awaitSnapshot(ServerId server) {
     runUntilNext(server, SNAPSHOTS_INSTALLED);
     fleet.runUntil(() -> board.on(server).status() == Group.Status.MEMBER);
+  }
+
+  /** A read makes a replica apply what it has deferred, and notice a missing file. */
+  private void readEverywhere(long after) {
+    for (ServerId server : List.of(D, E, F)) {
+      answerTo(fleet.planner("ines").via(server).withAttempts(1).history(board, after, 99));
+    }
   }
 
   private void assertHasAllHistory(ServerId server) {

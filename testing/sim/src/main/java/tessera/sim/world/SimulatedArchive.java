@@ -91,7 +91,7 @@ public final class SimulatedArchive {
     usedBytes += bytes.length;
   }
 
-  private void remove(String name) {
+  public void remove(String name) {
     if (changesBeforePowerLoss-- <= 0) {
       throw new PowerLoss();
     }
