@@ -19,7 +19,11 @@ final class WriteBuffer {
   /** The address before a stream's first entry. Later entries have higher addresses. */
   static final long START = -1;
 
-  private static final int CHUNK_BYTES = 32 << 10;
+  /**
+   * Has room for an edit that replaces a whole plan. A larger entry gets a chunk of its own, which
+   * is not used again, and lives just long enough to become garbage in the old generation.
+   */
+  private static final int CHUNK_BYTES = 128 << 10;
 
   // The fields that precede an entry's content.
   private static final int PREVIOUS = 0;
