@@ -52,7 +52,32 @@ Other work disturbed both runs.
 | the largest live heap, MiB | 807; 829 | 1,435; 1,403; 1,355 |
 | view changes | 0; 0 | 35; 27; 0 |
 
-I have not found the cause. The buffers are limited to a sixteenth of the heap, so they do not explain 550 MiB. A heap histogram is the next step, and then the effect of a pack's syncs on those of the log.
+### Where the heap went
+
+The report's "live" heap is what a young collection leaves, so it includes the old generation's garbage. I took histograms and GC logs of three servers of two lanes, with 4,000 boards and 4,500 edits a second
+(`--workload quick --servers 3 --size 0.2 --scale 0.03 --unpinned`). The machine was busy, so only counts are given.
+
+| for each server | no archive | chunks of 32 KiB | chunks of 128 KiB |
+| --- | --- | --- | --- |
+| heap after a young collection, once the boards are filled, MiB | 281 to 286 | 346 to 407 | 320 to 333 |
+| heap after a full collection, on one server, MiB | 212 | 237 | not measured |
+| chunks that the write buffers allocated in a minute's run, MiB | | 89 | 35 to 38 |
+
+The 25 MiB that are really live are the write buffers' chunks. A board's stream takes 80 bytes, and humongous objects took at most 14 MiB, against 10 without the archive.
+
+Most of the difference was garbage from filling the boards, before the load began. Half of those bytes are in edits of over 32 KiB. Each such edit got a chunk of its own, which was never used again, and G1 promotes whatever survives one collection.
+Chunks now have 128 KiB. Scaled to the 9,800 replicas on each of the nine servers, those chunks and the live ones explain about 200 of the 580 MiB.
+
+Under the steady load, the archive added 1.5% to the protocol threads' allocation, 5% to the log's syncs and 10% to its bytes, in one run each. The bytes are presumably the edits that checkpoints copy.
+
+### What may have cost the rate
+
+**The cause of the lower rate is not established, and the larger chunks are unlikely to bring it back.** The likeliest one is the layout of the cores. The 18 lanes had a core each, and all other threads of the nine servers shared six,
+[a layout that the rig has since given up](default-settings.md#cores-for-nine-servers). The archive's threads took 0.3 to 0.9 of those six cores, or 5 to 15%, beside the gateways and the logs' writers.
+An archive thread that waits for a core also lets its buffer grow with new chunks, which could be the rest of the heap, and at 64 MiB its lane refuses edits.
+
+By my estimate, each lane also reaches its first merge of 32 packs near the ten measured seconds, and all 18 write to one disk. My small runs had no merge.
+To tell these apart, repeat the comparison with today's layout and a longer measurement, and read `archive_backlog_bytes` and `log_sync_duration_seconds` in its report.
 
 ## Surviving a crash
 
