@@ -240,6 +240,7 @@ system as it is now, and explains its terms.
   how the compiler slows a failover.
 - [The JVM's options, the heap and the pacing of a default server](default-settings.md). Why default servers had become slower, why G1 stays, and
   why they get no huge pages.
+- [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md). Latency fell, and capacity did not change.
 - [Measurements of earlier versions](earlier-measurements.md). The baseline, the fleets, the failures of scale and the peers.
 - [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md). No clear change up to 50,000 edits a second, and probably
   a tenth less at saturation.
