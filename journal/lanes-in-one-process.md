@@ -82,3 +82,11 @@ So eight cores were shown to carry about twice as much as two, and not the three
 The generator had seven pinned threads, and one core for its collector and compiler. We suspect that core.
 
 Sixty servers with default flags, and so four lanes each, were ready in 14 s on that machine, and then made and edited 600 boards. Idle, each took 7% of a core, 259 MiB of memory and 64 MiB of disk.
+
+## Measured again
+
+With the generator back on ZGC, among other changes, `2ffeb981` ran three times at each size, in turn. [performance.md](../docs/performance.md#three-servers-with-more-cores) has the command and every run.
+Eight cores carried 2.5 to 3.1 times as much as two, depending on the measure. The host withheld 0.3, 0.2 and 0.2 s of processor time from the runs with two cores, and 2.0, 20 and 14 s from those with eight.
+
+The estimate of at most 110,000 edits/s was too low, because an edit's CPU falls as the load rises: it was 222 µs at 100,000/s, and 165 to 184 µs in overload.
+The lanes were loaded unevenly, from 53 to 91% busy over a run. The generator's p99 lateness was under 2 ms up to 100,000/s, but 64 to 639 ms from 140,000/s.
