@@ -312,7 +312,7 @@ public final class AcceptedLosses implements Observer {
   private boolean wasNamedLost(ServerId server, Order order) {
     return commands.values().stream()
         .filter(loss -> loss.board().equals(order.board) || loss.board().equals(Command.ALL_BOARDS))
-        .anyMatch(loss -> loss.lost().contains(server));
+        .anyMatch(loss -> loss.lost().contains(server.host()));
   }
 
   private Order order(GroupId group) {
