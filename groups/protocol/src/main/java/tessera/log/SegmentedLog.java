@@ -165,7 +165,9 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean reserveForMove(long bytes) {
-    return writer.reserve(bytes, 0);
+    // Copies may have left only the half segment for view changes. This write makes a copy
+    // needless, and may be all that can still free a segment, so it may take half of that.
+    return writer.reserve(bytes, segments.isFull() ? -segments.segmentBytes() / 4 : 0);
   }
 
   @Override
