@@ -78,3 +78,12 @@ How often the 100,000 seeds reached the rare paths, at `6e051e1`:
 | a diverged replica found and rebuilt | 6,780 | 3.2% |
 | a commit finished by a resend | 355,563 | 37% |
 | a replica in doubt | 12,610 | 3.6% |
+
+## After the new recovery
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `./tessera simulate --seeds 60000001..60100000` | `b83dda93` | **Fifteen seeds failed,** none by a lost edit of a board or a wrong answer. Ten were faults of the simulator's checks or operator, and one was [a bug in the directory's recovery](bug-starter-taken-for-left-behind.md). In three, [a wiped server stayed out](replacement-is-final.md), and in one [a distant member never caught up](bug-needed-member-fetches-for-ever.md). All are fixed. |
+| R, an outside checker that is not part of the project. It runs nine real servers for 150 s under random load and faults. | `c9a3722c` | Every check was kept. The machine was saturated, so the run says nothing about time. |
+| S, another, which stages doubt, limits, rights, slow watchers and many boards on seven real servers | `c9a3722c` | Every check was kept. |
+| Data folders written by `6a7a74d`, `c04ea8f6` and `b7cd8d86` | `c9a3722c` | Each opened with all its edits. |
