@@ -51,4 +51,4 @@ Two runs on real servers, with 9,079 confirmed edits and 26 kills, 15 of them on
 ## A snapshot that could not use the last reserve
 
 After the log became short, `aLogThatNobodyCanConfirmGivesWayToASnapshot` stuck with exactly the half segment that is kept for view changes. Copies had used the rest, and a snapshot that would have freed 318 KB was refused.
-Such a snapshot may now take half of that reserve. The expected failure of a flush that its group waits for no longer showed with boards of 10 to 14 calls on its own seed, but did on two of eight others. It now tries up to 20 calls, and shows again.
+Such a snapshot may now take half of that reserve. The expected failure of a flush that its group waits for no longer showed with boards of 10 to 14 calls on its own seed, but did on two of eight others. It now tries up to 32 calls, and shows again.

@@ -81,7 +81,7 @@ final class CatchUpOnAFullDiskTest extends GroupScenario {
       withExceptions = AssertionError.class)
   void aFlushThatItsGroupWaitsForLeavesEnoughToFreeASegment() {
     // Whether a snapshot still fits depends on how far each flush has come.
-    for (int calls = 10; calls <= 20; calls++) {
+    for (int calls = 10; calls <= 32; calls++) {
       SimulatedDisk disk = fillTheDiskInAFlushOfBoardsWith(calls);
 
       fleet.crash(E);
