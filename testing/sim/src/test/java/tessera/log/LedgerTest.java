@@ -147,7 +147,10 @@ final class LedgerTest {
         .replay(
             bytes -> new WeakReference<>(bytes),
             decoded -> {
-              System.gc();
+              // The JVM skips a collection while native code on any thread holds an array.
+              for (int tries = 0; tries < 1_000 && !decoded.refersTo(null); tries++) {
+                System.gc();
+              }
               isFreed.add(decoded.refersTo(null));
             },
             record -> {});
