@@ -268,7 +268,7 @@ final class Driver {
     }
 
     private void onConfirmed(Outcome.Confirmed confirmed) {
-      recorder.onConfirmed(kind, onBystanders(parts), due, System.nanoTime());
+      recorder.onConfirmed(kind, parts, onBystanders(parts), due, System.nanoTime());
       for (int i = 0; i < parts.size(); i++) {
         Board board = parts.get(i).board();
         long seq = confirmed.seq(board.id());

@@ -3,6 +3,7 @@ package tessera.bench.load;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
 import java.util.stream.Stream;
 import tessera.bench.report.CounterLog;
 import tessera.bench.report.Kind;
@@ -59,8 +60,9 @@ final class LatencyRecorder implements OrderChecker.Listener {
     waits(Kind.LATENESS, dueNanos).add(nowNanos - dueNanos);
   }
 
-  void onConfirmed(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
-    progress.onConfirmed(nowNanos - dueNanos);
+  void onConfirmed(
+      Kind kind, List<OperationMix.Part> parts, boolean bystander, long dueNanos, long nowNanos) {
+    progress.onConfirmed(nowNanos - dueNanos, parts);
     log.onConfirmed(kind, dueNanos, nowNanos);
     Second second = tally.second(secondOf(dueNanos));
     second.waits().end(nowNanos - dueNanos);

@@ -135,6 +135,8 @@ public final class PhaseTable {
     double ifSeen = seenPercent(phase, counts) >= 95 ? 1 : Double.NaN;
     var views = new Limit("views", ifSeen * counts.get("views"), 0);
     double longest = counts.unconfirmed() > 0 ? Double.POSITIVE_INFINITY : counts.longestMillis();
+    double backlog =
+        counts.offered() > 0 ? log.backlogSeconds(phase.from(), phase.to()) : Double.NaN;
     return switch (phase.kind()) {
       case "calm" -> {
         var limits = new ArrayList<>(latencyLimits(counts));
@@ -147,12 +149,9 @@ public final class PhaseTable {
       case "kill", "pause" -> List.of(new Limit("longest ms", longest, 1_000));
       case "loss" -> List.of(views);
       case "zone" -> List.of(new Limit("longest ms", longest, 3_000));
-      case "restart" ->
-          List.of(
-              new Limit(
-                  "backlog s",
-                  counts.offered() > 0 ? log.backlogSeconds(phase.from(), phase.to()) : Double.NaN,
-                  90));
+      // A board that waits for the zone, or for an operator, has a backlog beyond the phase's end.
+      case "away" -> List.of(new Limit("backlog s", backlog, (double) phase.seconds()));
+      case "restart" -> List.of(new Limit("backlog s", backlog, 60));
       case "burst" -> List.of(new Limit("% below the best rate", belowBest(phase, counts), 20));
       case "recovered" -> latencyLimits(counts);
       default -> List.of();

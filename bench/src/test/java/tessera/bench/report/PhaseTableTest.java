@@ -59,6 +59,14 @@ final class PhaseTableTest {
   }
 
   @Test
+  void aRestartedServersBoardsMustGoOnBeforeTheZoneReturns() throws IOException {
+    RunLog log = RunLog.read(List.of(write(1, part -> edit(part, Kind.QUIET, 5, 20_000))));
+
+    assertThat(table(log, "away", 0, 40).text()).contains("away         held");
+    assertThat(table(log, "away", 0, 20).text()).contains("away         MISSED");
+  }
+
+  @Test
   void theServersCountersAreSummedAndProveNothingWhereTheyWereNotRead() throws IOException {
     Consumer<CounterLog> calm =
         part -> {

@@ -1,0 +1,8 @@
+# Harborline at full size, a second time
+
+**Decision:** none yet. **Status:** the runs are under way.
+
+## The questions
+
+- **99 one-core machines:** do lanes, the single sync, the archive's thread and the quick restarts keep the fleet's limits on machines that have one core, and a kernel and a disk of their own? One machine has too few cores for several cells of such servers at their full load.
+- **800 of them:** does the fleet now recover from a surge, from a zone's loss and from a loss of power? [It did not the last time](earlier-measurements.md#on-separate-one-core-machines), although 99 did. Only that size has the busiest boards and the traffic between hundreds of unrelated servers.
