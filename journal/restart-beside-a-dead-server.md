@@ -44,14 +44,18 @@ An heir could report as merely intact, and take up its proof a moment later. If 
 
 ## A true `vouch` and one old disk
 
-The model has no `vouch`, and the argument above fails with it: a process that is vouched for is admitted without a majority of other servers, so a member that is cut off never learns of it.
+The first model had no `vouch`, and the argument above fails with it: a process that is vouched for is admitted without a majority of other servers, so a member that is cut off never learns of it.
 On three real servers, s2 deposited with s1, s1 was cut off, and s2 was vouched for and went on with s3. Then s3 died, and s2 was started on a copy from just after its stop. It got the deposit back from s1, and the two lost every edit since the `vouch`.
 
 The first fix let a log that ends before the mark drop its record of a deposit ("let no disk that is behind the boot mark claim a deposit"). That helps only on the same boot and path.
 Now the record names the peer, and a `vouch` has no effect while that peer is out of reach. A peer that is in reach has spent or lost the deposit. The price is an `accept-loss` if that peer is gone for good.
 
 A mark has the same weakness if a folder is copied to another place and vouched for there, and the original is then started beside a member that was cut off all the while.
-Those two see exactly what they would see after an ordinary restart, so no rule can stop them. A `vouch` for a copy therefore also asserts that the original stays off.
+Those two see exactly what they would see after an ordinary restart, so no rule can stop them. At first a warning told the operator to keep the original off, which was no fix.
+But the copy can tell that it has moved. Each replica now logs where the mark with its proof is, as a hash of the machine's id, its host name and the path, and takes no `vouch` in any other place.
+In the same place, its own start has overwritten the mark. The boot's id would not do, because a `vouch` is mostly needed after a reboot. The price is an `accept-loss` for a disk that is moved to a new machine beside a dead server.
+
+The model now has both cases. `VOUCH_ANYWHERE` and `VOUCH_WITHOUT_KEEPER` each lose an edit, and the two rules together hold.
 
 ## What is left
 

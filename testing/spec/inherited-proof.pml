@@ -6,6 +6,9 @@
  * a process that stops cleanly may leave its proof with one peer. With -DTO_TWO nothing is
  * inherited, but the roster may shrink to two servers.
  *
+ * With -DVOUCH an operator may vouch for a disk that never went back, and server 0 may start on a
+ * current copy in another place, while the original stays beside its mark.
+ *
  * Server 0's second process stands for a start on another machine, which neither reads nor changes
  * the mark. Its disk is empty or, with -DCOPIED_DISK, a copy. With -DALONE it never starts.
  *
@@ -32,7 +35,7 @@ typedef Claim {
 
 Process oldDisk;
 Claim claim, oldClaim;
-bool hasOldDisk, isHeir;
+bool hasOldDisk, isHeir, isAway, isCurrent = true;
 unsigned serial : 3 = 1;
 unsigned oldSerial : 3;
 byte keptBy[SERVERS]; /* the serial that each peer has in its memory */
@@ -87,6 +90,11 @@ inline stop(goesBack, keepsMemory) {
 #else
   matches = !goesBack || (oldSerial == serial && isSameState(oldDisk, my));
 #endif
+#ifdef VOUCH
+  matches = matches || isAway;
+  isAway = isAway && !goesBack;
+  isCurrent = isCurrent && !goesBack;
+#endif
   if
   :: goesBack -> copy(oldDisk, my); copyClaim(oldClaim, claim)
   :: else
@@ -105,19 +113,39 @@ inline stop(goesBack, keepsMemory) {
   claim.wasProven = false
 }
 
+inline copyDisk() {
+  copy(my, oldDisk);
+  copyClaim(claim, oldClaim);
+  oldClaim.wasProven = has(proven, me);
+  oldSerial = serial;
+  hasOldDisk = true
+}
+
+#ifdef VOUCH_ANYWHERE
+#define mayVouch true
+#else
+#define mayVouch !(isAway && oldClaim.wasProven && oldDisk.flushedView == my.flushedView)
+#endif
+
+/* The keeper of a deposit must be in reach, and so has spent it. */
+inline vouch() {
+  printf("process 0 is vouched for\n");
+#ifndef VOUCH_WITHOUT_KEEPER
+  for (i : 1 .. SERVERS - 1) { keptBy[i] = (hasRecordOf(keptBy[i]) -> 0 : keptBy[i]) }
+#endif
+  proven = proven | only(me)
+}
+
 active proctype Machine() {
   byte me, keeper;
   bool matches;
   running != 0;
   do
-  :: d_step {
-    !hasOldDisk ->
-    copy(my, oldDisk);
-    copyClaim(claim, oldClaim);
-    oldClaim.wasProven = has(proven, me);
-    oldSerial = serial;
-    hasOldDisk = true
-  }
+  :: d_step { !hasOldDisk -> copyDisk() }
+#ifdef VOUCH
+  :: d_step { serial <= STOPS && !hasOldDisk -> copyDisk(); stop(false, false); isAway = true }
+  :: d_step { isCurrent && !has(proven, me) && mayVouch -> vouch() }
+#endif
   :: d_step { serial <= STOPS -> stop(false, false) }
   :: d_step { serial <= STOPS && hasOldDisk -> stop(true, false) }
 #ifdef MARK

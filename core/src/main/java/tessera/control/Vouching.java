@@ -23,11 +23,12 @@ import tessera.directory.BoardEntry;
 record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand command) {
   private static final String WARNING =
       "If the disk of %s is in fact an older copy, such as a restored backup, confirmed edits may"
-          + " be lost without a trace. Never start a folder that such a disk was copied from.";
+          + " be lost without a trace.";
 
   private static final String NOT_TAKEN =
-      "not every replica took the order: look at the status. One that left its proof with a missing"
-          + " server needs that server back, or accept-loss";
+      "not every replica took the order: look at the status. A disk that has moved must go back to"
+          + " its former machine, host name and path, and one that left its proof with a missing"
+          + " server needs that server back. Otherwise use accept-loss";
 
   private static final String FROZEN =
       "board %s has since gone on without the copy on %s: bring back %s, or accept their loss";

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -17,6 +18,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import tessera.runtime.BootMark;
@@ -28,6 +30,10 @@ import tessera.runtime.BootMark;
 final class MappedBootMark implements BootMark, Closeable {
   static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
+  /** A container may lack the first, and a cloned machine may differ only in the second. */
+  private static final List<Path> NAMES_OF_MACHINE =
+      List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
+
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final int WRITER = 0;
@@ -36,8 +42,10 @@ final class MappedBootMark implements BootMark, Closeable {
 
   private final FileChannel file;
   private final ByteBuffer memory;
+  private final long place;
 
-  private MappedBootMark(FileChannel file) throws IOException {
+  private MappedBootMark(FileChannel file, long place) throws IOException {
+    this.place = place;
     this.file = file;
     this.memory = file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
   }
@@ -47,11 +55,11 @@ final class MappedBootMark implements BootMark, Closeable {
    *
    * @throws IOException unless the mark is in memory, and is this user's and this process's alone
    */
-  static MappedBootMark open(Path place, Path folder) throws IOException {
-    if (!Files.getFileStore(place).type().equals("tmpfs")) {
-      throw new IOException(place + " is not a tmpfs");
+  static MappedBootMark open(Path tmpfs, Path folder) throws IOException {
+    if (!Files.getFileStore(tmpfs).type().equals("tmpfs")) {
+      throw new IOException(tmpfs + " is not a tmpfs");
     }
-    Path path = pathOf(place, folder);
+    Path path = pathOf(tmpfs, folder);
     var ownerOnly = PosixFilePermissions.fromString("rw-------");
     FileChannel file =
         FileChannel.open(
@@ -68,16 +76,32 @@ final class MappedBootMark implements BootMark, Closeable {
       if (file.size() < BYTES) {
         file.write(ByteBuffer.allocate(BYTES), 0); // A full tmpfs must fail here, and not later.
       }
-      return new MappedBootMark(file);
+      return new MappedBootMark(file, placeOf(path));
     } catch (IOException | OverlappingFileLockException e) {
       file.close();
       throw new IOException(e.getMessage(), e);
     }
   }
 
-  static Path pathOf(Path place, Path folder) throws IOException {
+  static Path pathOf(Path tmpfs, Path folder) throws IOException {
     byte[] name = folder.toRealPath().toString().getBytes(UTF_8);
-    return place.resolve("tessera-" + UUID.nameUUIDFromBytes(name));
+    return tmpfs.resolve("tessera-" + UUID.nameUUIDFromBytes(name));
+  }
+
+  private static long placeOf(Path mark) throws IOException {
+    var names = new ByteArrayOutputStream();
+    for (Path name : NAMES_OF_MACHINE) {
+      if (Files.isReadable(name)) {
+        Files.copy(name, names);
+      }
+    }
+    names.writeBytes(mark.toString().getBytes(UTF_8));
+    return UUID.nameUUIDFromBytes(names.toByteArray()).getLeastSignificantBits(); // It is never 0.
+  }
+
+  @Override
+  public long place() {
+    return place;
   }
 
   @Override

@@ -37,6 +37,21 @@ class MappedBootMarkTest {
   }
 
   @Test
+  void aFolderHasAPlaceOfItsOwnThatOutlastsAReboot(@TempDir Path other) throws IOException {
+    assertThat(placeAfterReboot(folder))
+        .isEqualTo(placeAfterReboot(folder))
+        .isNotEqualTo(placeAfterReboot(other));
+  }
+
+  private static long placeAfterReboot(Path folder) throws IOException {
+    try (var mark = MappedBootMark.open(SHARED_MEMORY, folder)) {
+      return mark.place();
+    } finally {
+      Files.delete(MappedBootMark.pathOf(SHARED_MEMORY, folder));
+    }
+  }
+
+  @Test
   void aMarkHasOneUserAtATime() throws IOException {
     try (var mark = MappedBootMark.open(SHARED_MEMORY, folder)) {
       mark.set(7, 41);

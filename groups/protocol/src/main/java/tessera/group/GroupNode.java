@@ -69,7 +69,7 @@ public final class GroupNode {
         new DatagramLinks(
             self, config.advertised(), config.secret(), network, clock, random, metrics);
     this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
-    long lineage = Lineage.enter(log, disk.bootMark(), self.incarnation());
+    Lineage lineage = Lineage.enter(log, disk.bootMark(), self.incarnation());
     this.groups =
         new ReplicaManager(
             self, lineage, links, liveness, log, config.groups(), clock, random, metrics);

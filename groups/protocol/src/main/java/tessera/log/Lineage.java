@@ -10,17 +10,15 @@ import tessera.runtime.BootMark;
  *
  * <p>The log says which process last wrote it, and so does the {@link BootMark}, which moves before
  * any sync is reported. An old copy of the disk names another process, or ends before the mark.
+ *
+ * @param id the incarnation of its first process
+ * @param place where its mark is
  */
-public final class Lineage {
+public record Lineage(long id, long place) {
   private static final int LEDGER = 7;
 
-  private Lineage() {}
-
-  /**
-   * Returns the lineage of this process, which is the incarnation of its first. Call this before
-   * the log's first flush.
-   */
-  public static long enter(SegmentedLog log, BootMark mark, long incarnation) {
+  /** Returns the lineage of this process. Call this before the log's first flush. */
+  public static Lineage enter(SegmentedLog log, BootMark mark, long incarnation) {
     Ledger ledger = log.ledger(Log.Namespace.SERVER, LEDGER);
     byte[] state = ledger.state();
     long lineage = incarnation;
@@ -32,6 +30,6 @@ public final class Lineage {
     }
     ledger.putState(new Encoder().fixed64(incarnation).fixed64(lineage).toBytes());
     log.onBatchSynced(batch -> mark.set(incarnation, batch));
-    return lineage;
+    return new Lineage(lineage, mark.place());
   }
 }

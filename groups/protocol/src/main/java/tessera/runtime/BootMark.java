@@ -6,9 +6,16 @@ package tessera.runtime;
  * disk. One process at a time has it.
  */
 public interface BootMark {
+  long NOWHERE = 0;
+
   /** Stands in where a machine has no such memory. */
   BootMark NONE =
       new BootMark() {
+        @Override
+        public long place() {
+          return NOWHERE;
+        }
+
         @Override
         public long writer() {
           return 0;
@@ -22,6 +29,9 @@ public interface BootMark {
         @Override
         public void set(long writer, long batch) {}
       };
+
+  /** Identifies the machine and the folder. It is the same after a reboot. */
+  long place();
 
   /** Returns the incarnation of the process that last set the mark, or 0. */
   long writer();

@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 import static tessera.sim.world.RarePath.PROOFS_INHERITED;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
+import static tessera.sim.world.SimulatedBootMark.FIRST_PLACE;
 
 import java.util.List;
 import java.util.Objects;
@@ -217,6 +218,60 @@ class InheritedProofTest extends GroupScenario {
 
     assertStuck(E, F);
     recover();
+  }
+
+  /** The original would inherit beside the member that is cut off, and lose the later edits. */
+  @Test
+  void aVouchHasNoEffectOnACopyInAnotherPlace() {
+    SimulatedFolder.Image original = startCopyElsewhereWhileAMemberIsCutOff();
+
+    var answer = fleet.ask(new Command.Vouch(List.of(E), board.name(), true), A);
+
+    assertThat(answer).asString().contains("former machine");
+    assertStuck(E, F);
+    fleet.crash(E, F);
+    fleet.server(E).restoreDisk(original);
+    fleet.server(E).moveTo(FIRST_PLACE);
+    network.heal();
+    fleet.restart(E);
+    confirmVia(E);
+    recover();
+  }
+
+  @Test
+  void aCopyInAnotherPlaceGoesOnAfterAnAcceptedLoss() {
+    startCopyElsewhereWhileAMemberIsCutOff();
+    fleet.crash(D);
+
+    fleet.ask(new Command.AcceptLoss(List.of(D), board.name(), true), A);
+
+    confirmVia(E);
+  }
+
+  @Test
+  void aCopyThatHasTakenPartInItsNewPlaceCanBeVouchedFor() {
+    startCopyElsewhereWhileAMemberIsCutOff();
+    recover();
+    lose(D);
+    fleet.server(E).stayBooted(false);
+    fleet.restart(E);
+    assertStuck(E, F);
+
+    fleet.ask(new Command.Vouch(List.of(E), board.name(), true), A);
+
+    confirmVia(E);
+  }
+
+  private SimulatedFolder.Image startCopyElsewhereWhileAMemberIsCutOff() {
+    begin(THREE);
+    confirmVia(D);
+    network.partition(List.of(D));
+    stop(E, Stop.KILL);
+    SimulatedFolder.Image original = fleet.server(E).image();
+    fleet.server(E).moveTo(FIRST_PLACE + 1);
+    fleet.restart(E);
+    assertStuck(E, F);
+    return original;
   }
 
   @Test

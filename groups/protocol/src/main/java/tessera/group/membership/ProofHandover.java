@@ -74,12 +74,14 @@ public final class ProofHandover {
   }
 
   /**
-   * Takes an operator's word, unless the proof is with a peer that is out of reach. That peer would
-   * not learn that the group has gone on, and would return the proof to an old copy of this disk.
+   * Takes an operator's word, unless the proof is out of reach, with a peer or in another place's
+   * mark. A member that is cut off would not learn that the group has gone on, and would join an
+   * heir on an old copy of this disk.
    */
   public boolean vouch() {
     GroupPeer keeper = hardState.keeper().map(peers::find).orElse(null);
-    if (keeper != null && !(keeper.isAlive() && keeper.isHeard())) {
+    boolean isWithAbsentPeer = keeper != null && !(keeper.isAlive() && keeper.isHeard());
+    if (isWithAbsentPeer || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
     hardState.vouch();

@@ -5,6 +5,7 @@ import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.group.api.GroupSettings;
 import tessera.group.api.ScrubLimiter;
+import tessera.log.Lineage;
 import tessera.log.Log;
 
 /**
@@ -21,7 +22,7 @@ import tessera.log.Log;
  */
 public record GroupResources(
     Member self,
-    long lineage,
+    Lineage lineage,
     Log log,
     GroupSettings settings,
     RandomGenerator random,

@@ -14,6 +14,8 @@ import tessera.group.message.LogTrust;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.Standing;
 import tessera.log.Ledger;
+import tessera.log.Lineage;
+import tessera.runtime.BootMark;
 
 /**
  * The durable voting state of a replica, as in Raft: its promise, its roster, and how far its log
@@ -32,7 +34,7 @@ public final class HardState {
   private static final long ANY_EPOCH = Long.MAX_VALUE;
 
   private final Ledger ledger;
-  private final long lineage;
+  private final Lineage lineage;
   private Roster roster;
   private long promise;
   private boolean intact;
@@ -49,6 +51,9 @@ public final class HardState {
   /** The lineage of processes that has this log's proof, or 0. */
   private long provenLineage;
 
+  /** Where the mark of the last lineage that had the proof is, unless it has given the proof up. */
+  private long placeOfProof = BootMark.NOWHERE;
+
   /** The process that left the proof with a peer, or 0. */
   private long depositor;
 
@@ -63,9 +68,8 @@ public final class HardState {
    * tombstone of an earlier replica on this server.
    *
    * @param incarnation this process's, which becomes the identity of a log that it creates
-   * @param lineage this process's {@link tessera.log.Lineage}
    */
-  public HardState(Ledger ledger, Tombstone earlier, long incarnation, long lineage) {
+  public HardState(Ledger ledger, Tombstone earlier, long incarnation, Lineage lineage) {
     this.lineage = lineage;
     this.copy = incarnation;
     this.ledger = ledger;
@@ -89,6 +93,7 @@ public final class HardState {
         owesReport = in.flag();
         successor = in.flag() ? Roster.read(in) : null;
         provenLineage = in.fixed64();
+        placeOfProof = in.fixed64();
         depositor = in.number();
         keeper = depositor == 0 ? null : ServerId.read(in);
       }
@@ -197,12 +202,13 @@ public final class HardState {
   }
 
   private boolean hasProof() {
-    return provenLineage == lineage && intact && !isFrozen();
+    return provenLineage == lineage.id() && intact && !isFrozen();
   }
 
   /** Logs that this process takes no further part. Nobody may hear of it before it is synced. */
   public void deposit(long incarnation, ServerId peer) {
     dropProof();
+    placeOfProof = BootMark.NOWHERE;
     depositor = incarnation;
     keeper = peer;
     hasDeposited = true;
@@ -217,10 +223,20 @@ public final class HardState {
   /** Takes back a proof, if this log has the record of its deposit and so all that came before. */
   public void onReturned(long deposited) {
     if (deposited == depositor && deposited != 0 && !hasDeposited) {
-      depositor = 0;
-      provenLineage = lineage;
+      takeProof();
       save();
     }
+  }
+
+  private void takeProof() {
+    provenLineage = lineage.id();
+    placeOfProof = lineage.place();
+    depositor = 0;
+  }
+
+  /** Whether this may be a copy, whose original can still inherit the proof through its mark. */
+  public boolean isProofElsewhere() {
+    return placeOfProof != BootMark.NOWHERE && placeOfProof != lineage.place();
   }
 
   /** Whether the replica must neither promise nor acknowledge anything. */
@@ -301,8 +317,7 @@ public final class HardState {
   public void onFlushed(View view) {
     observeView(view.number());
     proven = true;
-    provenLineage = lineage;
-    depositor = 0;
+    takeProof();
     intact = true;
     isVouched = false;
     flushedView = view.number();
@@ -322,7 +337,7 @@ public final class HardState {
     if (issued != null) {
       issued.write(out);
     }
-    out.fixed64(hasProof() ? lineage : 0).number(depositor);
+    out.fixed64(hasProof() ? lineage.id() : 0).fixed64(placeOfProof).number(depositor);
     keeper().ifPresent(peer -> peer.write(out));
     ledger.putState(out.toBytes());
   }

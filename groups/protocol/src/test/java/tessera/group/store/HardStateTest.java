@@ -10,6 +10,7 @@ import tessera.base.ServerId;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
 import tessera.log.Ledger;
+import tessera.log.Lineage;
 
 class HardStateTest {
   /** Disk format 6 ends the state before the flag for a replica that was declared lost. */
@@ -20,7 +21,9 @@ class HardStateTest {
     roster.write(state);
     state.number(9).flag(true);
 
-    var hardState = new HardState(ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0), 7, 7);
+    var hardState =
+        new HardState(
+            ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0), 7, new Lineage(7, 1));
 
     assertThat(hardState.promise()).isEqualTo(9);
     assertThat(hardState.trust()).isEqualTo(LogTrust.INTACT);

@@ -260,6 +260,11 @@ public final class SimulatedServer {
     staysBooted = stays;
   }
 
+  /** Puts the disk into another machine. The former keeps its memory. */
+  public void moveTo(long place) {
+    folder.disks().forEach(disk -> disk.bootMark().moveTo(place));
+  }
+
   /** Cuts the power, if it is on: writes under way are dropped or torn. */
   public void crash() {
     awaitsSupervisor = false;
