@@ -17,6 +17,7 @@ import tessera.server.gateway.http.HttpRoutes;
 import tessera.server.gateway.http.OriginPolicy;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.gateway.websocket.WebSocketConnection;
+import tessera.server.gateway.websocket.WebSocketLoop;
 import tessera.server.runtime.ServiceThread;
 
 /** Installs the pipeline handlers of each new connection on one event loop. That loop owns it. */
@@ -26,7 +27,7 @@ final class ConnectionInitializer {
   private final GatewayResources resources;
   private final StallDetector stalls;
   private final ArrivalClock arrivals;
-  private final ServiceBridge bridge;
+  private final WebSocketLoop webSockets;
   private final HttpRoutes routes;
   final SlowSenderGuard slowSenders;
 
@@ -43,7 +44,8 @@ final class ConnectionInitializer {
     this.resources = resources;
     this.stalls = stalls;
     this.arrivals = new ArrivalClock(loop);
-    this.bridge = new ServiceBridge(thread, loop, arrivals, resources);
+    var bridge = new ServiceBridge(thread, loop, arrivals, resources);
+    this.webSockets = new WebSocketLoop(loop, bridge, resources);
     this.routes = new HttpRoutes(securityConfig, bridge, page);
     this.slowSenders = new SlowSenderGuard(resources, resources.maxArrivingBytesPerLoop);
   }
@@ -70,7 +72,6 @@ final class ConnectionInitializer {
                 new HttpAccounts(resources),
                 stamper,
                 arrivals,
-                () ->
-                    new WebSocketConnection(channel, securityConfig, bridge, resources, stamper)));
+                () -> new WebSocketConnection(channel, securityConfig, webSockets, stamper)));
   }
 }

@@ -31,7 +31,7 @@ import tessera.server.testing.RawSocket;
 /** The gateway's handlers on channels in memory. The service runs only when a test says so. */
 final class EmbeddedGateway implements ServiceThread, AutoCloseable {
   final FakeServer service = new FakeServer();
-  final GatewayResources resources = new GatewayResources(1);
+  final GatewayResources resources;
   final EmbeddedChannel loop = new EmbeddedChannel();
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -110,6 +110,11 @@ final class EmbeddedGateway implements ServiceThread, AutoCloseable {
   }
 
   EmbeddedGateway(StaticFiles page, @Nullable Tls tls) {
+    this(page, tls, new GatewayResources(1));
+  }
+
+  EmbeddedGateway(StaticFiles page, @Nullable Tls tls, GatewayResources resources) {
+    this.resources = resources;
     loop.freezeTime();
     initializer =
         new ConnectionInitializer(

@@ -45,7 +45,11 @@ public final class ConnectionMemoryBudget {
     return isGuaranteed(bytes) || total.sum() < limit.getAsLong() / 4 * 3;
   }
 
-  boolean isTight() {
+  public long limitBytes() {
+    return limit.getAsLong();
+  }
+
+  public boolean isTight() {
     return total.sum() >= limit.getAsLong() / 2;
   }
 
@@ -56,13 +60,23 @@ public final class ConnectionMemoryBudget {
   }
 
   public Account newAccount() {
-    return new Account();
+    return new Account(0);
+  }
+
+  /** Returns an account that has room, even in a spent budget, while it holds less than this. */
+  public Account newAccountWithReserve(int bytes) {
+    return new Account(bytes);
   }
 
   /** One connection's share. Safe to use from any thread. */
   public final class Account {
     private final AtomicLong used = new AtomicLong();
     private final AtomicReference<@Nullable String> abandonedBy = new AtomicReference<>();
+    private final int reserveBytes;
+
+    private Account(int reserveBytes) {
+      this.reserveBytes = reserveBytes;
+    }
 
     /**
      * While the budget has room, only the bytes already held count, so a message of any size can
@@ -91,7 +105,17 @@ public final class ConnectionMemoryBudget {
 
     private boolean isUnder(long wanted, long each, long inAll) {
       long held = used.get();
-      return isGuaranteed(held + wanted) || (held < each && total.sum() < inAll);
+      return held < reserveBytes
+          || isGuaranteed(held + wanted)
+          || (held < each && total.sum() < inAll);
+    }
+
+    public boolean tryCharge(long bytes) {
+      boolean hasRoom = hasRoomFor(bytes);
+      if (hasRoom) {
+        charge(bytes);
+      }
+      return hasRoom;
     }
 
     public void charge(long bytes) {

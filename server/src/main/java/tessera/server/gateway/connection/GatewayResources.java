@@ -64,6 +64,7 @@ public final class GatewayResources {
   public final ConnectionDrainer drainer = new ConnectionDrainer(channels);
   public final LongAdder overloads = new LongAdder();
   public final AtomicLong slowReaders = new AtomicLong();
+  public final LongAdder laggardSnapshots = new LongAdder();
   final LongAdder slowSenders = new LongAdder();
   final StateDigester digester = new StateDigester();
 
@@ -112,6 +113,10 @@ public final class GatewayResources {
         "gateway_slow_readers_total",
         "WebSockets closed because the client read too slowly.",
         slowReaders::get);
+    metrics.gauge(
+        "gateway_skipped_backlogs_total",
+        "Backlogs of watchers in a crowd that were replaced by a snapshot.",
+        laggardSnapshots::sum);
     metrics.gauge(
         "gateway_slow_senders_total",
         "Connections closed because a request took too long to arrive.",

@@ -2,8 +2,6 @@ package tessera.server.gateway.connection;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -13,7 +11,6 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
-import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -41,21 +38,14 @@ public final class ServiceBridge {
   private final EventLoopTimeouts timeouts;
   private final ArrivalClock arrivals;
   private final ConnectionMemoryBudget.Account inTransit;
-  private final WriteFlusher flusher;
 
   /** Each lane has its own. */
   @SuppressWarnings("ThreadLocalUsage") // A bridge lives as long as the lanes do.
-  private final ThreadLocal<Outbox> outbox = ThreadLocal.withInitial(Outbox::new);
+  private final ThreadLocal<LaneOutbox> outbox;
 
-  /**
-   * The last encoded event, which the loop keeps for the length of a batch. All watchers of an
-   * event receive it consecutively.
-   */
-  private @Nullable Encoded latest;
+  private Runnable afterBatch = () -> {};
 
   private final JsonWriter writer = new JsonWriter();
-
-  private record Encoded(Event event, byte[] json) {}
 
   /** A query to the service, which calls one of the two callbacks now or later. */
   public interface Question<T> {
@@ -73,11 +63,13 @@ public final class ServiceBridge {
     this.timeouts = new EventLoopTimeouts(loop);
     this.arrivals = arrivals;
     this.inTransit = resources.unsent.newAccount();
-    this.flusher = new WriteFlusher(loop);
+    this.outbox =
+        ThreadLocal.withInitial(() -> new LaneOutbox(thread, loop, () -> afterBatch.run()));
   }
 
-  public WriteFlusher flusher() {
-    return flusher;
+  /** Sets what the loop does after it has run all that one turn of a lane has posted. */
+  public void afterEachBatch(Runnable task) {
+    afterBatch = task;
   }
 
   public ServiceThread thread() {
@@ -323,37 +315,9 @@ public final class ServiceBridge {
     outbox.get().add(delivery);
   }
 
-  /** Collects what one lane posts, and hands it to the loop when that lane's turn ends. */
-  private final class Outbox implements Runnable {
-    private List<Runnable> batch = new ArrayList<>();
-
-    void add(Runnable delivery) {
-      if (batch.isEmpty()) {
-        thread.afterTurn(this);
-      }
-      batch.add(delivery);
-    }
-
-    @Override
-    public void run() {
-      loop.execute(new Batch(batch));
-      batch = new ArrayList<>(batch.size());
-    }
-  }
-
-  /** What one turn has posted. */
-  private final class Batch implements Runnable {
-    private final List<Runnable> deliveries;
-
-    Batch(List<Runnable> deliveries) {
-      this.deliveries = deliveries;
-    }
-
-    @Override
-    public void run() {
-      deliveries.forEach(ServiceBridge::orCrash);
-      latest = null;
-    }
+  /** Returns the outbox of the lane that calls this. */
+  public LaneOutbox outbox() {
+    return outbox.get();
   }
 
   /**
@@ -372,16 +336,6 @@ public final class ServiceBridge {
   /** Returns the loop's writer, which only the loop may use. */
   public JsonWriter writer() {
     return writer;
-  }
-
-  /** Encodes an event once for all of this loop's watchers. It must be called on the loop. */
-  @SuppressWarnings("ReferenceEquality")
-  public byte[] encode(Event event) {
-    if (latest == null || latest.event() != event) {
-      ResponseJson.event(writer.begin(), event);
-      latest = new Encoded(event, writer.finish());
-    }
-    return latest.json();
   }
 
   public Reply tooManyInFlight() {

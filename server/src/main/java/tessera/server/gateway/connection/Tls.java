@@ -106,7 +106,7 @@ public final class Tls {
   }
 
   /** The last place at which bytes can be written, past every encoder, and still be encrypted. */
-  static ChannelHandlerContext nearestToSocket(ChannelPipeline pipeline) {
+  public static ChannelHandlerContext nearestToSocket(ChannelPipeline pipeline) {
     ChannelHandlerContext inside = pipeline.context(INSIDE);
     return inside != null ? inside : pipeline.firstContext();
   }

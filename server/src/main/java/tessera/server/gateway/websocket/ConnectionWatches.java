@@ -8,8 +8,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Service;
@@ -21,14 +19,15 @@ import tessera.server.runtime.ServiceLane;
 /**
  * One WebSocket's watches, at most one per board. The connection's event loop owns it.
  *
- * <p>A watch is cancelled here first, and events that are still in transit from the service's
- * thread are dropped as they arrive. So no event follows the answer to an unwatch, and the events
- * of a second watch of a board never mix with those of the first.
+ * <p>A watch is cancelled here first, and the events that it has not begun to send are dropped. So
+ * no event follows the answer to an unwatch, and the events of a second watch of a board never mix
+ * with those of the first.
  */
 public final class ConnectionWatches {
   /** The estimate for a watch includes a {@code ref} of this length. */
   private static final int USUAL_REF_CHARS = 32;
 
+  private final BoardFeeds feeds;
   private final ServiceBridge bridge;
   private final WebSocketSender sender;
   private final ConnectionMemoryBudget.Account account;
@@ -37,9 +36,10 @@ public final class ConnectionWatches {
   private final Map<String, Subscription> byBoard = new TreeMap<>();
 
   ConnectionWatches(
-      ServiceBridge bridge, WebSocketSender sender, ConnectionMemoryBudget.Account account) {
+      BoardFeeds feeds, WebSocketSender sender, ConnectionMemoryBudget.Account account) {
     this.account = account;
-    this.bridge = bridge;
+    this.feeds = feeds;
+    this.bridge = feeds.bridge;
     this.sender = sender;
   }
 
@@ -59,12 +59,12 @@ public final class ConnectionWatches {
       sender.answer(ref, bridge.overloaded("this server has too many watches; try another"));
       return;
     }
-    var subscription = new Subscription(ref, board, bytes);
+    var subscription = new Subscription(ref, board, local, bytes);
     account.charge(bytes);
     byBoard.put(board, subscription);
     bridge.call(
         subscription.lane,
-        service -> subscription.start(service, after, local),
+        service -> subscription.start(service, after),
         refusal -> {
           subscription.release();
           ServiceBridge.unlessAnswered(subscription.pendingCall, subscription::refuse)
@@ -91,20 +91,23 @@ public final class ConnectionWatches {
     private final ServiceLane lane;
     private final PendingCall pendingCall = bridge.pendingCall(this::onExpired);
     private final AtomicLong charge;
+    private final ServiceWatch source;
+    private final FeedReader reader;
     private volatile boolean cancelled;
 
-    // Owned by the lane.
-    private Service.@Nullable Watch watch;
+    /** Owned by the lane. */
     private boolean answered;
 
-    Subscription(String ref, String board, long bytes) {
+    Subscription(String ref, String board, boolean local, long bytes) {
       this.charge = new AtomicLong(bytes);
       this.ref = ref;
       this.board = board;
       this.lane = bridge.thread().laneFor(board);
+      this.source = new ServiceWatch(feeds, lane, local, sender.unsent());
+      this.reader = source.feed.firstReader(sender);
     }
 
-    void start(Service service, OptionalLong after, boolean local) {
+    void start(Service service, OptionalLong after) {
       if (!pendingCall.take()) {
         release();
         return;
@@ -112,10 +115,7 @@ public final class ConnectionWatches {
       if (!sender.hasRoomForBoard()) {
         answer(sender.backlogged());
       } else {
-        BooleanSupplier wanted = () -> !cancelled;
-        watch =
-            service.watch(
-                board, after, local, this::answer, event -> sender.postEvent(event, wanted));
+        source.start(service, board, after, this::answer);
       }
     }
 
@@ -126,7 +126,7 @@ public final class ConnectionWatches {
         release();
         bridge.post(this::forget);
       } else if (cancelled) {
-        lane.execute(this::stop);
+        lane.execute(this::release);
       }
     }
 
@@ -153,17 +153,12 @@ public final class ConnectionWatches {
 
     void cancel() {
       cancelled = true;
-      lane.execute(this::stop);
+      reader.cancel();
+      lane.execute(this::releaseIfAnswered);
     }
 
-    /**
-     * Cancels the watch, but not before it is answered: the client must get an answer even for a
-     * watch that it has cancelled.
-     */
-    private void stop() {
-      if (answered && watch != null) {
-        watch.cancel();
-        watch = null;
+    private void releaseIfAnswered() {
+      if (answered) {
         release();
       }
     }

@@ -87,16 +87,16 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   public WebSocketConnection(
       Channel channel,
       SecurityConfig securityConfig,
-      ServiceBridge bridge,
-      GatewayResources resources,
+      WebSocketLoop loop,
       StallDetector.Stamper stamper) {
+    GatewayResources resources = loop.resources;
     this.channel = channel;
     this.securityConfig = securityConfig;
-    this.bridge = bridge;
+    this.bridge = loop.bridge;
     this.inFlight = resources.inFlight.newAccount();
-    this.sender = new WebSocketSender(channel, bridge, resources, this::closeAsTooSlow);
+    this.sender = new WebSocketSender(channel, loop, this::closeAsTooSlow);
     this.longLived = resources.watches.newAccount();
-    this.watches = new ConnectionWatches(bridge, sender, longLived);
+    this.watches = new ConnectionWatches(loop.feeds, sender, longLived);
     this.presenceSubscriptions = new PresenceSubscriptions(channel, bridge, sender, longLived);
     this.stamper = stamper;
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
@@ -106,7 +106,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof TextWebSocketFrame) {
       RequestJsonReader.readFrame(ByteBufUtil.getBytes(frame.content()), onMessage);
-    } else if (frame instanceof PingWebSocketFrame && channel.isWritable()) {
+    } else if (frame instanceof PingWebSocketFrame && sender.writeBuffer().takesControlFrame()) {
       channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
     } else if (frame instanceof CloseWebSocketFrame) {
       close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
@@ -319,15 +319,15 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   }
 
   private void close(WebSocketCloseStatus status, String reason) {
+    sender.writeBuffer().close(status, reason);
     watches.cancelAll();
     presenceSubscriptions.leaveAll();
-    sender.writeBuffer().close(status, reason);
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
-      sender.writeBuffer().flushSoon();
+      sender.writeBuffer().onWritable();
     }
   }
 

@@ -8,18 +8,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
-import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.PendingCall;
 import tessera.server.gateway.connection.ServiceBridge;
-import tessera.server.gateway.connection.WebSocketWriteBuffer;
 import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.ResponseJson;
 
 /**
- * Sends answers and events to one WebSocket. Each is charged to the connection's memory budget by
+ * Sends answers and presence to one WebSocket. Each is charged to the connection's memory budget by
  * the thread that produces it, so memory is bounded even when the event loop itself is behind.
  *
  * <p>Methods named {@code post...} are for the service's thread, and the rest for the loop.
@@ -34,23 +32,26 @@ final class WebSocketSender {
   private final WebSocketWriteBuffer writeBuffer;
   private final Runnable onTooSlow;
 
-  /** Set by any lane. Once one event is dropped no later one may follow it. */
+  /** Set by any lane. Once one message is dropped no later one may follow it. */
   private volatile boolean overflowed;
 
   private boolean isAuthenticated;
 
-  WebSocketSender(
-      Channel channel, ServiceBridge bridge, GatewayResources resources, Runnable onTooSlow) {
+  WebSocketSender(Channel channel, WebSocketLoop loop, Runnable onTooSlow) {
     this.channel = channel;
-    this.bridge = bridge;
-    this.resources = resources;
+    this.bridge = loop.bridge;
+    this.resources = loop.resources;
     this.unsent = resources.unsent.newAccount();
-    this.writeBuffer = new WebSocketWriteBuffer(channel, unsent, bridge.flusher());
+    this.writeBuffer = new WebSocketWriteBuffer(channel, unsent, loop);
     this.onTooSlow = onTooSlow;
   }
 
   WebSocketWriteBuffer writeBuffer() {
     return writeBuffer;
+  }
+
+  ConnectionMemoryBudget.Account unsent() {
+    return unsent;
   }
 
   boolean isClosed() {
@@ -90,13 +91,12 @@ final class WebSocketSender {
   }
 
   private void send(byte[] json) {
-    long charge = WebSocketWriteBuffer.chargeFor(json);
+    long charge = MessageSource.chargeFor(json);
     if (!hasRoomFor(charge)) {
       writeBuffer.flush(); // The backlog may be all from one frame of requests.
     }
     if (hasRoomFor(charge)) {
-      unsent.charge(charge);
-      writeBuffer.add(charge, json);
+      writeBuffer.add(json);
       writeBuffer.flushSoon();
     } else {
       tooSlow();
@@ -121,18 +121,13 @@ final class WebSocketSender {
     if (tryCharge(charge)) {
       bridge.post(
           () -> {
+            unsent.release(charge);
             if (pendingCall.claimAnswer()) {
-              writeBuffer.add(charge, encodeAnswer(ref, sent));
+              writeBuffer.add(encodeAnswer(ref, sent));
               writeBuffer.flushSoon();
-            } else {
-              unsent.release(charge);
             }
           });
     }
-  }
-
-  void postEvent(Event event, BooleanSupplier wanted) {
-    post(ResponseJson.bytes(event), wanted, new EventJson(bridge, event));
   }
 
   /**
@@ -140,50 +135,25 @@ final class WebSocketSender {
    */
   void post(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
     if (tryCharge(charge)) {
-      bridge.post(new Delivery(this, charge, wanted, json));
-    }
-  }
-
-  // These two are not lambdas, because those are slow to create. See journal/collector.md.
-
-  private record EventJson(ServiceBridge bridge, Event event) implements Supplier<byte[]> {
-    @Override
-    public byte[] get() {
-      return bridge.encode(event);
-    }
-  }
-
-  private record Delivery(
-      WebSocketSender sender, long charge, BooleanSupplier wanted, Supplier<byte[]> json)
-      implements Runnable {
-    @Override
-    public void run() {
-      sender.deliver(charge, wanted, json);
-    }
-  }
-
-  private void deliver(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
-    if (!wanted.getAsBoolean()) {
-      unsent.release(charge);
-      return;
-    }
-    writeBuffer.add(charge, json.get());
-    if (bridge.thread().batchesEvents()) {
-      writeBuffer.flushLater();
-    } else {
-      writeBuffer.flushSoon();
+      bridge.post(
+          () -> {
+            unsent.release(charge);
+            if (wanted.getAsBoolean()) {
+              writeBuffer.add(json.get());
+              writeBuffer.flushEvents();
+            }
+          });
     }
   }
 
   private boolean tryCharge(long charge) {
     if (overflowed) {
       return false;
-    } else if (!unsent.hasRoomFor(charge)) {
+    } else if (!unsent.tryCharge(charge)) {
       overflowed = true;
       bridge.post(this::tooSlow);
       return false;
     }
-    unsent.charge(charge);
     return true;
   }
 

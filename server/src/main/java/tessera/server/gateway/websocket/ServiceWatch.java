@@ -1,0 +1,109 @@
+package tessera.server.gateway.websocket;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Service;
+import tessera.server.gateway.connection.ConnectionMemoryBudget;
+import tessera.server.gateway.connection.LaneOutbox;
+import tessera.server.gateway.json.ResponseJson;
+import tessera.server.runtime.ServiceLane;
+
+/** A watch at the service, whose events it passes from the lane to a {@link BoardFeed}. */
+final class ServiceWatch implements Consumer<Event> {
+  final BoardFeed feed;
+  private final ServiceLane lane;
+  private final boolean isLocal;
+
+  /** Pays for events on their way to the loop, so that a loop that is behind takes no more. */
+  private volatile ConnectionMemoryBudget.Account inTransit;
+
+  private volatile boolean cancelled;
+
+  // Owned by the lane.
+  private @Nullable LaneOutbox outbox;
+  private Service.@Nullable Watch watch;
+
+  /** It is dropped after use, since the watch may outlive the connection that began it. */
+  private @Nullable Consumer<Reply> unanswered;
+
+  /** Once one event is dropped no later one may follow it. */
+  private boolean overflowed;
+
+  ServiceWatch(
+      BoardFeeds feeds, ServiceLane lane, boolean isLocal, ConnectionMemoryBudget.Account account) {
+    this.feed = new BoardFeed(feeds, this, account);
+    this.lane = lane;
+    this.isLocal = isLocal;
+    this.inTransit = account;
+  }
+
+  /** Runs on the lane, as {@code answer} will. */
+  void start(Service service, String board, OptionalLong after, Consumer<Reply> answer) {
+    outbox = feed.feeds.bridge.outbox();
+    unanswered = answer;
+    watch = service.watch(board, after, isLocal, this::onAnswer, this);
+  }
+
+  private void onAnswer(Reply reply) {
+    if (cancelled) {
+      lane.execute(this::stop);
+    }
+    Consumer<Reply> answer = requireNonNull(unanswered);
+    unanswered = null;
+    answer.accept(reply);
+  }
+
+  @Override
+  public void accept(Event event) {
+    if (overflowed) {
+      return;
+    }
+    LaneOutbox out = requireNonNull(outbox);
+    ConnectionMemoryBudget.Account account = inTransit;
+    long charge = out.chargeFor(event, ResponseJson.bytes(event));
+    if (charge > 0 && !account.tryCharge(charge)) {
+      overflowed = true;
+      out.add(feed::onOverflow);
+    } else {
+      out.add(event, new Delivery(this, event, account, charge));
+    }
+  }
+
+  /** This is not a lambda, because those are slow to create. See journal/collector.md. */
+  private record Delivery(
+      ServiceWatch watch, Event event, ConnectionMemoryBudget.Account account, long charge)
+      implements Runnable {
+    @Override
+    public void run() {
+      if (charge > 0) {
+        account.release(charge);
+      }
+      watch.feed.feeds.deliver(watch.feed, watch.isLocal, event);
+    }
+  }
+
+  void chargeTo(ConnectionMemoryBudget.Account account) {
+    inTransit = account;
+  }
+
+  void cancel() {
+    cancelled = true;
+    lane.execute(this::stop);
+  }
+
+  /**
+   * Cancels the watch, but not before it is answered: the client must get an answer even for a
+   * watch that it has cancelled.
+   */
+  private void stop() {
+    if (unanswered == null && watch != null) {
+      watch.cancel();
+      watch = null;
+    }
+  }
+}
