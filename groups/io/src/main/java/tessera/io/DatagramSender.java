@@ -1,5 +1,6 @@
 package tessera.io;
 
+import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -53,11 +54,16 @@ final class DatagramSender {
 
   private int buffers;
   private volatile boolean closed;
+  private volatile @Nullable SocketErrors errors;
 
   DatagramSender(DatagramChannel channel) {
     this.channel = channel;
     helper.setDaemon(true);
     helper.start();
+  }
+
+  void sendThrough(SocketErrors errors) {
+    this.errors = errors;
   }
 
   long unsent() {
@@ -96,8 +102,15 @@ final class DatagramSender {
     }
   }
 
+  /** Waits for a send that is under way, since the socket's descriptor may soon be another's. */
   void close() {
-    closed = true;
+    sending.lock();
+    try {
+      errors = null;
+      closed = true;
+    } finally {
+      sending.unlock();
+    }
     LockSupport.unpark(helper);
   }
 
@@ -129,8 +142,10 @@ final class DatagramSender {
   }
 
   private boolean trySend(OutgoingDatagram outgoing) {
+    SocketErrors first = errors;
     try {
-      return channel.send(outgoing.bytes, outgoing.to) > 0;
+      return (first != null && first.trySend(outgoing.bytes, requireNonNull(outgoing.to)))
+          || channel.send(outgoing.bytes, outgoing.to) > 0;
     } catch (IOException | UnsupportedAddressTypeException noRoute) {
       unsent.increment();
       return true;

@@ -21,6 +21,7 @@ public final class SharedPort {
   private final Address advertised;
   private final int lanes;
   private final List<UdpSocket> sockets = new ArrayList<>();
+  private final BounceRelay bounces = new BounceRelay();
 
   /**
    * Binds nothing yet.
@@ -39,6 +40,10 @@ public final class SharedPort {
 
   InetSocketAddress listen() {
     return listen;
+  }
+
+  BounceRelay bounces() {
+    return bounces;
   }
 
   Address advertised() {

@@ -1,5 +1,10 @@
 package tessera.io;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.net.ProtocolException;
+import java.net.SocketException;
+import java.net.SocketAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -63,6 +68,7 @@ final class UdpSocket implements Network, Closeable {
   private final Queue<HandedOver> inbox = new MpscArrayQueue<>(MAX_HANDED_OVER);
   private final Set<UdpSocket> siblingsToWake = new HashSet<>();
   private volatile boolean isWaiting;
+  private @Nullable SocketErrors errors;
   private boolean isBacklogged;
   private long misdirected;
   private long notHandedOver;
@@ -84,6 +90,20 @@ final class UdpSocket implements Network, Closeable {
     }
     addresses = new AddressResolver(owner, port.listen().getAddress());
     sender = new DatagramSender(channel);
+  }
+
+  /** Starts to collect bounces. It needs a successful {@link Libc#load}. */
+  void collectBounces() {
+    errors = new SocketErrors(channel);
+    sender.sendThrough(errors);
+    errors.enable();
+  }
+
+  /** Passes on the quotes in the bounces that have come, which may be for any lane of the port. */
+  void takeBounces(Consumer<byte[]> receiver) {
+    if (errors != null) {
+      errors.takeBounces(receiver);
+    }
   }
 
   void report(Metrics metrics) {
@@ -187,7 +207,7 @@ final class UdpSocket implements Network, Closeable {
   }
 
   private boolean receiveFromKernel(Receiver receiver) throws IOException {
-    if (!(channel.receive(arriving.clear()) instanceof InetSocketAddress from)) {
+    if (!(receiveNext() instanceof InetSocketAddress from)) {
       return false;
     }
     int length = arriving.position();
@@ -200,6 +220,17 @@ final class UdpSocket implements Network, Closeable {
       handOver(sibling, new Source(from), arrived, length);
     }
     return true;
+  }
+
+  private @Nullable SocketAddress receiveNext() throws IOException {
+    try {
+      return channel.receive(arriving.clear());
+    } catch (SocketException | ProtocolException ofEarlierDatagram) {
+      if (errors == null) {
+        throw ofEarlierDatagram;
+      }
+      return null;
+    }
   }
 
   private boolean receiveFromSibling(Receiver receiver) {

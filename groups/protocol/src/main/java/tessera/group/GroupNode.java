@@ -92,6 +92,19 @@ public final class GroupNode {
   }
 
   /**
+   * Handles an untrusted report that a datagram which began with these bytes met a closed port.
+   *
+   * @param tellLanes is given the peer if the report is credible. It must see to it that {@link
+   *     FailureDetector#onPortClosed} is called on each lane of this process, this one included
+   */
+  public void onBounce(byte[] quote, Consumer<ServerId> tellLanes) {
+    ServerId peer = stopped ? null : links.recipientOfBounced(quote);
+    if (peer != null && liveness.heedsClosedPort(peer)) {
+      tellLanes.accept(peer);
+    }
+  }
+
+  /**
    * Says whether this turn stopped reading before the socket was empty. The failure detector is
    * more patient while that is so.
    */

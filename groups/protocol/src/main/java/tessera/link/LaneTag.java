@@ -26,6 +26,13 @@ public final class LaneTag {
     return length > RECIPIENT_OFFSET ? laneIn(datagram[RECIPIENT_OFFSET]) : 0;
   }
 
+  /** Returns the lane that sent a sealed datagram, or -1 if these bytes lack such a header. */
+  public static int senderOf(byte[] quote) {
+    return quote.length >= DatagramHeader.HEADER_BYTES && isSealed(quote)
+        ? laneIn(quote[SENDER_OFFSET])
+        : -1;
+  }
+
   static byte[] add(byte[] datagram, int length, int sender, int recipient) {
     toggle(datagram, length, isSealed(datagram) ? sender : 0, recipient);
     return datagram;

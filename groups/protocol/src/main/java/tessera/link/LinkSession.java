@@ -205,11 +205,15 @@ final class LinkSession {
    * been read.
    */
   boolean acceptPrompt(long number) {
-    if (number <= Math.max(highestPrompted, lossDetector.highestAcked()) || number >= nextNumber) {
+    if (!mayBeUnread(number)) {
       return false;
     }
     highestPrompted = number;
     return true;
+  }
+
+  boolean mayBeUnread(long number) {
+    return number > Math.max(highestPrompted, lossDetector.highestAcked()) && number < nextNumber;
   }
 
   /** Processes an incoming datagram. Returns false if it was dropped. */

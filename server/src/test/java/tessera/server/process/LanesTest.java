@@ -1,5 +1,7 @@
 package tessera.server.process;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import tessera.server.testing.Await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
@@ -45,6 +47,22 @@ final class LanesTest {
     planners.awaitProgress();
 
     assertThat(server.http.metric("tessera_datagrams_misdirected_total")).isEqualTo(whileBinding);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aKilledServersPortIsFoundClosed() throws Exception {
+    assumeThat(cluster.server("s1").process().javaVersion()).isGreaterThanOrEqualTo(22);
+
+    cluster.server("s1").kill();
+
+    for (String survivor : List.of("s2", "s3")) {
+      Await.until(
+          survivor + " finds the port closed",
+          () -> cluster.server(survivor).http.metric("tessera_closed_ports_total") > 0);
+    }
+    cluster.server("s1").start();
+    cluster.server("s1").awaitReady();
   }
 
   @Test

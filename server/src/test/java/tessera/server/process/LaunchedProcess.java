@@ -68,6 +68,13 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
   }
 
   /** kill -9. */
+  /** Returns the version of the Java that the launcher has chosen. */
+  int javaVersion() throws IOException {
+    Path java = Path.of(process.info().command().orElseThrow());
+    String release = Files.readString(java.resolveSibling("../release"));
+    return Integer.parseInt(release.replaceFirst("(?s).*JAVA_VERSION=\"(\\d+).*", "$1"));
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();

@@ -4,6 +4,7 @@ import java.util.Locale;
 
 /** The protocol paths that only faults reach, each identified by the counter that it increments. */
 public enum RarePath {
+  CLOSED_PORTS,
   VIEWS_PROPOSED,
   VIEWS_INSTALLED,
   VIEWS_ADOPTED,

@@ -31,9 +31,10 @@ public final class SimulatedNetwork {
   /** A held wire drops datagrams beyond this many, as a switch's buffer would. */
   private static final int MAX_HELD = 256;
 
-  private record Datagram(int fromLane, int toLane, byte[] bytes) {
+  /** A bounce is the ICMP message with which a machine returns a datagram for a closed port. */
+  private record Datagram(int fromLane, int toLane, byte[] bytes, boolean isBounce) {
     Datagram with(byte[] other) {
-      return new Datagram(fromLane, toLane, other);
+      return new Datagram(fromLane, toLane, other, isBounce);
     }
   }
 
@@ -86,6 +87,7 @@ public final class SimulatedNetwork {
   private final Map<List<SimulatedServer>, Wire> byEnds = new HashMap<>();
   private final Map<Address, SimulatedServer> byAddress = new HashMap<>();
   private NetworkConditions conditions = NetworkConditions.CALM;
+  private boolean rejects;
 
   public SimulatedNetwork(World world) {
     this.world = world;
@@ -95,6 +97,12 @@ public final class SimulatedNetwork {
   public void setConditions(NetworkConditions conditions) {
     world.fault("the network is " + conditions);
     this.conditions = conditions;
+  }
+
+  /** Makes cuts and losses bounce their datagrams, as a packet filter that rejects them does. */
+  public void rejectInsteadOfDropping() {
+    world.fault("the network reports what it drops as sent to a closed port");
+    rejects = true;
   }
 
   public void cut(ServerId a, ServerId b) {
@@ -215,7 +223,7 @@ public final class SimulatedNetwork {
   Network at(Address from) {
     return (to, bytes) -> {
       Wire wire = requireNonNull(byEnds.get(List.of(machineAt(from), machineAt(to))));
-      send(wire, new Datagram(from.lane(), to.lane(), bytes));
+      send(wire, new Datagram(from.lane(), to.lane(), bytes, false));
     };
   }
 
@@ -243,6 +251,9 @@ public final class SimulatedNetwork {
 
   private void carry(Wire wire, Datagram datagram) {
     if (wire.cut || happens(conditions.loss())) {
+      if (rejects) {
+        bounce(wire, datagram);
+      }
       return;
     }
     Datagram arriving =
@@ -278,9 +289,23 @@ public final class SimulatedNetwork {
     }
   }
 
-  private static void deliver(Wire wire, Datagram datagram) {
-    Address from = wire.from.address().withLane(datagram.fromLane());
-    wire.to.onDatagram(from, datagram.toLane(), datagram.bytes());
+  private void deliver(Wire wire, Datagram datagram) {
+    if (datagram.isBounce()) {
+      wire.to.onBounce(datagram.toLane(), datagram.bytes());
+    } else if (wire.to.hasClosedPort()) {
+      bounce(wire, datagram);
+    } else {
+      Address from = wire.from.address().withLane(datagram.fromLane());
+      wire.to.onDatagram(from, datagram.toLane(), datagram.bytes());
+    }
+  }
+
+  private void bounce(Wire wire, Datagram datagram) {
+    if (!datagram.isBounce()) {
+      carry(
+          requireNonNull(byEnds.get(List.of(wire.to, wire.from))),
+          new Datagram(datagram.toLane(), datagram.fromLane(), datagram.bytes(), true));
+    }
   }
 
   private void repair(Wire wire) {

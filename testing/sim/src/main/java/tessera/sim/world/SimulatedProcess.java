@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import tessera.base.ServerId;
 import static tessera.sim.world.EventQueue.MICROS;
 
 import java.util.ArrayList;
@@ -47,6 +48,16 @@ final class SimulatedProcess implements Lanes {
   public void post(int lane, Consumer<Node> task) {
     SimulatedLane to = lanes.get(lane);
     world.after(HANDOVER_NANOS, () -> to.post(() -> task.accept(to.node())));
+  }
+
+  void onBounce(int lane, byte[] quote) {
+    post(lane, node -> node.stack().onBounce(quote, this::onPortClosed));
+  }
+
+  private void onPortClosed(ServerId peer) {
+    for (int lane = 0; lane < count(); lane++) {
+      post(lane, node -> node.stack().liveness().onPortClosed(peer));
+    }
   }
 
   List<SimulatedLane> lanes() {

@@ -253,7 +253,8 @@ public final class SimulatedServer {
   }
 
   /**
-   * Sets whether the machine's memory outlives its processes, as it does after a signal. Their
+   * Sets whether the machine outlives its processes, as it does after a signal. It then keeps its
+   * memory, and bounces the datagrams for its closed port. The processes'
    * writes under way are still dropped or torn, which is worse than a signal is.
    */
   public void stayBooted(boolean stays) {
@@ -479,6 +480,16 @@ public final class SimulatedServer {
   void onDatagram(Address from, int lane, byte[] datagram) {
     if (lane < lanes().size()) {
       lanes().get(lane).onDatagram(from, datagram);
+    }
+  }
+
+  boolean hasClosedPort() {
+    return process == null && staysBooted;
+  }
+
+  void onBounce(int number, byte[] quote) {
+    if (process != null && number < process.count()) {
+      process.onBounce(number, quote);
     }
   }
 
