@@ -501,6 +501,13 @@ describe("a live copy", () => {
     expect(cluster.requests("ping").length - before).toBe(4);
   });
 
+  test("resends an edit within half a second if a prompt server falls silent", async () => {
+    cluster.set("s1", "paused");
+    const edit = north.edit(book(AURORA));
+    await world.run(500);
+    expect(edit.state).toMatchObject({ status: "confirmed" });
+  });
+
   test("leaves a silent server without ever going read-only", async () => {
     const readOnly: boolean[] = [];
     north.subscribe(() => readOnly.push(north.current().readOnly));

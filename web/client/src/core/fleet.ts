@@ -29,7 +29,7 @@ export const CLOSED: Denial = {
 export interface FleetSettings {
   readonly servers: readonly string[];
   readonly discover: boolean;
-  readonly silenceMs: number;
+  readonly silenceMs: number | undefined;
   readonly patienceMs: number;
 }
 

@@ -5,6 +5,8 @@ import type { Answer, Denial, Event, Message, Request } from "./wire.ts";
 const TICK_MILLIS = 100;
 /** Idle ticks before a ping, for a link with only watches and for one with pending requests. */
 const QUIET_TICKS = { watching: 10, awaitingAnswer: 2, awaitingLateAnswer: 5 };
+/** How long a ping may go unanswered, unless the user has said. */
+const SILENT_TICKS = { usual: 7, punctual: 2 };
 /** Servers answer within 5 s. A server that does not, but still answers pings, is stuck. */
 const OVERDUE_TICKS = 100;
 /** How long a silent or unused link stays open. */
@@ -71,20 +73,23 @@ export class Link {
   /** The tick at which the unanswered ping, or the first hello, was sent. */
   #pingedTick: number | undefined = 0;
   #toleranceTicks: number;
+  #mayBePunctual: boolean;
 
   constructor(
     environment: Environment,
     owner: LinkOwner,
     server: Server,
     token: string,
-    silenceMillis: number,
+    silenceMillis: number | undefined,
   ) {
     this.#environment = environment;
     this.#owner = owner;
     this.server = server;
     this.dialledAt = environment.now();
     this.#token = token;
-    this.#toleranceTicks = Math.ceil(silenceMillis / TICK_MILLIS);
+    this.#mayBePunctual = silenceMillis === undefined;
+    this.#toleranceTicks =
+      silenceMillis === undefined ? SILENT_TICKS.usual : Math.ceil(silenceMillis / TICK_MILLIS);
     this.#cancelTick = environment.after(TICK_MILLIS, this.#onTick);
     this.#socket = environment.dial(`${server.url.replace(/^http/, "ws")}/v1/ws`, {
       onOpen: () => {
@@ -183,6 +188,7 @@ export class Link {
     if (this.health === "leaving" && this.#calls.size === 0) this.close();
     if (this.health === "silent" && this.#greeted) {
       this.#toleranceTicks = Math.min(2 * this.#toleranceTicks, OVERDUE_TICKS);
+      this.#mayBePunctual = false;
       this.health = "ready";
       this.#owner.onHealth(this);
     }
@@ -241,11 +247,19 @@ export class Link {
         this.#pingedTick = now;
         this.tell({ type: "ping" });
       }
-    } else if (now - this.#pingedTick >= this.#toleranceTicks && this.health !== "silent") {
+    } else if (now - this.#pingedTick >= this.#ticksForPong() && this.health !== "silent") {
       if (this.#awaitsLargeAnswer()) return;
       this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
     }
   };
+
+  /** A server that answers within a tick, and owes only small answers, is given up sooner. */
+  #ticksForPong(): number {
+    const calls = [...this.#calls.values()];
+    const owesOnlyEdits = calls.length > 0 && calls.every(({ request }) => request.type === "edit");
+    const isPunctual = this.#mayBePunctual && this.#greeted && this.#answerTicks <= 1;
+    return isPunctual && owesOnlyEdits ? SILENT_TICKS.punctual : this.#toleranceTicks;
+  }
 
   /** A WebSocket shows only whole messages, so a large answer on its way looks like silence. */
   #awaitsLargeAnswer(): boolean {

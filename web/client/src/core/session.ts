@@ -26,7 +26,10 @@ export interface Options {
   readonly store?: Store;
   /** Whether to use the cluster's other servers too. Turn it off behind a proxy. Default true. */
   readonly discover?: boolean;
-  /** How long a ping may go unanswered before the server's work goes to another. Default 700. */
+  /**
+   * How long a ping may go unanswered before the server's work goes to another. The default is 700,
+   * or 200 while edits wait for a server that has been answering promptly.
+   */
   readonly silenceMs?: number;
   /**
    * How long to retry a read, or an edit that is known to have had no effect. Default 30 s. An edit
@@ -47,7 +50,7 @@ export class Session implements Client {
   readonly #listeners = new Set<(edit: Edit, outcome: Outcome) => void>();
 
   static async start(environment: Environment, options: Options): Promise<Session> {
-    const { servers, discover = true, silenceMs = 700, patienceMs = 30_000 } = options;
+    const { servers, discover = true, silenceMs, patienceMs = 30_000 } = options;
     const { store = NO_STORE } = options;
     const credentials = await Credentials.from(environment, options.token);
     const fleet = new Fleet(environment, credentials, { servers, discover, silenceMs, patienceMs });

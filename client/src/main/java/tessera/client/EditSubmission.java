@@ -67,7 +67,7 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   void onRetrying(ServerMessage setback) {
-    if (window != null && !window.onFailure()) {
+    if (window != null && !isFailover(setback) && !window.onFailure()) {
       window = null;
     }
   }

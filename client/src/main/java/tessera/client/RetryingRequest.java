@@ -76,6 +76,11 @@ abstract class RetryingRequest implements ServerLink.Call {
   /** Called when the request is about to back off after a setback. */
   void onRetrying(ServerMessage setback) {}
 
+  /** Whether this is the loss of the request's first server, which says nothing of its board. */
+  final boolean isFailover(ServerMessage setback) {
+    return setbacks() == 0 && setback.reason.equals(ServerLink.UNREACHABLE);
+  }
+
   void onBackoffEnded() {
     pool.retries.resendWithinBudget(this, backoff.isPrompt());
   }

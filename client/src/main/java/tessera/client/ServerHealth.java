@@ -15,11 +15,19 @@ final class ServerHealth {
 
   private static final long HEARD_RESOLUTION_NANOS = MILLISECONDS.toNanos(10);
 
+  /** A server that answers this soon after it was suspected was only late. */
+  private static final long MISTAKE_NANOS = SECONDS.toNanos(1);
+
+  private static final long REMEMBER_MISTAKE_NANOS = SECONDS.toNanos(30);
+
   private final URI url;
   private volatile boolean heard;
   private volatile long heardAtNanos;
   private volatile boolean suspected;
   private volatile long suspectedAtNanos;
+  private volatile long suspectedSinceNanos;
+  private volatile boolean mistaken;
+  private volatile long mistakenAtNanos;
   private volatile boolean leaving;
   private volatile boolean inQuestion;
 
@@ -32,6 +40,9 @@ final class ServerHealth {
   }
 
   void suspect(long nowNanos) {
+    if (!suspected) {
+      suspectedSinceNanos = nowNanos;
+    }
     suspectedAtNanos = nowNanos;
     suspected = true;
     leaving = false;
@@ -58,6 +69,10 @@ final class ServerHealth {
     // line.
     if (suspected && !leaving) {
       suspected = false;
+      if (nowNanos - suspectedSinceNanos < MISTAKE_NANOS) {
+        mistakenAtNanos = nowNanos;
+        mistaken = true;
+      }
     }
     if (inQuestion) {
       inQuestion = false;
@@ -71,6 +86,10 @@ final class ServerHealth {
   /** Whether any of the client's connections has heard from the server in the given time. */
   boolean wasHeardWithin(long millis, long nowNanos) {
     return heard && nowNanos - heardAtNanos < MILLISECONDS.toNanos(millis);
+  }
+
+  boolean wasLatelyMistakenForDead(long nowNanos) {
+    return mistaken && nowNanos - mistakenAtNanos < REMEMBER_MISTAKE_NANOS;
   }
 
   boolean isSuspected(long nowNanos) {

@@ -48,6 +48,42 @@ final class RetryPolicyTest {
   }
 
   @Test
+  void theLossOfAServerResendsAWholeWindowAtOnceButASecondLossDoesNot() {
+    unordered(1_000);
+    world.pass(5);
+    world.requests.clear();
+
+    world.server("s1").kill();
+    world.pass(10);
+    assertThat(takeAll()).hasSize(8);
+
+    world.server("s2").kill();
+    world.pass(10);
+    assertThat(takeAll()).hasSize(1);
+  }
+
+  @Test
+  void aServerThatWasGivenUpTooSoonGetsMoreTimeAfterwards() {
+    assertThat(millisUntilPausedServerIsLeft()).isLessThan(210);
+    assertThat(millisUntilPausedServerIsLeft()).isGreaterThanOrEqualTo(250);
+  }
+
+  private long millisUntilPausedServerIsLeft() {
+    session.stayWith("s1");
+    var unused = session.edit(EAST);
+    Request first = world.next();
+    assertThat(first.server()).isEqualTo("s1");
+    long pausedAt = world.millis;
+    world.server("s1").paused = true;
+    world.next().confirm("east", 1);
+    long waited = world.millis - pausedAt;
+    world.server("s1").paused = false;
+    first.confirm("east", 1);
+    world.pass(100);
+    return waited;
+  }
+
+  @Test
   void aShortOutageIsProlongedByAThirdAtMost() {
     var unused = session.edit(EAST);
 

@@ -1,6 +1,7 @@
 package tessera.io;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;

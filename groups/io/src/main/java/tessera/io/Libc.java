@@ -1,13 +1,13 @@
 package tessera.io;
 
-import java.lang.ref.Reference;
-import java.nio.ByteOrder;
 import static java.lang.invoke.MethodHandles.insertArguments;
 
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.lang.reflect.Array;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
 import java.util.Optional;
@@ -94,11 +94,14 @@ final class Libc {
       Object word = foreign("ValueLayout").getField("JAVA_LONG").get(null);
       var words = (Object[]) Array.newInstance(layout, ARGUMENTS);
       Arrays.fill(words, word);
-      Object signature = descriptor.getMethod("of", layout, words.getClass()).invoke(null, word, words);
+      Object signature =
+          descriptor.getMethod("of", layout, words.getClass()).invoke(null, word, words);
       Object noOptions = Array.newInstance(foreign("Linker$Option"), 0);
       Object ofSystem = linker.getMethod("nativeLinker").invoke(null);
       Object library = linker.getMethod("defaultLookup").invoke(ofSystem);
-      var symbol = (Optional<?>) foreign("SymbolLookup").getMethod("find", String.class).invoke(library, name);
+      var symbol =
+          (Optional<?>)
+              foreign("SymbolLookup").getMethod("find", String.class).invoke(library, name);
       var stub =
           (MethodHandle)
               linker

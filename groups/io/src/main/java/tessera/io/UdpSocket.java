@@ -1,13 +1,11 @@
 package tessera.io;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.net.ProtocolException;
-import java.net.SocketException;
-import java.net.SocketAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketAddress;
+import java.net.SocketException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -20,8 +18,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jctools.queues.MpscArrayQueue;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.link.LaneTag;

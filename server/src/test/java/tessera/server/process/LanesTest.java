@@ -1,8 +1,7 @@
 package tessera.server.process;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-import tessera.server.testing.Await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
 
 /** Three real servers with 2, 3 and 1 lanes, while planners edit. Each test checks every edit. */
 final class LanesTest {

@@ -1,6 +1,5 @@
 package tessera.sim.world;
 
-import tessera.base.ServerId;
 import static tessera.sim.world.EventQueue.MICROS;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.api.ServerHeap;
+import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.node.Lanes;
 import tessera.node.Node;

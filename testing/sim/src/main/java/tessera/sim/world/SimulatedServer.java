@@ -254,8 +254,8 @@ public final class SimulatedServer {
 
   /**
    * Sets whether the machine outlives its processes, as it does after a signal. It then keeps its
-   * memory, and bounces the datagrams for its closed port. The processes'
-   * writes under way are still dropped or torn, which is worse than a signal is.
+   * memory, and bounces the datagrams for its closed port. The processes' writes under way are
+   * still dropped or torn, which is worse than a signal is.
    */
   public void stayBooted(boolean stays) {
     staysBooted = stays;
