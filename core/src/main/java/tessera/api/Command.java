@@ -33,6 +33,17 @@ public sealed interface Command extends Request {
   /** Drains a server, whether it is up or down, and stops advertising it to clients. */
   record Remove(ServerId server) implements Command {}
 
+  /** Activates the newest format of the servers' builds. No server can go back after that. */
+  record FinalizeUpgrade() implements Command {}
+
+  /** Stops or resumes the automatic replacement of servers that are down. */
+  record PauseReplacement(boolean isPaused) implements Command {}
+
+  /**
+   * Asks whether every board keeps a majority without these servers, in a {@link Report.StopCheck}.
+   */
+  record CheckStop(List<ServerId> servers) implements Command {}
+
   record Resize(String board, int replicas) implements Command {}
 
   /** Deletes a board. The answer comes once the board is gone. */

@@ -79,7 +79,7 @@ final class BoardInitializer {
     firstBytes = isFirstTry ? bytesOf(create) : firstBytes;
     if (firstBytes == 0 || account.reserveNew(firstBytes)) {
       isMessageUnderWay = true;
-      group.multicast(create.toBytes());
+      group.multicast(create.toBytes(resources.format().number()));
     } else if (isFirstTry) {
       resources.counters().overloads().increment();
       LOG.warn("board {} is not made until its servers have the memory for it", create.name());

@@ -1,6 +1,7 @@
 package tessera.board;
 
 import java.util.function.Consumer;
+import tessera.base.ActiveFormat;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.HistoryStore;
@@ -13,6 +14,7 @@ import tessera.runtime.Clock;
 record BoardResources(
     ServerId self,
     AppRegistry apps,
+    ActiveFormat format,
     Log log,
     Clock clock,
     MajorityClock majorityClock,

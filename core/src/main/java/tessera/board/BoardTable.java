@@ -16,6 +16,7 @@ import tessera.api.HeapShare;
 import tessera.api.ServerHeap;
 import tessera.app.App;
 import tessera.archive.Archive;
+import tessera.base.ActiveFormat;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
@@ -46,6 +47,7 @@ public final class BoardTable {
   public BoardTable(
       ServerId self,
       List<App> apps,
+      ActiveFormat format,
       Log log,
       Archive archive,
       Liveness liveness,
@@ -59,6 +61,7 @@ public final class BoardTable {
         new BoardResources(
             self,
             new AppRegistry(apps),
+            format,
             log,
             clock,
             new MajorityClock(liveness, clock),

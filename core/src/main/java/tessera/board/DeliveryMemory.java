@@ -7,6 +7,7 @@ import tessera.api.BackupRequest;
 import tessera.api.MultiBoardStep;
 import tessera.app.BadInputException;
 import tessera.app.SizedState;
+import tessera.base.Build;
 import tessera.base.Decoder;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
@@ -40,6 +41,7 @@ final class DeliveryMemory {
   private final BoardInitializer initializer;
   private final BoardMemory memory;
   private final AppRegistry apps;
+  private final Build build;
   private final ServerId self;
   private final Clock clock;
   private long reserveBytes;
@@ -56,6 +58,7 @@ final class DeliveryMemory {
     this.initializer = initializer;
     this.memory = resources.memory();
     this.apps = resources.apps();
+    this.build = resources.format().build();
     this.self = resources.self();
     this.clock = resources.clock();
   }
@@ -111,7 +114,7 @@ final class DeliveryMemory {
     boolean isAmple = hasMoreRoomThan(AMPLE_BYTES + BYTES_PER_SAVED_BYTE * snapshot.remaining());
     BoardContent content;
     try {
-      long format = Board.readFormat(snapshot);
+      long format = Board.readFormat(snapshot, build);
       snapshot.number(); // The view.
       if (!snapshot.flag()) {
         RestoreUpload upload = RestoreUpload.readUncreated(snapshot, format);

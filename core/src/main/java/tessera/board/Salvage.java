@@ -13,6 +13,7 @@ import tessera.api.DedupWatermarks;
 import tessera.api.Event;
 import tessera.app.App;
 import tessera.base.Decoder;
+import tessera.base.Formats;
 import tessera.board.history.EditHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
@@ -138,7 +139,11 @@ public final class Salvage {
   /** Reads what {@link Board#snapshot} wrote. */
   private void restore(byte[] snapshot) {
     var in = new Decoder(snapshot);
-    long format = Board.readFormat(in);
+    long format = in.number();
+    if (format
+        < Formats.OLDEST_WRITTEN) { // The folder's format is the limit in the other direction.
+      Formats.requireReadable("a board's snapshot", format);
+    }
     in.number(); // The view.
     if (in.flag()) {
       BoardStateMachine restored =
@@ -157,6 +162,7 @@ public final class Salvage {
     } else if (message instanceof BoardMessage.Imported imported) {
       onImport(imported.request());
     } else if (machine != null) {
+      machine.adopt(BoardMessage.formatOf(bytes));
       machine.deliver(message, position);
     }
   }

@@ -71,6 +71,18 @@ record FleetDiagnosis(
         first -> examine(first, suspectsIn.apply(first), isAwaited, RELAYS_BEFORE_LOSS, then));
   }
 
+  /**
+   * Asks each listed server for its unhealthy replicas, and waits unless it is known to be down.
+   */
+  void surveyAll(Consumer<Report.Findings> then) {
+    fleetSurvey.gatherPatiently(
+        listedServers().toList(),
+        List.of(),
+        surveyMillis(1, 2),
+        server -> !isKnownDown(server),
+        then);
+  }
+
   /** Reports whether these servers have all offered a recovered directory what it has lost. */
   void checkOffers(List<ServerId> servers, Consumer<Boolean> areComplete) {
     Directory copy = mirror.directory();
@@ -169,9 +181,9 @@ record FleetDiagnosis(
     Directory copy = mirror.directory();
     return Stream.concat(
         copy.positions().stream()
-            .filter(position -> ReportBuilder.isListed(position, copy))
+            .filter(position -> copy.isListed(position))
             .sorted(Comparator.comparingInt(FleetPosition::number))
             .map(FleetPosition::id),
-        ReportBuilder.unregisteredSeeds(copy));
+        copy.unregisteredSeeds());
   }
 }

@@ -26,7 +26,9 @@ import tessera.api.Request;
 import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
+import tessera.directory.FleetPosition;
 import tessera.discovery.AddressDistributor;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
@@ -163,6 +165,22 @@ public final class FleetSurvey {
   static List<ServerId> silentAmong(List<ServerId> asked, Report.Findings findings) {
     Set<ServerId> answered = findings.vitals().stream().map(Report.Vitals::server).collect(toSet());
     return asked.stream().filter(server -> !answered.contains(server)).toList();
+  }
+
+  /** Returns the servers that have answered on all lanes, as the process that is on record. */
+  static Set<ServerId> joinedAmong(Report.Findings findings, Directory directory) {
+    return findings.vitals().stream()
+        .filter(vitals -> isOnRecord(vitals, directory))
+        .map(Report.Vitals::server)
+        .collect(toSet());
+  }
+
+  private static boolean isOnRecord(Report.Vitals vitals, Directory directory) {
+    FleetPosition host = directory.position(vitals.server());
+    return host != null
+        && host.lanes().stream()
+            .map(lane -> Objects.requireNonNull(directory.position(lane)).server().member())
+            .allMatch(it -> it.incarnation() == vitals.incarnationOf(it.server().lane()));
   }
 
   /** Whether replicas may have been left out, so that a missing one proves nothing. */

@@ -19,22 +19,9 @@ final class ReportBuilder {
 
   private ReportBuilder() {}
 
-  /** Whether a server is still of interest: it is not removed, or has yet to be emptied. */
-  static boolean isListed(FleetPosition position, Directory directory) {
-    return position.duty() != FleetPosition.Duty.REMOVED || directory.replicasOn(position.id()) > 0;
-  }
-
-  /**
-   * Returns the seeds that have not registered. They hold the directory from the start, but can
-   * register only while it has a majority.
-   */
-  static Stream<ServerId> unregisteredSeeds(Directory directory) {
-    return directory.roster().servers().stream().filter(id -> directory.position(id) == null);
-  }
-
   static List<ServerId> removedButNotDown(Directory directory) {
     return directory.positions().stream()
-        .filter(position -> !isListed(position, directory) && !position.isDown())
+        .filter(position -> !directory.isListed(position) && !position.isDown())
         .map(FleetPosition::id)
         .toList();
   }
@@ -59,7 +46,7 @@ final class ReportBuilder {
     List<FleetPosition> positions =
         directory.positions().stream()
             .filter(
-                position -> isListed(position, directory) || uncounted.containsKey(position.id()))
+                position -> directory.isListed(position) || uncounted.containsKey(position.id()))
             .toList();
     List<BoardEntry> moving =
         directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
@@ -77,7 +64,7 @@ final class ReportBuilder {
                     .filter(vitals -> !uncounted.containsKey(vitals.server()))
                     .flatMap(vitals -> withLostCopies(vitals, directory)))
             .toList(),
-        Stream.concat(positions.stream().map(FleetPosition::id), unregisteredSeeds(directory))
+        Stream.concat(positions.stream().map(FleetPosition::id), directory.unregisteredSeeds())
             .filter(id -> !analysis.hasAnswered(id))
             .toList(),
         directory.boards().size() - 1,
@@ -104,7 +91,9 @@ final class ReportBuilder {
             .map(Report.Vitals::server)
             .distinct()
             .toList(),
-        unadopted(answered));
+        unadopted(answered),
+        directory.format(),
+        directory.isReplacementPaused());
   }
 
   /** Merges the servers' reports. */
@@ -195,12 +184,13 @@ final class ReportBuilder {
         directory.neighboursOf(position.id()),
         Optional.ofNullable(analysis.vitalsOf(position.id()))
             .map(it -> it.with(null, null))
-            .orElse(null));
+            .orElse(null),
+        position.server().build());
   }
 
   private static Stream<Report.Server> withLostCopies(Report.Vitals vitals, Directory directory) {
     return Stream.ofNullable(directory.position(vitals.server()))
-        .filter(position -> vitals.lostCopies() > 0 && !isListed(position, directory))
+        .filter(position -> vitals.lostCopies() > 0 && !directory.isListed(position))
         .map(
             position ->
                 new Report.Server(
@@ -212,7 +202,8 @@ final class ReportBuilder {
                     position.cell(),
                     0,
                     0,
-                    vitals.with(null, null)));
+                    vitals.with(null, null),
+                    position.server().build()));
   }
 
   private static Optional<Report.Progress> progress(FleetPosition position, Directory directory) {

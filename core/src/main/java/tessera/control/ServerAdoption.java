@@ -67,8 +67,14 @@ public record ServerAdoption(
                   .flatMap(lane -> AdoptionEffects.of(lane, copy).describe(false).stream())
                   .distinct()
                   .toList();
+          Optional<String> mismatch =
+              request.holdings().lanes().stream()
+                  .flatMap(it -> formatObjectionTo(it).stream())
+                  .findFirst();
           if (copy.cluster() != request.cluster()) {
             command.finish(RoutingRefusals.catchingUp("the directory has changed its id"));
+          } else if (mismatch.isPresent()) {
+            command.refuse(mismatch.get());
           } else if (effects.isEmpty()) {
             command.finish(new Report.Sites(members()));
           } else {
@@ -78,6 +84,15 @@ public record ServerAdoption(
                         effects.size(), effects.get(0).board(), request.holdings().server()));
           }
         });
+  }
+
+  /** A server with a later format would bring it to all of this side's, and stop the old builds. */
+  private Optional<String> formatObjectionTo(Report.Holdings held) {
+    return held.format() <= mirror.directory().format()
+        ? Optional.empty()
+        : Optional.of(
+            "%s has format %d: finalize that here first, or empty its data folder"
+                .formatted(held.server(), held.format()));
   }
 
   private void whenCurrent(OpenCommand command, Runnable then) {
@@ -199,7 +214,7 @@ public record ServerAdoption(
             "this side has a server named %s, at %s, and no two may share a name"
                 .formatted(server, listed.server().address()));
       }
-      return Optional.empty();
+      return formatObjectionTo(held);
     }
 
     private void protectWorkingBoards() {

@@ -9,7 +9,7 @@ public enum ChangeRejection {
   UNFOUNDED,
   /** The change was made already, or was overtaken by another. */
   STALE,
-  /** The board exists with other settings. */
+  /** The board exists with other settings, or a server's build lacks a format. */
   CONFLICT,
   /** A deleted board had that name. */
   RETIRED,

@@ -22,6 +22,7 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.ClusterId;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.group.api.EraAware;
 import tessera.group.api.GroupId;
@@ -47,6 +48,9 @@ public final class Directory implements State, StreamedState, EraAware {
    * @param recovered the id that the cluster has taken since, left out until it has
    * @param fence left out until the directory has first been fenced
    * @param hasAdopted left out until an operator has adopted servers of another directory
+   * @param format the active format, left out in a cluster of format 10 that has finalized none
+   * @param isReplacementPaused true while an operator wants no server replaced, and otherwise left
+   *     out
    */
   record Header(
       long cluster,
@@ -56,21 +60,88 @@ public final class Directory implements State, StreamedState, EraAware {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long founded,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterId recovered,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FenceRecord fence,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasAdopted) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasAdopted,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer format,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isReplacementPaused) {
+    /** Returns the header of a cluster that has just been founded, or has yet to be. */
+    static Header first(
+        long cluster,
+        @Nullable Boolean isRestoring,
+        @Nullable Long founded,
+        @Nullable Integer format) {
+      int nextGroup = DirectoryApp.GROUP.number();
+      return new Header(
+          cluster, nextGroup, null, isRestoring, founded, null, null, null, format, null);
+    }
+
+    Header withSettings(@Nullable Integer active, @Nullable Boolean isPaused) {
+      return new Header(
+          cluster,
+          nextGroup,
+          era,
+          isRestoring,
+          founded,
+          recovered,
+          fence,
+          hasAdopted,
+          active,
+          isPaused);
+    }
+
     Header with(int group, @Nullable Era nextEra, @Nullable Boolean restoring) {
-      return new Header(cluster, group, nextEra, restoring, founded, recovered, fence, hasAdopted);
+      return new Header(
+          cluster,
+          group,
+          nextEra,
+          restoring,
+          founded,
+          recovered,
+          fence,
+          hasAdopted,
+          format,
+          isReplacementPaused);
     }
 
     Header named(ClusterId id) {
-      return new Header(cluster, nextGroup, era, isRestoring, founded, id, null, hasAdopted);
+      return new Header(
+          cluster,
+          nextGroup,
+          era,
+          isRestoring,
+          founded,
+          id,
+          null,
+          hasAdopted,
+          format,
+          isReplacementPaused);
     }
 
     Header with(FenceRecord next) {
-      return new Header(cluster, nextGroup, era, isRestoring, founded, recovered, next, hasAdopted);
+      return new Header(
+          cluster,
+          nextGroup,
+          era,
+          isRestoring,
+          founded,
+          recovered,
+          next,
+          hasAdopted,
+          format,
+          isReplacementPaused);
     }
 
     Header adopting() {
-      return new Header(cluster, nextGroup, era, isRestoring, founded, recovered, fence, true);
+      return new Header(
+          cluster,
+          nextGroup,
+          era,
+          isRestoring,
+          founded,
+          recovered,
+          fence,
+          true,
+          format,
+          isReplacementPaused);
     }
   }
 
@@ -96,8 +167,7 @@ public final class Directory implements State, StreamedState, EraAware {
   /** With a later era, boards would reach {@code seq}s that JavaScript cannot represent. */
   public static final int LAST_ERA = 127;
 
-  private Header header =
-      new Header(0, DirectoryApp.GROUP.number(), null, null, null, null, null, null);
+  private Header header = Header.first(0, null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
@@ -334,6 +404,29 @@ public final class Directory implements State, StreamedState, EraAware {
     return cluster() == 0 ? 0 : Math.max(1, Objects.requireNonNullElse(header.founded(), 1L));
   }
 
+  /** Returns the format that the cluster has finalized. */
+  public int format() {
+    return requireNonNullElse(header.format(), Formats.OLDEST_WRITTEN);
+  }
+
+  /** Whether an operator has said that servers which are down must not be replaced. */
+  public boolean isReplacementPaused() {
+    return header.isReplacementPaused() != null;
+  }
+
+  /** Whether a server is still of interest: it is not removed, or has yet to be emptied. */
+  public boolean isListed(FleetPosition position) {
+    return position.duty() != FleetPosition.Duty.REMOVED || replicasOn(position.id()) > 0;
+  }
+
+  /**
+   * Returns the seeds that have not registered. They hold the directory from the start, but can
+   * register only while it has a majority.
+   */
+  public Stream<ServerId> unregisteredSeeds() {
+    return roster().servers().stream().filter(id -> position(id) == null);
+  }
+
   /** Whether there is any board besides the directory's own. */
   public boolean hasBoards() {
     return boards.size() > 1;
@@ -437,7 +530,16 @@ public final class Directory implements State, StreamedState, EraAware {
     } else if (change instanceof DirectoryChange.SetRestoring set) {
       return setRestoring(set.isRestoring());
     } else if (change instanceof DirectoryChange.Register register) {
-      return new ServerRules(this, loads).register(register);
+      return new FormatRules(this)
+          .objectionTo(register.server())
+          .or(() -> new ServerRules(this, loads).register(register));
+    } else if (change instanceof DirectoryChange.Finalize order) {
+      return new FormatRules(this).finalizeFormat(order.format());
+    } else if (change instanceof DirectoryChange.RecordFormat record) {
+      return new FormatRules(this).raiseTo(record.format());
+    } else if (change instanceof DirectoryChange.PauseReplacement pause) {
+      header = header.withSettings(header.format(), pause.isPaused() ? true : null);
+      return Optional.empty();
     } else if (change instanceof DirectoryChange.Assign assign) {
       return new ServerRules(this, loads).assign(assign);
     } else if (change instanceof DirectoryChange.Testify testify) {
@@ -506,6 +608,10 @@ public final class Directory implements State, StreamedState, EraAware {
 
   void setId(ClusterId id) {
     header = header.named(id);
+  }
+
+  void setFormat(int format) {
+    header = header.withSettings(format, header.isReplacementPaused());
   }
 
   void setEra(Era era) {
@@ -618,16 +724,7 @@ public final class Directory implements State, StreamedState, EraAware {
     if (cluster() != 0) {
       return ChangeRejection.STALE.because("the cluster is founded");
     }
-    header =
-        new Header(
-            found.cluster(),
-            nextGroup(),
-            null,
-            found.isRestore(),
-            found.seconds(),
-            null,
-            null,
-            null);
+    header = Header.first(found.cluster(), found.isRestore(), found.seconds(), found.format());
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(

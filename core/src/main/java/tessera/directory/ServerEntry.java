@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
+import tessera.base.Build;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
@@ -13,13 +15,15 @@ import tessera.base.ServerId;
  * @param apps the users' apps that it has loaded, each with its version
  * @param siblings the incarnations of its lanes from 1 on. It is left out for a server with one
  *     lane, so that older data keeps its hash
+ * @param build left out if the server has not registered since format 10
  */
 public record ServerEntry(
     Member member,
     Address address,
     String zone,
     List<String> apps,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> siblings) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> siblings,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Build build) {
   public ServerEntry {
     siblings = siblings == null || siblings.isEmpty() ? null : List.copyOf(siblings);
     if (siblings != null && siblings.size() >= ServerId.MAX_LANES) {
@@ -27,16 +31,21 @@ public record ServerEntry(
     }
   }
 
-  public ServerEntry(Member member, Address address, String zone, List<String> apps) {
-    this(member, address, zone, apps, null);
+  public ServerEntry(Member member, Address address, String zone, List<String> apps, Build build) {
+    this(member, address, zone, apps, null, build);
   }
 
   public ServerEntry(Member member, Address address, String zone) {
-    this(member, address, zone, List.of());
+    this(member, address, zone, List.of(), null, null);
   }
 
   public ServerId id() {
     return member.server();
+  }
+
+  /** Returns the newest format of the server's build. */
+  public int newestFormat() {
+    return build == null ? Formats.LAST_UNVERSIONED : build.format();
   }
 
   public int laneCount() {
@@ -44,7 +53,7 @@ public record ServerEntry(
   }
 
   public ServerEntry withSiblings(List<Long> incarnations) {
-    return new ServerEntry(member, address, zone, apps, incarnations);
+    return new ServerEntry(member, address, zone, apps, incarnations, build);
   }
 
   /** Returns this entry as it stands for a lane from 1 on. One that is gone has no incarnation. */
@@ -52,6 +61,6 @@ public record ServerEntry(
     long incarnation =
         siblings != null && lane.lane() < laneCount() ? siblings.get(lane.lane() - 1) : 0;
     return new ServerEntry(
-        new Member(lane, incarnation), address.withLane(lane.lane()), zone, apps, siblings);
+        new Member(lane, incarnation), address.withLane(lane.lane()), zone, apps, siblings, build);
   }
 }

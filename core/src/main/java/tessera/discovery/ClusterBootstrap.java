@@ -37,6 +37,7 @@ public final class ClusterBootstrap {
   private final Router router;
   private final TimeoutQueue deadlines;
   private final long proposedId;
+  private final int format;
   private final long wallSeconds;
   private final long deadlineNanos;
   private final Consumer<Answer> answer;
@@ -51,6 +52,7 @@ public final class ClusterBootstrap {
       Router router,
       TimeoutQueue deadlines,
       long proposedId,
+      int format,
       long wallMillis,
       long deadlineNanos,
       Consumer<Answer> answer) {
@@ -62,6 +64,7 @@ public final class ClusterBootstrap {
     this.router = router;
     this.deadlines = deadlines;
     this.proposedId = proposedId;
+    this.format = format;
     this.wallSeconds = MILLISECONDS.toSeconds(wallMillis);
     this.deadlineNanos = deadlineNanos;
     this.answer = answer;
@@ -106,7 +109,7 @@ public final class ClusterBootstrap {
       var roster = new Roster(group.epoch(), group.roster(), group.isDecreed());
       directory.submit(
           new DirectoryChange.FoundCluster(
-              proposedId, roster, isRestore() ? true : null, wallSeconds),
+              proposedId, roster, isRestore() ? true : null, wallSeconds, format),
           deadlineNanos,
           this::onEdited);
     } else if (reply.answer() instanceof Answer.Refused refused) {

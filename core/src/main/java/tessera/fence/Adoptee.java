@@ -13,6 +13,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Siblings;
 import tessera.api.Standing;
+import tessera.base.ActiveFormat;
 import tessera.base.ServerId;
 import tessera.discovery.Adoption;
 import tessera.discovery.ForeignCalls;
@@ -39,6 +40,7 @@ public final class Adoptee {
   private final ServerId self;
   private final Siblings<Adoptee> lanes;
   private final Adoption adoption;
+  private final ActiveFormat format;
   private final Fence fence;
   private final ForeignCalls calls;
   private final Clock clock;
@@ -49,12 +51,14 @@ public final class Adoptee {
       ServerId self,
       Siblings<Adoptee> lanes,
       Adoption adoption,
+      ActiveFormat format,
       Fence fence,
       ForeignCalls calls,
       Clock clock) {
     this.self = self;
     this.lanes = lanes;
     this.adoption = adoption;
+    this.format = format;
     this.fence = fence;
     this.calls = calls;
     this.clock = clock;
@@ -140,6 +144,7 @@ public final class Adoptee {
     return new Report.Holdings(
         self,
         adoption.cluster(),
+        format.number(),
         adoption.holdings().stream()
             .map(
                 it ->

@@ -14,6 +14,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import tessera.app.StateHash;
 import tessera.base.Address;
+import tessera.base.Build;
 import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -64,7 +65,7 @@ class CodecsTest {
       new Report.Introduction(STANDING, List.of(STANDING));
   private static final Report.Holdings HOLDINGS =
       new Report.Holdings(
-          S1, ClusterId.of(7), List.of(new Report.Holdings.Board(4, "north", 1, 2, true)));
+          S1, ClusterId.of(7), 11, List.of(new Report.Holdings.Board(4, "north", 1, 2, true)));
 
   private static final List<Report.Site> SITES =
       List.of(new Report.Site(S1, new Address("::1", 7400), "a"));
@@ -120,6 +121,9 @@ class CodecsTest {
             new Command.Describe("north"),
             new Command.Drain(S1),
             new Command.Undrain(S1),
+            new Command.FinalizeUpgrade(),
+            new Command.PauseReplacement(true),
+            new Command.CheckStop(SOME),
             new Command.Remove(S1),
             new Command.Meet(INTRODUCTION),
             new Command.SpreadFence(7, List.of(STANDING)),
@@ -233,7 +237,9 @@ class CodecsTest {
             new Report.Findings(List.of(VITALS), List.of(REPLICA)),
             new Report.Fleet(
                 S1,
-                List.of(new Report.Server(S1, "h:1", "a", "active", "up", 0, 1, 2, VITALS)),
+                List.of(
+                    new Report.Server(
+                        S1, "h:1", "a", "active", "up", 0, 1, 2, VITALS, Build.named("1.0"))),
                 SOME,
                 1,
                 SOME,
@@ -246,7 +252,11 @@ class CodecsTest {
                 List.of(COPY),
                 List.of(REPLICA),
                 SOME,
-                List.of(new Report.Foreigner(S1, "h:1", "rival", true, false))),
+                List.of(new Report.Foreigner(S1, "h:1", "rival", true, false)),
+                11,
+                true),
+            new Report.StopCheck(
+                false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),
             Answer.Verdict.WAIT));
   }
 

@@ -21,6 +21,8 @@ import tessera.api.ServerHeap;
 import tessera.app.App;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveSettings;
+import tessera.base.ActiveFormat;
+import tessera.base.Build;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -135,6 +137,7 @@ final class ScriptedReplica implements Group {
         new BoardTable(
             A,
             apps,
+            new ActiveFormat(Build.named(""), why -> {}),
             notes,
             new Archive(folder, ArchiveSettings.forHeap(4L << 30), notes, clock, random, metrics),
             clocks,

@@ -32,6 +32,7 @@ import tessera.server.cli.ServerCommand;
 import tessera.server.cli.ServerCommands;
 import tessera.server.cli.StatusCommand;
 import tessera.server.cli.TokenCommand;
+import tessera.server.cli.UpgradeCommands;
 import tessera.server.cli.VerifyCommand;
 import tessera.server.cli.dev.DevCommand;
 import tessera.server.runtime.StartupException;
@@ -119,6 +120,7 @@ public final class Main {
         .addSubcommand(new SecretsCommand())
         .addSubcommand(new StatusCommand())
         .addSubcommand(new BoardCommands())
+        .addSubcommand(new UpgradeCommands())
         .addSubcommand(new AuditCommand())
         .addSubcommand(new BackupCommand())
         .addSubcommand(new RestoreCommand())

@@ -11,11 +11,15 @@ import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 
-/** What a board's replicas multicast to each other. */
+/**
+ * What a board's replicas multicast to each other. Each message names the format in which its
+ * sender wrote it, so it can be read without the board's state.
+ */
 public sealed interface BoardMessage {
-  /** The first field of every message. New kinds go last. */
+  /** A message's first number, its head, holds its format and its kind. New kinds go last. */
   enum Kind {
     CREATE,
     EDIT,
@@ -29,9 +33,42 @@ public sealed interface BoardMessage {
     RETAIN;
 
     private static final Kind[] ALL = values();
+    private static final int BITS = 5;
+
+    private static Kind in(int head) {
+      int ordinal = head & ((1 << BITS) - 1);
+      if (ordinal >= ALL.length) {
+        throw new MalformedException("unknown kind " + ordinal);
+      }
+      return ALL[ordinal];
+    }
+
+    private static int formatIn(int head) {
+      return Formats.LAST_UNVERSIONED + (head >>> BITS);
+    }
+
+    private Encoder begin(Encoder out, int format) {
+      return out.number(((long) (format - Formats.LAST_UNVERSIONED) << BITS) | ordinal());
+    }
   }
 
-  byte[] toBytes();
+  void write(Encoder out, int format);
+
+  /** Returns a size at which the encoder seldom has to grow. */
+  default int expectedBytes() {
+    return 64;
+  }
+
+  default byte[] toBytes(int format) {
+    var out = new Encoder(expectedBytes());
+    write(out, format);
+    return out.toBytes();
+  }
+
+  /** Encodes this message in the oldest format that this build can write. */
+  default byte[] toBytes() {
+    return toBytes(Formats.OLDEST_WRITTEN);
+  }
 
   /**
    * Every message that can apply an edit has timestamps, which say in which format it was logged.
@@ -50,36 +87,41 @@ public sealed interface BoardMessage {
     return this;
   }
 
-  static BoardMessage read(byte[] bytes) {
-    var in = new Decoder(bytes);
-    Kind kind = in.choice(Kind.ALL);
-    return kind == Kind.CARRIER
-        ? new Carrier(in.list(Carrier::readStep), read(in.choice(Kind.ALL), in))
-        : read(kind, in);
+  /** Returns the format that an encoded message names, or {@link Formats#LAST_UNVERSIONED}. */
+  static int formatOf(byte[] bytes) {
+    return Kind.formatIn(bytes.length > 0 && bytes[0] >= 0 ? bytes[0] : new Decoder(bytes).int31());
   }
 
-  private static BoardMessage read(Kind kind, Decoder in) {
-    return switch (kind) {
+  static BoardMessage read(byte[] bytes) {
+    var in = new Decoder(bytes);
+    int head = in.int31();
+    if (Kind.formatIn(head) == Formats.LAST_UNVERSIONED) {
+      return UnversionedMessages.read(Kind.in(head), in);
+    }
+    return Kind.in(head) == Kind.CARRIER
+        ? new Carrier(in.list(Asked::read), read(in.int31(), in))
+        : read(head, in);
+  }
+
+  private static BoardMessage read(int head, Decoder in) {
+    return switch (Kind.in(head)) {
       case CARRIER -> throw new MalformedException("a carrier within a carrier");
-      case CREATE ->
-          new Create(in.string(), in.string(), in.bytes(), in.remaining() > 0 ? in.number() : 0);
+      case CREATE -> new Create(in.string(), in.string(), in.bytes(), in.number());
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
       case IMPORT -> Imported.read(in);
-      case EDIT -> Edit.read(in, /* hasEnding= */ true);
+      case EDIT -> Edit.read(in);
       case DECIDE -> Decide.read(in);
-      case STEP ->
-          new Asked(
-              MultiBoardStep.read(in), in.remaining() > 0 ? Timestamps.read(in) : Timestamps.NONE);
+      case STEP -> Asked.read(in);
     };
   }
 
   /**
    * Creates the board. Only the first such message to be delivered has any effect.
    *
-   * @param firstSeq the {@code seq} of its first state. It is written only if it is not 0
+   * @param firstSeq the {@code seq} of its first state
    */
   record Create(String name, String app, byte[] initJson, long firstSeq) implements BoardMessage {
     public Create(String name, String app, byte[] initJson) {
@@ -87,9 +129,8 @@ public sealed interface BoardMessage {
     }
 
     @Override
-    public byte[] toBytes() {
-      Encoder out = new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson);
-      return (firstSeq == 0 ? out : out.number(firstSeq)).toBytes();
+    public void write(Encoder out, int format) {
+      Kind.CREATE.begin(out, format).string(name).string(app).bytes(initJson).number(firstSeq);
     }
   }
 
@@ -99,34 +140,32 @@ public sealed interface BoardMessage {
    */
   record Seal() implements BoardMessage {
     @Override
-    public byte[] toBytes() {
-      return new Encoder().choice(Kind.SEAL).toBytes();
+    public void write(Encoder out, int format) {
+      Kind.SEAL.begin(out, format);
     }
   }
 
   /** Drops the outcomes that are old enough, on a board whose edits have not done so. */
   record Forget(Timestamps timestamps) implements BoardMessage {
     @Override
-    public byte[] toBytes() {
-      var out = new Encoder().choice(Kind.FORGET);
-      timestamps.write(out);
-      return out.toBytes();
+    public void write(Encoder out, int format) {
+      timestamps.write(Kind.FORGET.begin(out, format));
     }
   }
 
   /** Sets for how many days the board's history is kept. */
   record Retain(int days) implements BoardMessage {
     @Override
-    public byte[] toBytes() {
-      return new Encoder().choice(Kind.RETAIN).number(days).toBytes();
+    public void write(Encoder out, int format) {
+      Kind.RETAIN.begin(out, format).number(days);
     }
   }
 
   /** Gives a user's app a new base without an edit, if that takes less memory. */
   record Rebase() implements BoardMessage {
     @Override
-    public byte[] toBytes() {
-      return new Encoder().choice(Kind.REBASE).toBytes();
+    public void write(Encoder out, int format) {
+      Kind.REBASE.begin(out, format);
     }
   }
 
@@ -154,27 +193,29 @@ public sealed interface BoardMessage {
       this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE);
     }
 
-    static Edit read(Decoder in, boolean hasEnding) {
+    /** Reads the fields that a {@link Decide} begins with too. */
+    static Edit readStart(Decoder in) {
+      return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
+    }
+
+    private static Edit read(Decoder in) {
       return new Edit(
           EditId.read(in),
           in.number(),
           in.number(),
           Timestamps.read(in),
           in.bytes(),
-          hasEnding && readFlag(in),
-          hasEnding && readFlag(in),
-          hasEnding ? readFingerprint(in) : Fingerprint.NONE);
+          in.flag(),
+          in.flag(),
+          in.fixed64());
     }
 
-    private static boolean readFlag(Decoder in) {
-      return in.remaining() > 0 && in.flag();
+    @Override
+    public int expectedBytes() {
+      return opsJson.length + 128;
     }
 
-    private static long readFingerprint(Decoder in) {
-      return in.remaining() > 0 ? in.fixed64() : Fingerprint.NONE;
-    }
-
-    private Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
+    Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
       return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit);
     }
 
@@ -188,20 +229,14 @@ public sealed interface BoardMessage {
     }
 
     @Override
-    public byte[] toBytes() {
-      Encoder out = writeAs(Kind.EDIT);
-      if (fingerprint != Fingerprint.NONE) {
-        return out.flag(isTentative).flag(mayNotGrow).fixed64(fingerprint).toBytes();
-      }
-      return mayNotGrow ? out.flag(isTentative).flag(true).toBytes() : endWithFlag(out);
+    public void write(Encoder out, int format) {
+      writeStart(Kind.EDIT.begin(out, format))
+          .flag(isTentative)
+          .flag(mayNotGrow)
+          .fixed64(fingerprint);
     }
 
-    private byte[] endWithFlag(Encoder out) {
-      return (isTentative ? out.flag(true) : out).toBytes();
-    }
-
-    private Encoder writeAs(Kind kind) {
-      var out = new Encoder(opsJson.length + 128).choice(kind);
+    private Encoder writeStart(Encoder out) {
       id.write(out);
       timestamps.write(out.number(atMillis).number(settled));
       return out.bytes(opsJson);
@@ -228,20 +263,19 @@ public sealed interface BoardMessage {
     /** Marks a message of disk format 7 or earlier, whose commit needs no ratification. */
     static final long OF_FORMAT_7 = -1;
 
-    static Decide read(Decoder in) {
-      Edit own = Edit.read(in, /* hasEnding= */ false);
+    private static Decide read(Decoder in) {
+      Edit own = Edit.readStart(in);
       List<Vote> votes = in.list(Vote::read);
-      Answer.Rejected objection =
-          in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
-      boolean isTentative = Edit.readFlag(in);
-      long beganAtSeq = in.remaining() > 0 ? in.number() : OF_FORMAT_7;
-      Eras eras = in.remaining() > 0 ? Eras.read(in) : null;
+      Answer.Rejected objection = readObjection(in);
+      boolean isTentative = in.flag();
+      long beganAtSeq = in.number();
+      Eras eras = in.flag() ? Eras.read(in) : null;
       return new Decide(
-          own.with(isTentative, false, Edit.readFingerprint(in)),
-          votes,
-          objection,
-          beganAtSeq,
-          eras);
+          own.with(isTentative, false, in.fixed64()), votes, objection, beganAtSeq, eras);
+    }
+
+    static Answer.@Nullable Rejected readObjection(Decoder in) {
+      return in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
     }
 
     boolean isOfFormat7() {
@@ -254,25 +288,28 @@ public sealed interface BoardMessage {
     }
 
     @Override
+    public int expectedBytes() {
+      return own.expectedBytes();
+    }
+
+    @Override
     public Decide asFinal() {
       return new Decide(own.asFinal(), votes, objection, beganAtSeq, eras);
     }
 
     @Override
-    public byte[] toBytes() {
-      Encoder out = own.writeAs(Kind.DECIDE).list(votes, Vote::write).flag(objection != null);
+    public void write(Encoder out, int format) {
+      own.writeStart(Kind.DECIDE.begin(out, format))
+          .list(votes, Vote::write)
+          .flag(objection != null);
       if (objection != null) {
         AnswerCodec.write(objection, out);
       }
-      if (isOfFormat7()) {
-        return own.endWithFlag(out);
-      }
-      out.flag(own.isTentative()).number(beganAtSeq);
+      out.flag(own.isTentative()).number(beganAtSeq).flag(eras != null);
       if (eras != null) {
         eras.write(out);
-        out.fixed64(own.fingerprint());
       }
-      return out.toBytes();
+      out.fixed64(own.fingerprint());
     }
   }
 
@@ -287,14 +324,22 @@ public sealed interface BoardMessage {
       this(step, Timestamps.NONE);
     }
 
-    @Override
-    public byte[] toBytes() {
-      var out = new Encoder().choice(Kind.STEP);
+    private static Asked read(Decoder in) {
+      return new Asked(MultiBoardStep.read(in), in.flag() ? Timestamps.read(in) : Timestamps.NONE);
+    }
+
+    private void writeFields(Encoder out) {
       step.write(out);
-      if (!timestamps.equals(Timestamps.NONE)) {
+      boolean hasTimestamps = !timestamps.equals(Timestamps.NONE);
+      out.flag(hasTimestamps);
+      if (hasTimestamps) {
         timestamps.write(out);
       }
-      return out.toBytes();
+    }
+
+    @Override
+    public void write(Encoder out, int format) {
+      writeFields(Kind.STEP.begin(out, format));
     }
   }
 
@@ -303,13 +348,9 @@ public sealed interface BoardMessage {
    * first, and the answer is that of the message.
    */
   record Carrier(List<Asked> steps, BoardMessage message) implements BoardMessage {
-    private static Asked readStep(Decoder in) {
-      return new Asked(MultiBoardStep.read(in), Timestamps.read(in));
-    }
-
-    private static void writeStep(Asked asked, Encoder out) {
-      asked.step().write(out);
-      asked.timestamps().write(out);
+    @Override
+    public int expectedBytes() {
+      return message.expectedBytes() + 160 * steps.size();
     }
 
     @Override
@@ -323,10 +364,8 @@ public sealed interface BoardMessage {
     }
 
     @Override
-    public byte[] toBytes() {
-      byte[] own = message.toBytes();
-      var out = new Encoder(own.length + 160 * steps.size()).choice(Kind.CARRIER);
-      return out.list(steps, Carrier::writeStep).raw(own, 0, own.length).toBytes();
+    public void write(Encoder out, int format) {
+      message.write(Kind.CARRIER.begin(out, format).list(steps, Asked::writeFields), format);
     }
   }
 
@@ -340,10 +379,8 @@ public sealed interface BoardMessage {
     }
 
     @Override
-    public byte[] toBytes() {
-      var out = new Encoder().choice(Kind.IMPORT);
-      request.write(out);
-      return out.toBytes();
+    public void write(Encoder out, int format) {
+      request.write(Kind.IMPORT.begin(out, format));
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.base.ActiveFormat;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
@@ -36,6 +37,7 @@ public final class PendingRequests {
       List<LazySteps.Step> carried) {}
 
   private final Group group;
+  private final ActiveFormat format;
   private final Clock clock;
 
   /** The queue is in ticket order, which is also the order of delivery. */
@@ -44,7 +46,8 @@ public final class PendingRequests {
   /** It does not exist until this replica has a part in a multi-board edit. */
   private @Nullable LazySteps lazySteps;
 
-  public PendingRequests(Group group, Clock clock) {
+  public PendingRequests(Group group, ActiveFormat format, Clock clock) {
+    this.format = format;
     this.group = group;
     this.clock = clock;
   }
@@ -135,7 +138,8 @@ public final class PendingRequests {
       carried.forEach(step -> steps.add(step.asked()));
       entry = new BoardMessage.Carrier(steps, message);
     }
-    inFlight.add(new InFlight(group.multicast(entry.toBytes()), message, answer, again, carried));
+    long ticket = group.multicast(entry.toBytes(format.number()));
+    inFlight.add(new InFlight(ticket, message, answer, again, carried));
   }
 
   /** An answer's callback may multicast again, so the queue is emptied before any is given. */

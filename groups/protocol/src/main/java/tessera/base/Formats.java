@@ -9,20 +9,29 @@ import java.util.stream.IntStream;
  * and {@code GoldenBytesTest} detects a change.
  */
 public final class Formats {
-  /** The wire versions that this build supports. Two servers use the newest that both support. */
-  public static final Range WIRE = new Range(8, 8);
+  /** The first change after a release raises this. */
+  private static final int NEWEST = 11;
 
-  /** The oldest and the newest disk version that this build can read. */
-  public static final Range DISK = new Range(6, 11);
+  /** The oldest and the newest format that this build can read. */
+  public static final Range DISK = new Range(6, NEWEST);
 
   /** No release wrote this version, and it had replay rules of its own, so it is not read. */
   private static final int UNRELEASED = 8;
 
   /**
-   * The disk version that this build writes. It lags one release behind what the build can read, so
-   * that an upgrade can be rolled back.
+   * The oldest format that this build can write. A cluster has it until it is given a later {@link
+   * ActiveFormat}, and a file whose layout has not changed since then still names it.
    */
-  public static final int DISK_WRITTEN = 11;
+  public static final int OLDEST_WRITTEN = 11;
+
+  /** The last format in which a log's records did not name their format. */
+  public static final int LAST_UNVERSIONED = 10;
+
+  /** Format 11 has wire version 8, and the two rise together from there. */
+  private static final int WIRE_LAG = 3;
+
+  /** The wire versions of the formats that this build can write. */
+  public static final Range WIRE = wireOf(OLDEST_WRITTEN, DISK.newest());
 
   /**
    * The first byte of each datagram. It identifies the layout and signature of the hello message.
@@ -58,6 +67,23 @@ public final class Formats {
   }
 
   private Formats() {}
+
+  /** Returns the wire versions of a range of formats. */
+  public static Range wireOf(int oldestFormat, int newestFormat) {
+    return new Range(oldestFormat - WIRE_LAG, newestFormat - WIRE_LAG);
+  }
+
+  public static int formatOfWire(int version) {
+    return version + WIRE_LAG;
+  }
+
+  /**
+   * Reads the format of a record that began without one. It follows the fields of {@link
+   * #LAST_UNVERSIONED}, which is returned if the record ends there.
+   */
+  public static int readAppendedFormat(Decoder in) {
+    return in.remaining() == 0 ? LAST_UNVERSIONED : in.int31();
+  }
 
   public static boolean isReadable(long diskVersion) {
     return DISK.contains(diskVersion) && diskVersion != UNRELEASED;

@@ -3,6 +3,7 @@ package tessera.group;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import tessera.base.ActiveFormat;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -36,6 +37,7 @@ public final class GroupNode {
   private final RandomGenerator random;
   private final Consumer<String> fatal;
   private final Member self;
+  private final ActiveFormat format;
   private final SegmentedLog log;
   private final ServerIdentity identity;
   private final DatagramLinks links;
@@ -61,13 +63,16 @@ public final class GroupNode {
     this.fatal = fatal;
     this.self = new Member(name, random.nextLong(1, Long.MAX_VALUE));
     this.log = SegmentedLog.recover(disk, config.log(), clock, random, metrics);
-    this.identity = new ServerIdentity(log, name);
+    this.format = new ActiveFormat(config.build(), this::stop);
+    metrics.gauge("format", "The format that it writes.", Metrics.Merge.MIN, format::number);
+    this.identity = new ServerIdentity(log, name, format);
     if (!identity.owner().equals(name)) {
       stop("the data folder belongs to server " + identity.owner() + ", not to " + name);
     }
     this.links =
         new DatagramLinks(
             self, config.advertised(), config.secret(), network, clock, random, metrics);
+    links.useFormat(format);
     this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
     Lineage lineage = Lineage.enter(log, disk.bootMark(), self.incarnation());
     this.groups =
@@ -161,6 +166,10 @@ public final class GroupNode {
 
   public ServerIdentity identity() {
     return identity;
+  }
+
+  public ActiveFormat format() {
+    return format;
   }
 
   public SegmentedLog log() {

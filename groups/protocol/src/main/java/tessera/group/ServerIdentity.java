@@ -1,5 +1,7 @@
 package tessera.group;
 
+import tessera.base.ActiveFormat;
+import tessera.base.Build;
 import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -8,13 +10,14 @@ import tessera.base.ServerId;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
-/** What a server keeps on its own disk about itself: its name, and its cluster's. */
+/** What a server keeps on its own disk about itself: its name, its cluster and its format. */
 public final class ServerIdentity {
   /** Stands for the seeds of a server that joined before they were recorded. No digest is even. */
   public static final long SEEDS_UNRECORDED = 2;
 
   private final Ledger ledger;
   private final ServerId owner;
+  private final ActiveFormat format;
   private ClusterId cluster = ClusterId.NONE;
   private ClusterId promised = ClusterId.NONE;
   private boolean predatesAncestors;
@@ -22,29 +25,47 @@ public final class ServerIdentity {
   private long seenSeeds;
 
   /** Reads what the log holds, or claims a log that names no owner. */
-  public ServerIdentity(Log log, ServerId self) {
-    this.ledger = log.ledger(Log.Namespace.SERVER, 0);
+  public ServerIdentity(Log log, ServerId self, ActiveFormat format) {
+    this.format = format;
+    this.ledger = ledgerIn(log);
     byte[] state = ledger.state();
     if (state == null) {
       owner = self;
       isDiskNew = true;
       save();
+      format.addListener(this::save);
       return;
     }
+    requireReadable(log, format.build());
     var in = new Decoder(state);
-    Formats.requireReadable("the server's identity", in.number());
+    int written = in.int31();
     owner = ServerId.read(in);
     long id = in.fixed64();
     // Disk formats 6 and 7 end here.
     isDiskNew = in.remaining() > 0 && in.flag();
     seenSeeds = in.remaining() > 0 ? in.fixed64() : id == 0 ? 0 : SEEDS_UNRECORDED;
-    // Disk format 10 ends here.
-    predatesAncestors = in.remaining() == 0;
+    predatesAncestors = written <= Formats.LAST_UNVERSIONED || in.flag();
     cluster = predatesAncestors ? ClusterId.of(id) : ClusterId.read(in);
     promised = predatesAncestors ? ClusterId.NONE : ClusterId.read(in);
+    if (id != 0) { // Or else it may yet join another cluster than the one that told it the format.
+      format.raiseTo(written);
+    }
+    format.addListener(this::save);
     if (ledger.wasDamaged()) {
       save();
     }
+  }
+
+  /** Throws if the log may hold data in a format that the build cannot read. */
+  public static void requireReadable(Log log, Build build) {
+    byte[] state = ledgerIn(log).state();
+    if (state != null) {
+      build.requireReadable("the server's identity", new Decoder(state).number());
+    }
+  }
+
+  private static Ledger ledgerIn(Log log) {
+    return log.ledger(Log.Namespace.SERVER, 0);
   }
 
   /** The name of the server that first wrote to this log. */
@@ -105,9 +126,9 @@ public final class ServerIdentity {
   }
 
   private void save() {
-    var out = new Encoder().number(Formats.DISK_WRITTEN);
+    var out = new Encoder().number(format.number());
     owner.write(out);
-    out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds);
+    out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds).flag(predatesAncestors);
     if (!predatesAncestors) {
       cluster.write(out);
       promised.write(out);

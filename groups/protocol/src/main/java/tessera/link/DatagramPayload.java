@@ -12,6 +12,7 @@ import tessera.base.MalformedException;
  *
  * @param cluster repeated here because a session can begin before either end knows its cluster
  * @param gapMicros the minimum interval between datagrams that the sender requests
+ * @param format the sender's active format, or 0 if the recipient is known to have been told
  */
 record DatagramPayload(
     long cluster,
@@ -19,7 +20,8 @@ record DatagramPayload(
     List<StreamFrame> frames,
     byte @Nullable [] signal,
     AckUrgency ackUrgency,
-    int gapMicros) {
+    int gapMicros,
+    int format) {
 
   /** The tag before each item. */
   enum Item {
@@ -28,7 +30,8 @@ record DatagramPayload(
     SIGNAL,
     ACK_NOW,
     GAP,
-    ACK_SOON
+    ACK_SOON,
+    FORMAT
   }
 
   private static final Item[] ITEMS = Item.values();
@@ -42,6 +45,7 @@ record DatagramPayload(
     byte[] signal = null;
     AckUrgency ackUrgency = AckUrgency.LAZY;
     int gapMicros = 0;
+    int format = 0;
     while (in.remaining() > 0) {
       switch (in.choice(ITEMS)) {
         case LAST_FRAME -> frames.add(readFrame(in, bytes, true));
@@ -50,9 +54,10 @@ record DatagramPayload(
         case ACK_NOW -> ackUrgency = AckUrgency.NOW;
         case ACK_SOON -> ackUrgency = AckUrgency.SOON;
         case GAP -> gapMicros = in.int31();
+        case FORMAT -> format = in.int31();
       }
     }
-    return new DatagramPayload(cluster, ack, frames, signal, ackUrgency, gapMicros);
+    return new DatagramPayload(cluster, ack, frames, signal, ackUrgency, gapMicros, format);
   }
 
   boolean callsForAck() {

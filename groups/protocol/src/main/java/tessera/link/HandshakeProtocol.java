@@ -202,7 +202,7 @@ final class HandshakeProtocol {
       seeds.onOwnGreeting(hello.greeting());
     } else if (!seeds.mayAnswer(hello)) {
       endpoint.metrics.count(DropReason.TOO_MANY_GREETINGS);
-    } else if (hello.sharedVersion().isEmpty()) {
+    } else if (isIncompatible(hello)) {
       onIncompatibleHello(hello);
     } else if (endpoint.isForeign(hello.cluster())) {
       onForeignHello(hello, link);
@@ -374,19 +374,29 @@ final class HandshakeProtocol {
     }
   }
 
+  /** Servers of two directories must be able to fence each other, whatever each has finalized. */
+  private boolean isIncompatible(Hello hello) {
+    return endpoint.isForeign(hello.cluster())
+        ? hello.versions().newest() < Formats.WIRE.oldest()
+        : endpoint.format.wire().newestSharedWith(hello.versions()).isEmpty();
+  }
+
   /**
-   * Logs a version mismatch, as the other end will too. Neither server stops, because either may be
-   * the one with the right version.
+   * Logs a version mismatch, as the other end will too. This server stops if its cluster, or the
+   * one that it is joining, has finalized a format that it lacks. Even a replay proves that.
    */
   private void onIncompatibleHello(Hello hello) {
     endpoint.metrics.count(DropReason.INCOMPATIBLE);
+    if (hello.cluster() != 0 && (hello.cluster() == endpoint.cluster() || answersUs(hello))) {
+      endpoint.format.raiseTo(Formats.formatOfWire(hello.versions().oldest()));
+    }
     if (clock.nanos() >= nextErrorLogNanos) {
       nextErrorLogNanos = clock.nanos() + ERROR_LOG_INTERVAL_NANOS;
       LOG.error(
-          "{} speaks wire version {} and this server {}, so they cannot talk; upgrade one release at a time",
+          "{} speaks wire version {} and this server {}, so they cannot talk; upgrade the older one",
           hello.sender().server(),
           hello.versions(),
-          Formats.WIRE);
+          endpoint.format.wire());
     }
     if (!answersUs(hello)) {
       answer(hello, 0, false, Refusal.NONE);
@@ -401,7 +411,7 @@ final class HandshakeProtocol {
             hello.sender(),
             renewals,
             hello.advertised(),
-            hello.sharedVersion().orElseThrow(),
+            endpoint.format.wire().newestSharedWith(hello.versions()).orElseThrow(),
             hello.cluster(),
             IdleSession.SequenceNumbers.START,
             link.scheduler());
@@ -507,7 +517,7 @@ final class HandshakeProtocol {
       int renewals,
       Holder holder) {
     return new Hello(
-        Formats.WIRE,
+        endpoint.format.wire(),
         endpoint.self,
         endpoint.advertised,
         endpoint.cluster(),

@@ -3,7 +3,6 @@ package tessera.link;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
-import java.util.OptionalInt;
 import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -13,7 +12,7 @@ import tessera.base.Member;
 /**
  * The only message of the handshake. A later version may only add fields, in the padding.
  *
- * @param versions the wire versions that the sender supports
+ * @param versions the wire versions from the sender's active format to its build's newest
  * @param cluster zero if the sender does not know its cluster yet
  * @param challenge what the recipient must echo to begin a session with the sender
  * @param greeting the number, from 1, of the recipient's address among the sender's seeds, or zero
@@ -77,11 +76,6 @@ record Hello(
         NameRegistry.Holder.read(in),
         in.choice(Claim.values()),
         ClusterFacts.read(in));
-  }
-
-  /** Returns the newest wire version that both the sender and this server support. */
-  OptionalInt sharedVersion() {
-    return Formats.WIRE.newestSharedWith(versions);
   }
 
   /**

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.runtime.Clock;
@@ -68,6 +69,10 @@ final class LinkSession {
   private long gapEndNanos = Clock.NEVER;
   private long lazyDueNanos = Clock.NEVER;
   private Signal signal = Signal.NONE;
+  private int announcedFormat = Formats.OLDEST_WRITTEN;
+
+  /** Datagrams name the format from this number on, until one of them has been acknowledged. */
+  private long announcedFrom;
 
   LinkSession(
       Member peer,
@@ -122,7 +127,7 @@ final class LinkSession {
     silence = ofLink;
   }
 
-  /** Returns the wire version that the handshake negotiated. */
+  /** Returns the newest wire version that both ends support. */
   int version() {
     return version;
   }
@@ -240,6 +245,9 @@ final class LinkSession {
     }
     if (!isPossible(payload)) {
       return drop(DropReason.MALFORMED);
+    }
+    if (payload.format() != 0) {
+      endpoint.format.raiseTo(payload.format());
     }
     accept(number, payload, nowNanos);
     return true;
@@ -410,6 +418,7 @@ final class LinkSession {
     if (endpoint.gapNanos > 0) {
       writer.gap(endpoint.gapNanos);
     }
+    announceFormat(writer);
     sentNanos = nowNanos;
     long number = nextNumber++;
     int length = writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES;
@@ -421,6 +430,17 @@ final class LinkSession {
       lossDetector.onSent(number, length, writer.frames(), urgency, nowNanos);
     }
     replayWindow.onAckSent();
+  }
+
+  /** A format is a fact about one cluster, so a server that has yet to join one passes on none. */
+  private void announceFormat(PayloadWriter writer) {
+    if (endpoint.format.number() > announcedFormat && endpoint.cluster() != 0) {
+      announcedFormat = endpoint.format.number();
+      announcedFrom = nextNumber;
+    }
+    if (lossDetector.highestAcked() < announcedFrom) {
+      writer.format(announcedFormat);
+    }
   }
 
   private boolean drop(DropReason reason) {

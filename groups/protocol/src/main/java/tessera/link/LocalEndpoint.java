@@ -1,7 +1,9 @@
 package tessera.link;
 
 import java.util.function.LongPredicate;
+import tessera.base.ActiveFormat;
 import tessera.base.Address;
+import tessera.base.Build;
 import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.runtime.Network;
@@ -17,6 +19,9 @@ final class LocalEndpoint {
 
   /** See {@link DatagramLinks#setLanes}. */
   int lanes = 1;
+
+  /** See {@link DatagramLinks#useFormat}. */
+  ActiveFormat format = new ActiveFormat(Build.named(""), why -> {});
 
   // These buffers are shared, because only one datagram is written and one read at a time.
   final Encoder message = new Encoder();

@@ -15,9 +15,10 @@ final class PayloadWriter {
       Network.MAX_DATAGRAM_BYTES - DatagramHeader.MIN_DATAGRAM_BYTES;
 
   /**
-   * Space reserved for the items that follow the frames: a signal, an ack request and a pacing gap.
+   * Space reserved for the items that follow the frames: a signal, an ack request, a gap and a
+   * format.
    */
-  private static final int TRAILER_BYTES = SignalHandler.MAX_SIGNAL_BYTES + 6;
+  private static final int TRAILER_BYTES = SignalHandler.MAX_SIGNAL_BYTES + 9;
 
   /**
    * Space reserved for the largest ack, so that any frame still fits when it is retransmitted in a
@@ -103,6 +104,11 @@ final class PayloadWriter {
   void gap(long nanos) {
     number(Item.GAP.ordinal());
     number(NANOSECONDS.toMicros(nanos));
+  }
+
+  void format(int format) {
+    number(Item.FORMAT.ordinal());
+    number(format);
   }
 
   int size() {

@@ -43,7 +43,7 @@ record BatchHeader(
     ByteBuffer.wrap(batch)
         .putInt(MAGIC)
         .putInt(0)
-        .putInt(Formats.DISK_WRITTEN)
+        .putInt(Formats.OLDEST_WRITTEN)
         .putLong(salt)
         .putInt(segmentBytes)
         .putLong(serial)

@@ -82,6 +82,10 @@ public record AdminAction(
       action = new AdminAction(subject, "drain", drain.server().name(), "");
     } else if (request instanceof Command.Undrain undrain) {
       action = new AdminAction(subject, "undrain", undrain.server().name(), "");
+    } else if (request instanceof Command.FinalizeUpgrade) {
+      action = new AdminAction(subject, "finalize", "", "");
+    } else if (request instanceof Command.PauseReplacement pause) {
+      action = new AdminAction(subject, "replacement", "", "paused=" + pause.isPaused());
     } else if (request instanceof Command.Remove remove) {
       action = new AdminAction(subject, "remove", remove.server().name(), "");
     } else if (request instanceof Command.Vouch vouch && vouch.isConfirmed()) {

@@ -106,6 +106,12 @@ final class RemoteOptions {
         .body();
   }
 
+  /** Sends a command that takes no arguments, and prints the server's message. */
+  void order(String path) throws InterruptedException {
+    JsonNode answer = send("POST", path, object());
+    say(answer, answer.path("message").asString() + ".");
+  }
+
   void show(JsonNode answer, Consumer<JsonNode> forPeople) {
     if (json) {
       System.out.println(answer);

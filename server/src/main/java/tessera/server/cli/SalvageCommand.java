@@ -20,9 +20,11 @@ import tessera.backup.BackupException;
 import tessera.backup.Restore;
 import tessera.backup.SalvagedBoard;
 import tessera.base.Metrics;
+import tessera.base.UnknownFormatException;
 import tessera.board.Salvage;
 import tessera.board.machine.MissingAppException;
 import tessera.directory.DirectoryApp;
+import tessera.group.ServerIdentity;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 import tessera.log.LogSettings;
@@ -69,7 +71,10 @@ final class SalvageCommand implements Callable<Integer> {
     try {
       salvage();
       return 0;
-    } catch (BackupException | UnreadableLogException | MissingAppException e) {
+    } catch (BackupException
+        | UnreadableLogException
+        | UnknownFormatException
+        | MissingAppException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     } catch (IOException | UncheckedIOException e) {
       throw new StartupException("nothing was salvaged: " + e);
@@ -102,7 +107,10 @@ final class SalvageCommand implements Callable<Integer> {
 
   private static Log recover(Disk disk) {
     LogSettings settings = LogSettings.DEFAULT;
-    return SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
+    Log log =
+        SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
+    ServerIdentity.requireReadable(log, ReleaseInfo.build());
+    return log;
   }
 
   private static void addRow(TextTable table, int number, SetAsideCopy copy) {

@@ -55,6 +55,40 @@ public final class ServerCommands {
     empty(server, "remove", detach, remote);
   }
 
+  @Command(
+      name = "ok-to-stop",
+      description = "Exits with 0 if every board keeps a working majority without these servers.")
+  int okToStop(
+      @Parameters(paramLabel = "SERVER", arity = "1..*", split = ",") List<String> servers,
+      @Mixin RemoteOptions remote)
+      throws InterruptedException {
+    JsonNode answer =
+        remote.send("POST", "/v1/ok-to-stop", RemoteOptions.object().putPOJO("servers", servers));
+    remote.show(answer, RestartReport::printStopCheck);
+    return answer.path("okToStop").asBoolean() ? 0 : 1;
+  }
+
+  @Command(
+      name = "restart-plan",
+      description = "Prints batches of servers that share no board, one batch on each line.")
+  void restartPlan(@Mixin RemoteOptions remote) throws InterruptedException {
+    remote.show(
+        RestartReport.plan(remote.get("/v1/status"), remote.get("/v1/boards")),
+        RestartReport::printPlan);
+  }
+
+  @Command(
+      name = "pause-replacement",
+      description = "Stops rebuilding the replicas of servers that are down, as for maintenance.")
+  void pauseReplacement(@Mixin RemoteOptions remote) throws InterruptedException {
+    remote.order("/v1/replacement/pause");
+  }
+
+  @Command(name = "resume-replacement", description = "Ends a pause-replacement.")
+  void resumeReplacement(@Mixin RemoteOptions remote) throws InterruptedException {
+    remote.order("/v1/replacement/resume");
+  }
+
   /** Exits with a failure unless it was confirmed, so that no script takes a dry run for real. */
   @Command(
       description = {

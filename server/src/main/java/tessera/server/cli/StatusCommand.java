@@ -34,7 +34,9 @@ public final class StatusCommand implements Callable<Integer> {
             "EDITS/S",
             "P99 MS",
             "VIEWS",
-            "LANES");
+            "LANES",
+            "FORMAT",
+            "BUILD");
     for (JsonNode server : status.path("servers")) {
       JsonNode vitals = server.path("vitals");
       long p99Micros = vitals.path("p99Micros").asLong(0);
@@ -49,7 +51,9 @@ public final class StatusCommand implements Callable<Integer> {
           vitals.path("editsPerSecond"),
           p99Micros == 0 ? "-" : String.format(Locale.ROOT, "%.1f", p99Micros / 1000.0),
           vitals.path("viewChanges"),
-          vitals.path("lanes"));
+          vitals.path("lanes"),
+          server.at("/build/format"),
+          server.at("/build/name"));
     }
     table.print();
   }
@@ -65,6 +69,7 @@ public final class StatusCommand implements Callable<Integer> {
     printServers(status);
     System.out.println();
     printTroubles(status.path("troubles"));
+    printFormat(status);
     HalfMoveTable.printPointer(status);
     CopyReport.print(status);
     FenceReport.print(status);
@@ -79,10 +84,30 @@ public final class StatusCommand implements Callable<Integer> {
     if (status.path("moving").asInt() > 0) {
       System.out.println(status.path("moving").asInt() + " boards are moving now.");
     }
+    if (status.path("replacementPaused").asBoolean()) {
+      System.out.println(
+          "Servers that are down are not replaced until `tessera server resume-replacement`.");
+    }
     if (status.path("repairPaused").asBoolean()) {
       System.out.println(
           "Over a quarter of the servers are down, so none is replaced unasked."
               + " If they are gone for good, use `tessera server remove`.");
+    }
+  }
+
+  private static void printFormat(JsonNode status) {
+    int active = status.path("format").asInt(0);
+    long ahead =
+        status
+            .path("servers")
+            .valueStream()
+            .filter(it -> it.at("/build/format").asInt(0) > active)
+            .count();
+    if (ahead > 0) {
+      System.out.printf(
+          "Format %d is active, and %d of %d servers have a build with a later one. Once all do, run"
+              + " `tessera upgrade finalize`.%n",
+          active, ahead, status.path("servers").size());
     }
   }
 

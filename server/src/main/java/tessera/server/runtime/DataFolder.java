@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.io.FileDisk;
 import tessera.io.FileSync;
@@ -30,10 +31,12 @@ import tessera.server.auth.Secrets;
  * <p>Its file {@code owner} holds a server's name and a salted fingerprint of the secret. The file
  * only serves to report an operator's mistake early: the log also records the name and the cluster,
  * and is authoritative. So a damaged {@code owner} is rewritten, and never stops a server from
- * starting.
+ * starting. The same holds for the file {@code format}, which turns away a build that is too old
+ * for the log before that build has written anything.
  */
 public final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final String FORMAT_FILE = "format";
 
   private final Path path;
   private final FileChannel lock;
@@ -46,10 +49,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     String line() {
-      String text = String.join(" ", name, salt, fingerprint);
-      var checksum = new CRC32C();
-      checksum.update(text.getBytes(ISO_8859_1));
-      return text + " " + Long.toHexString(checksum.getValue()) + "\n";
+      return withChecksum(String.join(" ", name, salt, fingerprint));
     }
   }
 
@@ -76,7 +76,14 @@ public final class DataFolder implements AutoCloseable {
         throw new StartupException(
             "the data folder " + path + " is in use by another process; stop it, or use another");
       }
-      return new DataFolder(path, lock, sync);
+      var folder = new DataFolder(path, lock, sync);
+      int format = folder.storedFormat();
+      if (format > Formats.DISK.newest()) {
+        lock.close();
+        throw new StartupException(
+            String.valueOf(Formats.unreadable("the data folder " + path, format).getMessage()));
+      }
+      return folder;
     } catch (IOException e) {
       throw unusable(path, e);
     }
@@ -143,6 +150,41 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("Cannot record the number of lanes in {}: {}", path, e.toString());
     }
+  }
+
+  /** Whether a server has used the folder, but none that recorded its format. */
+  public boolean lacksFormat() {
+    return storedFormat() == 0 && Files.exists(path.resolve("owner"));
+  }
+
+  /**
+   * Records the format that a lane writes, unless a later one is recorded. Any thread may call it.
+   */
+  public synchronized void storeFormat(int format) {
+    try {
+      if (format > storedFormat()) {
+        write(path.resolve(FORMAT_FILE), withChecksum(Integer.toString(format)));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot record the format in {}: {}", path, e.toString());
+    }
+  }
+
+  /** Returns 0 if the file is missing or damaged. */
+  private int storedFormat() {
+    try {
+      String line = Files.readString(path.resolve(FORMAT_FILE), ISO_8859_1);
+      String number = line.split(" ", -1)[0];
+      return withChecksum(number).equals(line) ? Integer.parseInt(number) : 0;
+    } catch (IOException | NumberFormatException missingOrDamaged) {
+      return 0;
+    }
+  }
+
+  private static String withChecksum(String text) {
+    var checksum = new CRC32C();
+    checksum.update(text.getBytes(ISO_8859_1));
+    return text + " " + Long.toHexString(checksum.getValue()) + "\n";
   }
 
   private void check(Owner found, ServerId self, Secrets secrets) {

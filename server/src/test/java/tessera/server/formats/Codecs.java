@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.base.Encoder;
+import tessera.base.Formats;
+import tessera.board.machine.BoardMessage;
 import tessera.node.Node;
 
 /** Finds the core's formats by itself, so that a new one cannot be forgotten. */
@@ -67,7 +69,11 @@ final class Codecs {
     var out = new Encoder();
     try {
       switch (method.getParameterCount()) {
-        case 0 -> out.bytes((byte[]) method.invoke(specimen.get()));
+        case 0 ->
+            out.bytes(
+                specimen.get() instanceof BoardMessage message
+                    ? message.toBytes(Formats.DISK.newest())
+                    : (byte[]) method.invoke(specimen.get()));
         case 1 -> method.invoke(specimen.get(), out);
         default -> method.invoke(null, specimen.get(), out);
       }

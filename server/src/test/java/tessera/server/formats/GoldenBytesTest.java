@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -40,7 +41,7 @@ final class GoldenBytesTest {
   @BeforeAll
   static void sampleEveryFormat() throws ReflectiveOperationException {
     NOW.add("wire " + Formats.WIRE.oldest() + " " + Formats.WIRE.newest());
-    NOW.add("disk " + Formats.DISK_WRITTEN + " " + Formats.DISK.newest());
+    NOW.add("disk " + Formats.OLDEST_WRITTEN + " " + Formats.DISK.newest());
     new Codecs().samples().forEach(sample -> NOW.add(sample.line()));
     Recordings.samples().forEach(sample -> NOW.add(sample.line()));
     NOW.add(
@@ -69,12 +70,23 @@ final class GoldenBytesTest {
     assertRoundTrips("group.message.Admissions ", Admissions::read, Admissions::write);
     assertRoundTrips("group.api.Roster ", Roster::read, Roster::write);
     assertRoundTrips("group.api.View ", View::read, View::write);
+  }
+
+  /** Today's form has the release's fields in their places, and a zero for each that it lacked. */
+  @Test
+  void theMessagesThatTheReleaseLoggedAreReadWhole() throws IOException {
     // The specimens of the two other kinds have a made-up number for their format.
     for (String kind : List.of("Create", "Edit", "Decide", "Seal", "Rebase", "Imported")) {
-      assertRoundTrips(
-          "board.machine.BoardMessage$" + kind,
-          in -> BoardMessage.read(in.bytes()),
-          (message, out) -> out.bytes(message.toBytes()));
+      for (byte[] specimen : specimensOf("board.machine.BoardMessage$" + kind)) {
+        byte[] logged = new Decoder(specimen).bytes();
+        int format = Math.max(BoardMessage.formatOf(logged), Formats.OLDEST_WRITTEN);
+        byte[] written = BoardMessage.read(logged).toBytes(format);
+        if (BoardMessage.formatOf(logged) == Formats.LAST_UNVERSIONED) {
+          logged = Arrays.copyOf(logged, Math.max(logged.length, written.length));
+          logged[0] |= 0x20; // Format 11, above the kind.
+        }
+        assertThat(written).as(kind).isEqualTo(logged);
+      }
     }
   }
 
@@ -86,15 +98,21 @@ final class GoldenBytesTest {
 
   private static <T> void assertRoundTrips(
       String name, Function<Decoder, T> reader, BiConsumer<T, Encoder> writer) throws IOException {
-    List<String> lines =
-        Files.readAllLines(GOLDEN).stream().filter(it -> it.startsWith("both " + name)).toList();
-    assertThat(lines).as(name).isNotEmpty();
-    for (String line : lines) {
-      byte[] logged = HexFormat.of().parseHex(Sample.parse(line).content().substring(2));
+    for (byte[] logged : specimensOf(name)) {
       var out = new Encoder();
       writer.accept(reader.apply(new Decoder(logged)), out);
-      assertThat(out.toBytes()).as(line).isEqualTo(logged);
+      assertThat(out.toBytes()).as(name).isEqualTo(logged);
     }
+  }
+
+  private static List<byte[]> specimensOf(String name) throws IOException {
+    List<byte[]> specimens =
+        Files.readAllLines(GOLDEN).stream()
+            .filter(it -> it.startsWith("both " + name))
+            .map(it -> HexFormat.of().parseHex(Sample.parse(it).content().substring(2)))
+            .toList();
+    assertThat(specimens).as(name).isNotEmpty();
+    return specimens;
   }
 
   @Test

@@ -82,6 +82,12 @@ class OpenApiTest {
     for (String verb : List.of("drain", "undrain", "remove")) {
       expect(200, "POST", "/v1/servers/s4/" + verb, "");
     }
+    expect(200, "POST", "/v1/ok-to-stop", "{'servers': ['s1', 's2']}");
+    expect(404, "POST", "/v1/ok-to-stop", "{'servers': ['s9']}");
+    expect(400, "POST", "/v1/ok-to-stop", "{}");
+    for (String path : List.of("replacement/pause", "replacement/resume", "upgrade/finalize")) {
+      expect(200, "POST", "/v1/" + path, "");
+    }
     expect(200, "POST", "/v1/adopt", "{'servers': ['s2']}");
     for (String path : List.of("/v1/status", "/v1/boards", "/v1/boards/doc/replicas")) {
       expect(200, "GET", path, "");

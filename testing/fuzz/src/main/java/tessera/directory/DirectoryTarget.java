@@ -8,6 +8,7 @@ import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
 import tessera.base.Address;
+import tessera.base.Build;
 import tessera.base.ClusterId;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -54,7 +55,9 @@ public final class DirectoryTarget implements Target {
                     List.of(
                         new Standing(
                             new ServerId("s9"), new Address("h", 1), ClusterId.of(8), true))),
-                null),
+                null,
+                11,
+                true),
             List.of("json"),
             List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),
@@ -85,7 +88,9 @@ public final class DirectoryTarget implements Target {
     var changes =
         new ArrayList<DirectoryChange>(List.of(new DirectoryChange.FoundCluster(7, roster)));
     for (ServerId id : ids) {
-      var entry = new ServerEntry(new Member(id, 1), new Address("h", 1), id.name());
+      var entry =
+          new ServerEntry(
+              new Member(id, 1), new Address("h", 1), id.name(), List.of(), new Build("next", 12));
       changes.add(new DirectoryChange.Register(entry, 0));
     }
     var settings = new BoardSettings("json", 3, "", roster.servers(), "");
@@ -94,6 +99,9 @@ public final class DirectoryTarget implements Target {
             new DirectoryChange.CreateBoard("n", settings, "{}", none),
             new DirectoryChange.Refound("n", new GroupId(1), none),
             new DirectoryChange.MarkFounded("n", group),
+            new DirectoryChange.Finalize(12),
+            new DirectoryChange.RecordFormat(13),
+            new DirectoryChange.PauseReplacement(true),
             new DirectoryChange.Resize(DirectoryApp.NAME, 4, none),
             new DirectoryChange.Report(
                 List.of(

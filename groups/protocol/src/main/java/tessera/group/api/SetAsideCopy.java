@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
@@ -140,12 +141,12 @@ public record SetAsideCopy(
         in.remaining() == 0 || in.flag(),
         in.remaining() == 0 ? 0 : in.int31(),
         in.remaining() == 0 || in.flag(),
-        in.remaining() == 0 ? 0 : in.int31());
+        Formats.readAppendedFormat(in) >= 11 ? in.int31() : 0);
   }
 
   public void write(Encoder out) {
     out.number(number).number(group.number()).string(name).choice(cause);
     out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts).flag(wasIntact);
-    out.number(coveringEra);
+    out.number(Formats.OLDEST_WRITTEN).number(coveringEra);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
@@ -89,7 +90,7 @@ public final class HardState {
         flushedEpoch = in.number();
         admissions = Admissions.read(in);
       }
-      if (in.remaining() > 0) { // Disk format 11 adds these.
+      if (Formats.readAppendedFormat(in) >= 11) {
         owesReport = in.flag();
         successor = in.flag() ? Roster.read(in) : null;
         provenLineage = in.fixed64();
@@ -333,7 +334,7 @@ public final class HardState {
     out.number(promise).flag(intact).flag(isDeclaredLost);
     admissions.write(out.fixed64(copy).number(flushedView).number(flushedEpoch));
     Roster issued = successor != null && successor.decree() != null ? successor : null;
-    out.flag(owesReport).flag(issued != null);
+    out.number(Formats.OLDEST_WRITTEN).flag(owesReport).flag(issued != null);
     if (issued != null) {
       issued.write(out);
     }

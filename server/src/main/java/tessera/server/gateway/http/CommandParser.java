@@ -21,7 +21,7 @@ public final class CommandParser {
   /** The one name outside the pattern of ids that an operator may use. */
   private static final String DIRECTORY = ".directory";
 
-  private static final int MAX_LOST_SERVERS = 4_096;
+  private static final int MAX_SERVERS = 4_096;
 
   /** A keeper holds the list of each one's boards while it compares them with the directory. */
   private static final int MAX_ADOPTED_SERVERS = 256;
@@ -58,19 +58,27 @@ public final class CommandParser {
   }
 
   public static Command acceptLoss(ClientRequest message) {
-    if (message.servers.size() > MAX_LOST_SERVERS) {
-      throw malformed("\"servers\" may name at most " + MAX_LOST_SERVERS + " lost servers");
+    if (message.servers.size() > MAX_SERVERS) {
+      throw malformed("\"servers\" may name at most " + MAX_SERVERS + " lost servers");
     }
     List<ServerId> lost = message.servers.stream().distinct().map(CommandParser::server).toList();
     return new Command.AcceptLoss(lost, scope(message), message.confirm);
   }
 
   public static Command adopt(ClientRequest message) {
-    if (message.servers.isEmpty() || message.servers.size() > MAX_ADOPTED_SERVERS) {
-      throw malformed("\"servers\" must name from 1 to " + MAX_ADOPTED_SERVERS + " servers");
+    return new Command.AdoptServers(
+        someServers(message, MAX_ADOPTED_SERVERS), message.setAside, message.confirm);
+  }
+
+  public static Command checkStop(ClientRequest message) {
+    return new Command.CheckStop(someServers(message, MAX_SERVERS));
+  }
+
+  private static List<ServerId> someServers(ClientRequest message, int most) {
+    if (message.servers.isEmpty() || message.servers.size() > most) {
+      throw malformed("\"servers\" must name from 1 to " + most + " servers");
     }
-    List<ServerId> named = message.servers.stream().distinct().map(CommandParser::server).toList();
-    return new Command.AdoptServers(named, message.setAside, message.confirm);
+    return message.servers.stream().distinct().map(CommandParser::server).toList();
   }
 
   static BackupRequest archival(byte[] body) {

@@ -118,6 +118,13 @@ public final class HttpRoutes {
           command(POST, "/v1/boards/([^/]*)/resize", it -> CommandParser.resize(it.fromBody())),
           command(POST, "/v1/servers/([^/]*)/drain", it -> new Command.Drain(it.server())),
           command(POST, "/v1/servers/([^/]*)/undrain", it -> new Command.Undrain(it.server())),
+          command(
+              POST,
+              "/v1/ok-to-stop",
+              it -> CommandParser.checkStop(RequestJsonReader.readBody(it.call.body()))),
+          command(POST, "/v1/upgrade/finalize", it -> new Command.FinalizeUpgrade()),
+          command(POST, "/v1/replacement/pause", it -> new Command.PauseReplacement(true)),
+          command(POST, "/v1/replacement/resume", it -> new Command.PauseReplacement(false)),
           command(POST, "/v1/servers/([^/]*)/remove", it -> new Command.Remove(it.server())),
           command(
               POST,

@@ -251,6 +251,9 @@ public final class SimulatedFleet {
    * progress.
    */
   public Submission order(Command command, ServerId via, int attempts) {
+    if (command instanceof Command.FinalizeUpgrade) {
+      world.builds().onNextFormatWanted();
+    }
     world.fault("order " + command + " via " + via);
     return planner("commander")
         .withAttempts(attempts)

@@ -63,7 +63,9 @@ enum Fault {
   MORE_LANES(LaneFaults::addLanes),
   RESIZED_MACHINE(LaneFaults::resizeMachine),
   WIPED_LANE(LaneFaults::wipeLane),
-  OLD_LANE(LaneFaults::ageLane);
+  OLD_LANE(LaneFaults::ageLane),
+  OTHER_BUILD(Upgrades::swapBuild),
+  UPGRADE(Upgrades::upgradeAll);
 
   /** The operator's commands, weighted towards those that change a roster. */
   static final List<Fault> ORDERS =

@@ -209,6 +209,15 @@ record Swarm(
     return with(layout, all);
   }
 
+  /** Returns the same swarm with mixed builds, unless its one fault needs a quiet fleet. */
+  Swarm withUpgrades() {
+    var all = new ArrayList<>(faults);
+    for (int left = all.size() > 1 ? 1 + all.size() / 6 : 0; left > 0; left--) {
+      all.addAll(List.of(Fault.OTHER_BUILD, Fault.UPGRADE));
+    }
+    return with(layout, all);
+  }
+
   /** Returns the same swarm on servers with one to three lanes. */
   Swarm withLanes(RandomChoices random) {
     var all = new ArrayList<>(faults);

@@ -17,8 +17,12 @@ public final class OfflineLog {
   /** Crashes the server first, if it is up. */
   public static Log of(SimulatedServer server) {
     server.crash();
+    return of(server.disk());
+  }
+
+  static Log of(Disk disk) {
     return SegmentedLog.recover(
-        new ReadOnly(server.disk()),
+        new ReadOnly(disk),
         LogSettings.DEFAULT,
         new Clock(),
         new SplittableRandom(0),

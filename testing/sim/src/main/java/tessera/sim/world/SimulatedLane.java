@@ -94,13 +94,14 @@ final class SimulatedLane {
     this.disk = new ObservedDisk(world, id, storage, this::post);
     var stack =
         new GroupNode(
-            config.forGroupNode(),
+            config.forGroupNode().on(server.build()),
             network,
             disk,
             world.newRandom(),
             server.wallMillis(),
             this::onFatal);
     server.onStarting(stack.clock());
+    stack.format().addListener(() -> world.builds().onRaised(id, stack.format().number()));
     this.node =
         new Node(config, stack, storage.openArchive(stack, this::post), heap, this::observe);
     // With small settings, every second server has a slow processor, and so batches its datagrams.
@@ -382,9 +383,14 @@ final class SimulatedLane {
   }
 
   private void onFatal(String line) {
+    if (line.startsWith("the cluster has finalized")
+        && server.build().equals(SimulatedBuilds.THIS)) {
+      world.after(0, () -> server.onOutdated(this, line));
+      return;
+    }
     if (!line.startsWith("another server") || !server.mayHaveRival()) {
       throw new Violation("no simulated fault is fatal", id.name() + " gave up: " + line);
     }
-    world.after(0, () -> server.onNameLost(this, line));
+    world.after(0, () -> server.onStoppedItself(this, line));
   }
 }

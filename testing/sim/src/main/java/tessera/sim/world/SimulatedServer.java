@@ -18,9 +18,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
 import tessera.base.Address;
+import tessera.base.Build;
 import tessera.base.MetricValues;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.base.UnknownFormatException;
 import tessera.directory.Directory;
 import tessera.group.ServerIdentity;
 import tessera.group.api.GroupId;
@@ -48,6 +50,7 @@ public final class SimulatedServer {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Long> countsOfPastProcesses = new TreeMap<>();
   private NodeConfig config;
+  private Build build = SimulatedBuilds.THIS;
   private SimulatedFolder folder;
   private @Nullable SimulatedProcess process;
   private @Nullable SimulatedShutdown stop;
@@ -74,6 +77,7 @@ public final class SimulatedServer {
   private SimulatedServer(SimulatedServer replaced) {
     this.world = replaced.world;
     this.config = replaced.config;
+    this.build = replaced.build;
     this.folder = replaced.folder;
     this.network = replaced.network;
     this.process = replaced.process;
@@ -137,7 +141,10 @@ public final class SimulatedServer {
             lane -> lane.node().stack().links().useRegistry(name -> NameRegistry.Holder.UNKNOWN));
   }
 
-  /** Returns why a process last stopped itself, having found another with its name. */
+  /**
+   * Returns why a process last stopped itself, having found another with its name or a later
+   * format.
+   */
   public Optional<String> lastWords() {
     return Optional.ofNullable(lastWords);
   }
@@ -148,7 +155,7 @@ public final class SimulatedServer {
   }
 
   /** The process exits. Unless the machine was replaced, a supervisor starts another. */
-  void onNameLost(SimulatedLane loser, String why) {
+  void onStoppedItself(SimulatedLane loser, String why) {
     if (lanes().contains(loser)) {
       lastWords = why;
       crash();
@@ -161,6 +168,26 @@ public final class SimulatedServer {
             }
           });
     }
+  }
+
+  /** The process exits, because its build is too old. Its operator installs the next one. */
+  void onOutdated(SimulatedLane lane, String why) {
+    if (lanes().contains(lane)) {
+      onStoppedItself(lane, why);
+      build = SimulatedBuilds.NEXT;
+    }
+  }
+
+  /** Returns the build of the running process, or else of the next one. */
+  public Build build() {
+    return build;
+  }
+
+  /** Crashes it, and installs that build. */
+  public void install(Build other) {
+    crash();
+    world.fault("install the build " + other.name() + " on " + id());
+    build = other;
   }
 
   public ServerId id() {
@@ -227,6 +254,7 @@ public final class SimulatedServer {
   /** Does nothing to a server that is up. */
   public void start() {
     if (process == null) {
+      upgradeIfRefused();
       incarnations++;
       hasHadRival = formerMachines.stream().anyMatch(SimulatedServer::isUp);
       tellOfLanes(this::tellDamage);
@@ -240,6 +268,20 @@ public final class SimulatedServer {
       TraceLogging.during(
           () -> process = new SimulatedProcess(world, this, incarnations, configs, network),
           line -> world.trace().note(() -> id() + " logs " + line));
+    }
+  }
+
+  /** A build that is too old for the folder does not start, and the operator installs the next. */
+  private void upgradeIfRefused() {
+    if (world.builds().isNextFormatWanted() && build.equals(SimulatedBuilds.THIS)) {
+      try {
+        for (int lane = 0; lane < folder.lanes(); lane++) {
+          ServerIdentity.requireReadable(OfflineLog.of(folder.disk(lane)), build);
+        }
+      } catch (UnknownFormatException refusal) {
+        lastWords = refusal.getMessage();
+        install(SimulatedBuilds.NEXT);
+      }
     }
   }
 

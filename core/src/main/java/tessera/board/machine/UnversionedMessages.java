@@ -1,0 +1,47 @@
+package tessera.board.machine;
+
+import java.util.List;
+import tessera.api.Answer;
+import tessera.api.Fingerprint;
+import tessera.api.MultiBoardStep;
+import tessera.base.Decoder;
+import tessera.base.MalformedException;
+import tessera.board.machine.BoardMessage.Decide;
+import tessera.board.machine.BoardMessage.Edit;
+
+/** Reads the messages of formats 6 to 10. Each of those formats added its fields at the end. */
+final class UnversionedMessages {
+  private UnversionedMessages() {}
+
+  static BoardMessage read(BoardMessage.Kind kind, Decoder in) {
+    return switch (kind) {
+      case CREATE ->
+          new BoardMessage.Create(
+              in.string(), in.string(), in.bytes(), in.remaining() > 0 ? in.number() : 0);
+      case SEAL -> new BoardMessage.Seal();
+      case FORGET -> new BoardMessage.Forget(Timestamps.read(in));
+      case REBASE -> new BoardMessage.Rebase();
+      case IMPORT -> BoardMessage.Imported.read(in);
+      case EDIT -> Edit.readStart(in).with(readFlag(in), readFlag(in), Fingerprint.NONE);
+      case DECIDE -> readDecide(in);
+      case STEP ->
+          new BoardMessage.Asked(
+              MultiBoardStep.read(in), in.remaining() > 0 ? Timestamps.read(in) : Timestamps.NONE);
+      default -> throw new MalformedException("no release wrote " + kind + " without a format");
+    };
+  }
+
+  private static Decide readDecide(Decoder in) {
+    Edit own = Edit.readStart(in);
+    List<Vote> votes = in.list(Vote::read);
+    Answer.Rejected objection = Decide.readObjection(in);
+    boolean isTentative = readFlag(in);
+    long beganAtSeq = in.remaining() > 0 ? in.number() : Decide.OF_FORMAT_7;
+    return new Decide(
+        own.with(isTentative, false, Fingerprint.NONE), votes, objection, beganAtSeq, null);
+  }
+
+  private static boolean readFlag(Decoder in) {
+    return in.remaining() > 0 && in.flag();
+  }
+}

@@ -1,0 +1,36 @@
+package tessera.sim.world;
+
+import static tessera.sim.check.Violation.require;
+
+import tessera.base.Build;
+import tessera.base.ServerId;
+
+/**
+ * The two builds that simulated servers run, and the check that no server leaves the first one's
+ * format unasked. The next build's entries, snapshots, identities and hellos name a later format.
+ * This build throws if it is ever given such an entry or snapshot, which fails the run.
+ */
+public final class SimulatedBuilds {
+  public static final Build THIS = Build.named("this");
+  public static final Build NEXT = new Build("next", THIS.format() + 1);
+
+  private boolean isNextFormatWanted;
+
+  /** Takes note that the operator has finalized an upgrade, or may have. */
+  public void onNextFormatWanted() {
+    isNextFormatWanted = true;
+  }
+
+  boolean isNextFormatWanted() {
+    return isNextFormatWanted;
+  }
+
+  void onRaised(ServerId lane, int format) {
+    require(
+        format <= THIS.format() || isNextFormatWanted,
+        "a server can go back until the upgrade is finalized",
+        "%s writes format %s",
+        lane,
+        format);
+  }
+}

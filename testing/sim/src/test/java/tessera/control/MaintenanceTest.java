@@ -1,0 +1,75 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.NO_SUCH_SERVER;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.SimulatedBoard;
+
+/** Tests the commands that make it safe to stop servers. */
+final class MaintenanceTest extends FleetScenario {
+  @Test
+  void serversMayStopTogetherOnlyIfEveryBoardKeepsAMajority() {
+    begin(1, 6);
+    fleet.createBoard("north", D, E, F);
+
+    assertThat(boardsThatNeed(A, D)).isEmpty();
+    assertThat(boardsThatNeed(D, E)).containsExactly("north");
+    assertThat(boardsThatNeed(A, B)).containsExactly(DirectoryApp.NAME);
+    assertTurnedDown(new Command.CheckStop(List.of(G)), A, NO_SUCH_SERVER, "G");
+  }
+
+  @Test
+  void aServerMayNotStopUntilItsPeerHasReturnedAndCaughtUp() {
+    begin(2, 6);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.crash(F);
+    assertThat(boardsThatNeed(D)).containsExactly("north");
+    assertThat(boardsThatNeed(F)).isEmpty();
+
+    fleet.network().cut(F, D);
+    fleet.network().cut(F, E);
+    fleet.restart(F);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(boardsThatNeed(D)).containsExactly("north");
+
+    fleet.heal();
+    fleet.runUntil(north::isCaughtUp);
+    assertThat(boardsThatNeed(D)).isEmpty();
+  }
+
+  @Test
+  void aServerThatIsDownIsNotReplacedDuringAPause() {
+    begin(3, 6);
+    SimulatedBoard board = makeBoards(1).get(0);
+    ServerId away = Collections.max(board.roster());
+    order(new Command.PauseReplacement(true), A);
+    fleet.crash(away);
+    fleet.runFor(REPLACE_AFTER.multipliedBy(4));
+
+    assertThat(board.roster()).contains(away);
+    assertThat(status(B).replacementPaused()).isTrue();
+
+    order(new Command.PauseReplacement(false), B);
+    awaitRoster(board, 3, away);
+  }
+
+  private List<String> boardsThatNeed(ServerId... servers) {
+    var check = (Report.StopCheck) ask(new Command.CheckStop(List.of(servers)), A);
+    assertThat(check.okToStop()).isEqualTo(check.boards().isEmpty());
+    return check.boards().stream().map(Report.StopCheck.Board::board).toList();
+  }
+}
