@@ -1,5 +1,6 @@
 package tessera.link;
 
+import tessera.base.Prefetch;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,11 @@ final class DeficitRoundRobin {
       }
       scheduler.expedite();
       scheduler.onWake.run();
+    }
+
+    @Override
+    public int prefetch(int depth) {
+      return deficitBytes + Prefetch.field(scheduler);
     }
 
     long stream() {

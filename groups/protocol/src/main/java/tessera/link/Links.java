@@ -1,5 +1,6 @@
 package tessera.link;
 
+import tessera.base.Prefetchable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Supplier;
@@ -49,7 +50,7 @@ public interface Links {
   }
 
   /** The sending end of one stream to one peer. An idle one costs only its own few fields. */
-  interface Channel {
+  interface Channel extends Prefetchable {
     /**
      * Asks the link to poll the source once there is a session and room. Repeated calls are cheap.
      */

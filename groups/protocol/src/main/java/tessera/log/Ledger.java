@@ -1,5 +1,6 @@
 package tessera.log;
 
+import tessera.base.Prefetchable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -16,7 +17,7 @@ import tessera.base.Encoder;
  * consecutively indexed <em>records</em>. Records after the checkpoint are always kept, and earlier
  * ones are kept while the disk budget allows.
  */
-public interface Ledger {
+public interface Ledger extends Prefetchable {
   /**
    * Returns whether recovery found that synced data of this ledger was lost. The ledger then has
    * the content that it had at some earlier time, possibly none. If the damage was {@linkplain

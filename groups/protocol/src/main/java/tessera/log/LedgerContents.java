@@ -1,5 +1,6 @@
 package tessera.log;
 
+import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -89,6 +90,10 @@ final class LedgerContents {
     } else if (part.kind() == LedgerOperation.Kind.RECORD) {
       bytesAfterBase += FrameLocation.bytes(part.places());
     }
+  }
+
+  int prefetch(int depth) {
+    return depth == 0 ? (int) checkpointIndex + Prefetch.field(checkpoint) : records.prefetch(depth - 1);
   }
 
   private void countInBase(long[] places) {

@@ -1,5 +1,6 @@
 package tessera.log;
 
+import tessera.base.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -46,6 +47,14 @@ final class RecordIndex {
   long[] placesOf(long index) {
     long[] places = split == null ? null : split.get(index);
     return places != null ? places : new long[] {firstPlaceOf(index)};
+  }
+
+  int prefetch(int depth) {
+    return switch (depth) {
+      case 0 -> size + Prefetch.field(split);
+      case 1 -> size == 0 ? 0 : (int) lastChunk[slotOf(first + size)];
+      default -> 0;
+    };
   }
 
   void put(long index, long[] places) {

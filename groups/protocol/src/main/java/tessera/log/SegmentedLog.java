@@ -144,6 +144,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public void awaitSync(SyncWaiter waiter) {
+    writer.awaitSync(waiter);
+  }
+
+  @Override
   public boolean hasRoom() {
     return !isExhausted() && !segments.isOutrun();
   }

@@ -1,5 +1,6 @@
 package tessera.log;
 
+import tessera.base.Prefetch;
 import static tessera.base.Invariants.invariant;
 import static tessera.log.LedgerOperation.NO_PAYLOAD;
 import static tessera.log.LogFrame.CLOSES;
@@ -97,6 +98,12 @@ final class StoredLedger implements Ledger {
       forgetReclaimed(); // In other ledgers, the last record is pinned.
     }
     return contents.records().isEmpty() ? contents.checkpointIndex() : contents.records().last();
+  }
+
+  /** Reads what an append needs. */
+  @Override
+  public int prefetch(int depth) {
+    return depth == 0 ? (int) key + Prefetch.field(copy) : contents.prefetch(depth - 1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tessera.group.order;
 
+import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 import static tessera.group.peer.Cursor.HELD;
@@ -94,6 +95,29 @@ public final class OrderedMulticast {
   /** Names the token to which the messages that this member orders are charged as load. */
   public void chargeTo(SequencerBalancer.TokenLoad token) {
     this.tokenLoad = token;
+  }
+
+  /** Reads what any message needs. See {@link tessera.base.Prefetchable}. */
+  public int prefetch(int depth) {
+    return switch (depth) {
+      case 0 -> (int) tokenPosition + Prefetch.field(viewMembers) + Prefetch.field(reads);
+      case 1 -> viewMembers.prefetch(0) + stability.prefetch(0);
+      case 2 -> viewMembers.prefetch(1);
+      default -> 0;
+    };
+  }
+
+  /** Reads what a step needs. */
+  public int prefetchStep(int depth) {
+    if (depth == 0 || sequencer == null) {
+      return prefetch(depth);
+    }
+    return sequencer.prefetch(depth - 1) + (depth <= 2 ? prefetch(depth) : viewMembers.prefetch(depth - 1));
+  }
+
+  /** Whether the next step will probably deliver an entry. */
+  public boolean expectsDelivery() {
+    return Math.min(stability.safe(), groupLog.last()) > groupLog.deliveredPosition();
   }
 
   /** Handles a progress report. Returns false if it or its sender does not belong to this view. */

@@ -1,5 +1,6 @@
 package tessera.group.order;
 
+import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 import static tessera.group.peer.Cursor.ANNOUNCED;
@@ -61,6 +62,15 @@ final class Sequencer {
    */
   private boolean holdsToken() {
     return groupLog.sequencer() == viewMembers.own();
+  }
+
+  int prefetch(int depth) {
+    return switch (depth) {
+      case 0 -> (int) orderedThrough + Prefetch.field(offers);
+      case 1 -> quorum.prefetch(0) + tally.prefetch();
+      case 2 -> quorum.prefetch(1);
+      default -> 0;
+    };
   }
 
   /** Orders the messages at once if nothing is ahead of them, and otherwise queues them. */

@@ -1,5 +1,6 @@
 package tessera.group.order;
 
+import tessera.base.Prefetch;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.group.peer.Cursor.ASKED;
 import static tessera.group.peer.Cursor.SYNCED;
@@ -55,6 +56,10 @@ final class ThriftyQuorum {
     this.hedges = resources.counters().hedges;
     this.hedgePolicy = resources.hedgePolicy();
     this.hedgeTimer = trigger.newNudgeTimer();
+  }
+
+  int prefetch(int depth) {
+    return depth == 0 ? (int) orderedThrough + Prefetch.field(hedgeTimer) : hedgeTimer.isSet() ? 1 : 0;
   }
 
   /** Notes a message that this member has ordered. Its sender is always asked. */

@@ -1,5 +1,6 @@
 package tessera.group.peer;
 
+import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -410,6 +411,14 @@ public final class GroupPeer implements Links.Source {
     if (groupSlot != null) {
       groupSlot.post(trigger.isHighPriority());
     }
+  }
+
+  /** Reads what waking the channel and being polled by it need. */
+  int prefetchChannel(int depth) {
+    if (depth == 0) {
+      return rank + Prefetch.field(channel) + Prefetch.field(refusal);
+    }
+    return channel == null || outlet == null ? 0 : channel.prefetch(0) + outlet.prefetch();
   }
 
   public void wake() {

@@ -1,5 +1,6 @@
 package tessera.group.peer;
 
+import tessera.base.Prefetch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -30,6 +31,10 @@ public final class PeerOutlet implements Links.Source, MembershipBatcher.Message
     if (membership != null) {
       membership.write(out);
     }
+  }
+
+  int prefetch() {
+    return Prefetch.field(stream);
   }
 
   void close() {

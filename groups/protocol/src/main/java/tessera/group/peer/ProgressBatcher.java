@@ -1,5 +1,7 @@
 package tessera.group.peer;
 
+import tessera.base.PrefetchQueue;
+import tessera.base.Prefetchable;
 import java.util.ArrayDeque;
 import tessera.base.Encoder;
 import tessera.base.Member;
@@ -14,7 +16,7 @@ import tessera.link.Links;
  */
 public final class ProgressBatcher implements Links.Source {
   /** The source of one group's progress reports in one view. */
-  public interface Reporter {
+  public interface Reporter extends Prefetchable {
     /** Writes the pending progress report for the reader, if there is one. */
     void report(NeighbourTable.Neighbour reader, Encoder out);
 
@@ -36,7 +38,7 @@ public final class ProgressBatcher implements Links.Source {
   /**
    * Contains each working view at most once. Ended views are swept out, so they cannot accumulate.
    */
-  private final ArrayDeque<Reporter> pending = new ArrayDeque<>();
+  private final PrefetchQueue<Reporter> pending = new PrefetchQueue<>(3);
 
   private int sweepSize = MIN_SWEEP_SIZE;
 

@@ -1,5 +1,6 @@
 package tessera.group.peer;
 
+import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
@@ -83,6 +84,21 @@ public final class ViewMembers {
                     && peers[memberIndex].memberStatus().workingView() == viewNumber);
     fast = present & where(memberIndex -> !peers[memberIndex].isSlow());
     roomy = where(memberIndex -> peers[memberIndex].hasRoom());
+  }
+
+  /** Reads the cursors, and from depth 2 on the way to each member's channel. */
+  public int prefetch(int depth) {
+    if (depth == 0) {
+      return (int) viewNumber + count + Prefetch.field(cursors);
+    }
+    if (depth == 1) {
+      return Prefetch.field(neighbours[count - 1]) + Prefetch.of(cursors, Cursor.HELD.ordinal() * count);
+    }
+    int sum = Prefetch.field(peers[count - 1]);
+    for (int memberIndex = 0; depth > 2 && memberIndex < count; memberIndex++) {
+      sum += memberIndex == own ? 0 : peers[memberIndex].prefetchChannel(depth - 3);
+    }
+    return sum;
   }
 
   public long get(int memberIndex, Cursor cursor) {

@@ -1,5 +1,9 @@
 package tessera.group.schedule;
 
+import org.agrona.collections.LongArrayQueue;
+import tessera.group.api.Application;
+import tessera.base.PrefetchQueue;
+import tessera.base.Prefetchable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -36,10 +40,17 @@ public final class DeferredDeliveries {
   /** Batches that expire within this time of each other share one wake-up. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(20);
 
-  private record Deadline(long nanos, Runnable expire) {}
+  /** One replica's deferred messages. */
+  public interface Holder extends Prefetchable {
+    /** The depth at which the messages have been prefetched, and the application begins. */
+    int APPLICATION_DEPTH = 3;
+
+    void onAgeLimit();
+  }
 
   private final ArrayDeque<Encoder> free = new ArrayDeque<>();
-  private final ArrayDeque<Deadline> deadlines = new ArrayDeque<>();
+  private final PrefetchQueue<Holder> holders = new PrefetchQueue<>(Holder.APPLICATION_DEPTH + Application.PREFETCH_DEPTHS);
+  private final LongArrayQueue deadlines = new LongArrayQueue();
   private final Clock clock;
   private final Clock.Timer timer;
   private final Counter batches;
@@ -74,15 +85,17 @@ public final class DeferredDeliveries {
     messages.add(deliveredMessages);
   }
 
-  /** Runs the action when a message that is deferred now has reached the age limit. */
-  public void atAgeLimit(Runnable expire) {
-    deadlines.add(new Deadline(clock.nanos() + MAX_AGE_NANOS, expire));
+  /** Tells the holder when a message that is deferred now has reached the age limit. */
+  public void atAgeLimit(Holder holder) {
+    holders.add(holder);
+    deadlines.addLong(clock.nanos() + MAX_AGE_NANOS);
     timer.setWithin(MAX_AGE_NANOS);
   }
 
   private void expire() {
     for (int left = BATCHES_PER_TURN; left > 0 && nanosToNext() <= 0; left--) {
-      deadlines.remove().expire().run();
+      deadlines.pollLong();
+      holders.remove().onAgeLimit();
     }
     if (!deadlines.isEmpty()) {
       timer.setAfter(nanosToNext() <= 0 ? 1 : Math.max(nanosToNext(), SLACK_NANOS));
@@ -90,6 +103,6 @@ public final class DeferredDeliveries {
   }
 
   private long nanosToNext() {
-    return deadlines.isEmpty() ? Clock.NEVER : deadlines.element().nanos() - clock.nanos();
+    return deadlines.isEmpty() ? Clock.NEVER : deadlines.peekLong() - clock.nanos();
   }
 }

@@ -62,6 +62,10 @@ public final class SequencerBalancer {
       this.tokenLoad = tokenLoad;
     }
 
+    public int prefetch() {
+      return (int) entries;
+    }
+
     public void add(long ordered) {
       if (window != currentWindow) {
         window = currentWindow;

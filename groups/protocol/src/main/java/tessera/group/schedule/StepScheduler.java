@@ -1,5 +1,6 @@
 package tessera.group.schedule;
 
+import tessera.base.PrefetchQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -40,7 +41,7 @@ public final class StepScheduler {
   private static final long TRICKLE_NANOS = MILLISECONDS.toNanos(200);
 
   // A replica is in each queue at most once.
-  private final ArrayDeque<StepTrigger> highPriority = new ArrayDeque<>();
+  private final PrefetchQueue<StepTrigger> highPriority = new PrefetchQueue<>(StepTrigger.PREFETCH_DEPTHS);
   private final ArrayDeque<StepTrigger> lowPriority = new ArrayDeque<>();
   private final CatchUpLimiter catchUps;
   private final DeliveryPacer pacer;

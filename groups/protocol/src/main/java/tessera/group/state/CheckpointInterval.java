@@ -47,6 +47,10 @@ final class CheckpointInterval {
     loggedBytes = 0;
   }
 
+  int prefetch() {
+    return (int) loggedBytes;
+  }
+
   void onLogged(long bytes) {
     loggedBytes += bytes;
   }

@@ -1,5 +1,6 @@
 package tessera.group.state;
 
+import tessera.base.Prefetch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -92,6 +93,10 @@ public final class DivergenceDetector {
     this.pendingMulticasts = pendingMulticasts;
     this.counters = counters;
     this.trigger = trigger;
+  }
+
+  public int prefetch() {
+    return (int) (peerPosition + uncomparedSinceNanos + deliveredDigest) + Prefetch.field(finding);
   }
 
   public boolean isInDoubt() {

@@ -1,5 +1,6 @@
 package tessera.group.state;
 
+import tessera.base.Prefetch;
 import tessera.group.api.Application;
 
 /**
@@ -20,6 +21,10 @@ final class Shrinkage {
   Shrinkage(Application application, long leastBytes) {
     this.application = application;
     this.leastBytes = leastBytes;
+  }
+
+  int prefetch() {
+    return (int) leastBytes + Prefetch.field(application);
   }
 
   void beforeDelivery() {

@@ -1,5 +1,6 @@
 package tessera.group.store;
 
+import tessera.base.Prefetch;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
@@ -164,6 +165,30 @@ public final class GroupLog extends RingBuffer<LogEntry> {
     }
     add(entry, safeThrough);
     ledger.append(entry.position(), toRecord(entry));
+  }
+
+  /** Reads what an append needs. See {@link tessera.base.Prefetchable}. */
+  public int prefetchEnd(int depth) {
+    return switch (depth) {
+      case 0 -> prefetch();
+      case 1 -> prefetchSlot(last() + 1) + ledger.prefetch(0);
+      default -> ledger.prefetch(depth - 1);
+    };
+  }
+
+  /** Reads the entry at the position, if it is in memory. Its payload is at depth 4. */
+  public int prefetchEntry(long position, int depth) {
+    if (depth < 2) {
+      return depth == 0 ? prefetch() : prefetchSlot(position);
+    }
+    if (depth > 4 || !has(position) || !(get(position) instanceof LogEntry.Message message)) {
+      return 0;
+    }
+    return depth == 2 ? Prefetch.field(message.multicast()) : message.multicast().prefetch(depth - 3);
+  }
+
+  public int prefetch() {
+    return size() + (int) tokenPosition + Prefetch.field(spilled);
   }
 
   public void markSafe(long position) {

@@ -1,5 +1,6 @@
 package tessera.group.store;
 
+import tessera.base.Prefetch;
 import static tessera.base.Invariants.invariant;
 
 import java.util.stream.LongStream;
@@ -41,6 +42,10 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
     account(message.weight());
     trigger.nudge();
     return message.seq();
+  }
+
+  public int prefetch(int depth) {
+    return depth == 0 ? size() + Prefetch.field(trigger) : isEmpty() ? 0 : prefetchSlot(first());
   }
 
   public boolean hasRoom() {

@@ -1,5 +1,6 @@
 package tessera.group.store;
 
+import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
@@ -36,6 +37,11 @@ public abstract class RingBuffer<T> {
 
   protected final int size() {
     return size;
+  }
+
+  /** Reads the place of an item, whether or not the buffer holds one of that number. */
+  final int prefetchSlot(long number) {
+    return Prefetch.field(items[slot(number)]);
   }
 
   boolean has(long number) {
