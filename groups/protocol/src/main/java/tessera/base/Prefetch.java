@@ -3,8 +3,17 @@ package tessera.base;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of a {@link Prefetchable}. The JVM lays an object out with its numbers first and its
- * references last, so one of each covers an object that spans two cache lines.
+ * Reads that only load memory into the CPU cache. Only speed depends on them.
+ *
+ * <p>Thousands of groups take turns, so their objects are in main memory, and each names the next.
+ * Following them costs a cache miss apiece, one after the other. A prefetcher takes the first hop
+ * for many groups, then the second, and so on. Those reads are independent, so the processor
+ * overlaps them, but only if they are a few instructions apart. Each hop therefore needs a loop of
+ * its own whose body is inlined. See journal/overlapping-misses.md.
+ *
+ * <p>By convention, {@code prefetch(depth)} reads the objects that are so many references away,
+ * changes nothing, and is called with a constant. The JVM lays an object out with its numbers first
+ * and its references last, so one of each covers an object that spans two cache lines.
  */
 public final class Prefetch {
   private static final int LINE_BYTES = 64;
@@ -17,17 +26,6 @@ public final class Prefetch {
   /** Uses a field that holds a reference, without reading the object that it refers to. */
   public static int field(@Nullable Object reference) {
     return reference == null ? 0 : 1;
-  }
-
-  /** Reads the array's first elements. */
-  public static int of(long[] array, int length) {
-    int sum = 0;
-    for (int i = Math.min(length, MAX_BYTES / Long.BYTES) - 1;
-        i >= 0;
-        i -= LINE_BYTES / Long.BYTES) {
-      sum += (int) array[i];
-    }
-    return sum;
   }
 
   /** Reads the array's first bytes. */

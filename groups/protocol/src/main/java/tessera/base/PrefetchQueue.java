@@ -2,44 +2,50 @@ package tessera.base;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A FIFO queue that loads the objects of its next items into the CPU cache before it hands them
- * out.
- *
- * <p>Thousands of groups take turns, so an item's objects are in main memory, and each names the
- * next. Following them costs a cache miss apiece, one after the other. This queue takes the first
- * hop for many items, then the second, and so on. Those reads are independent, so the processor
- * overlaps them, and a miss costs about a tenth as much. See journal/overlapping-misses.md.
+ * out. See {@link Prefetch}.
  */
-public final class PrefetchQueue<T extends Prefetchable> {
+public final class PrefetchQueue<T> {
+  /**
+   * Reads the objects of a range of items, and returns a sum, so that the compiler keeps the reads.
+   */
+  public interface Prefetcher<T> {
+    int prefetch(T[] items, int from, int to);
+  }
+
   private static final int CHUNK_ITEMS = 16;
 
   /**
    * The items that are prefetched together. Chunks are not reused, because storing a reference in
    * an old object costs a memory fence under G1.
    */
-  private static final class Chunk {
-    final @Nullable Object[] items = new Object[CHUNK_ITEMS];
+  private final class Chunk {
+    final T[] items = newArray.apply(CHUNK_ITEMS);
     @Nullable Chunk next;
     int added;
     int prefetched;
     int removed;
   }
 
-  private final int depths;
-  private Chunk head = new Chunk();
-  private Chunk tail = head;
+  private final IntFunction<T[]> newArray;
+  private final Prefetcher<T> prefetcher;
+  private Chunk head;
+  private Chunk tail;
   private int size;
 
   @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
   private int sink;
 
-  /** Creates a queue that asks its items for the depths from 0 to {@code depths - 1}. */
-  public PrefetchQueue(int depths) {
-    this.depths = depths;
+  public PrefetchQueue(IntFunction<T[]> newArray, Prefetcher<T> prefetcher) {
+    this.newArray = newArray;
+    this.prefetcher = prefetcher;
+    this.head = new Chunk();
+    this.tail = head;
   }
 
   public int size() {
@@ -60,19 +66,15 @@ public final class PrefetchQueue<T extends Prefetchable> {
     }
   }
 
-  /** Returns the first item, of which there must be one. */
-  public T first() {
+  /** Removes the first item, of which there must be one. */
+  @SuppressWarnings("NullAway") // Only the places of the items are ever read.
+  public T remove() {
     Chunk chunk = head;
     if (chunk.prefetched == chunk.removed) {
-      prefetch(chunk);
+      sink = prefetcher.prefetch(chunk.items, chunk.removed, chunk.added);
+      chunk.prefetched = chunk.added;
     }
-    return itemOf(chunk, chunk.removed);
-  }
-
-  /** Removes the first item, of which there must be one. */
-  public T remove() {
-    T item = first();
-    Chunk chunk = head;
+    T item = requireNonNull(chunk.items[chunk.removed]);
     chunk.items[chunk.removed++] = null;
     size--;
     if (chunk.removed == CHUNK_ITEMS) {
@@ -89,21 +91,5 @@ public final class PrefetchQueue<T extends Prefetchable> {
         add(item);
       }
     }
-  }
-
-  private void prefetch(Chunk chunk) {
-    int sum = 0;
-    for (int depth = 0; depth < depths; depth++) {
-      for (int i = chunk.prefetched; i < chunk.added; i++) {
-        sum += itemOf(chunk, i).prefetch(depth);
-      }
-    }
-    sink = sum;
-    chunk.prefetched = chunk.added;
-  }
-
-  @SuppressWarnings("unchecked")
-  private T itemOf(Chunk chunk, int index) {
-    return (T) requireNonNull(chunk.items[index]);
   }
 }

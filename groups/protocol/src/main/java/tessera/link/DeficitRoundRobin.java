@@ -1,11 +1,11 @@
 package tessera.link;
 
-import tessera.base.Prefetch;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.base.Prefetch;
 import tessera.link.Links.Channel;
 import tessera.link.Links.Source;
 import tessera.runtime.Network;
@@ -136,7 +136,7 @@ final class DeficitRoundRobin {
     }
 
     @Override
-    public int prefetch(int depth) {
+    public int prefetch() {
       return deficitBytes + Prefetch.field(scheduler);
     }
 

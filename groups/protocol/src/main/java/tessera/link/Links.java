@@ -1,6 +1,5 @@
 package tessera.link;
 
-import tessera.base.Prefetchable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Supplier;
@@ -50,7 +49,7 @@ public interface Links {
   }
 
   /** The sending end of one stream to one peer. An idle one costs only its own few fields. */
-  interface Channel extends Prefetchable {
+  interface Channel {
     /**
      * Asks the link to poll the source once there is a session and room. Repeated calls are cheap.
      */
@@ -65,6 +64,11 @@ public interface Links {
      */
     default void wakeLazily() {
       wake();
+    }
+
+    /** See {@link tessera.base.Prefetch}. */
+    default int prefetch() {
+      return 0;
     }
   }
 

@@ -1,6 +1,5 @@
 package tessera.log;
 
-import tessera.base.Prefetchable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -17,7 +16,7 @@ import tessera.base.Encoder;
  * consecutively indexed <em>records</em>. Records after the checkpoint are always kept, and earlier
  * ones are kept while the disk budget allows.
  */
-public interface Ledger extends Prefetchable {
+public interface Ledger {
   /**
    * Returns whether recovery found that synced data of this ledger was lost. The ledger then has
    * the content that it had at some earlier time, possibly none. If the damage was {@linkplain
@@ -195,4 +194,9 @@ public interface Ledger extends Prefetchable {
 
   /** Drops everything, including the state. */
   void erase();
+
+  /** Reads what an append needs, down to depth 3. See {@link tessera.base.Prefetch}. */
+  default int prefetch(int depth) {
+    return 0;
+  }
 }

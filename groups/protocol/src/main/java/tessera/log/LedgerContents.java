@@ -1,12 +1,12 @@
 package tessera.log;
 
-import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Prefetch;
 
 /**
  * The in-memory content of a ledger: its latest base (see {@link StoredLedger}) and the changes
@@ -93,7 +93,9 @@ final class LedgerContents {
   }
 
   int prefetch(int depth) {
-    return depth == 0 ? (int) checkpointIndex + Prefetch.field(checkpoint) : records.prefetch(depth - 1);
+    return depth == 0
+        ? (int) checkpointIndex + Prefetch.field(checkpoint)
+        : records.prefetch(depth - 1);
   }
 
   private void countInBase(long[] places) {

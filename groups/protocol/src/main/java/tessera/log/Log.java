@@ -1,6 +1,5 @@
 package tessera.log;
 
-import tessera.base.Prefetchable;
 import java.util.List;
 
 /**
@@ -35,14 +34,6 @@ public interface Log {
    * this call.
    */
   void afterSync(Runnable action);
-
-  /** An action that is one of many after each sync, and whose objects are not in the CPU cache. */
-  interface SyncWaiter extends Runnable, Prefetchable {}
-
-  /** Works like {@link #afterSync}, and prefetches the waiter's objects. */
-  default void awaitSync(SyncWaiter waiter) {
-    afterSync(waiter);
-  }
 
   /**
    * Returns false while the log {@link #isExhausted}, and while it waits for a spare segment after

@@ -1,10 +1,10 @@
 package tessera.log;
 
-import tessera.base.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Prefetch;
 
 /**
  * Maps the indexes of one ledger's consecutive records to their frame locations. Records with

@@ -144,11 +144,6 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void awaitSync(SyncWaiter waiter) {
-    writer.awaitSync(waiter);
-  }
-
-  @Override
   public boolean hasRoom() {
     return !isExhausted() && !segments.isOutrun();
   }

@@ -1,6 +1,5 @@
 package tessera.log;
 
-import tessera.base.Prefetch;
 import static tessera.base.Invariants.invariant;
 import static tessera.log.LedgerOperation.NO_PAYLOAD;
 import static tessera.log.LogFrame.CLOSES;
@@ -16,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
+import tessera.base.Prefetch;
 import tessera.log.LedgerOperation.Kind;
 import tessera.log.Log.Namespace;
 
@@ -100,7 +100,6 @@ final class StoredLedger implements Ledger {
     return contents.records().isEmpty() ? contents.checkpointIndex() : contents.records().last();
   }
 
-  /** Reads what an append needs. */
   @Override
   public int prefetch(int depth) {
     return depth == 0 ? (int) key + Prefetch.field(copy) : contents.prefetch(depth - 1);

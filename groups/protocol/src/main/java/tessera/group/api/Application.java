@@ -16,24 +16,12 @@ public interface Application {
   /** The ticket of a message that this replica did not multicast. */
   long NO_TICKET = 0;
 
-  /** The number of depths that {@link #prefetch} is called with. */
-  int PREFETCH_DEPTHS = 6;
-
   /**
    * Delivers a message.
    *
    * @param ticket what {@link Group#multicast} returned for it here, or {@link #NO_TICKET}
    */
   void onMessage(long position, byte[] message, long ticket);
-
-  /**
-   * Loads into the CPU cache what the delivery of a message will need. It works like {@link
-   * tessera.base.Prefetchable#prefetch}, where depth 0 is this object, and must change nothing.
-   * Override it for many groups whose states do not stay in the cache.
-   */
-  default int prefetch(int depth, byte[] nextMessage) {
-    return 0;
-  }
 
   /** Returns the group's name for operators, or the empty string if it has none. */
   default String name() {

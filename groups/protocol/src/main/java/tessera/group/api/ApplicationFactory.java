@@ -27,6 +27,16 @@ public interface ApplicationFactory {
   Application open(Group group);
 
   /**
+   * Lets the first {@code count} applications load into the CPU cache what they will need for the
+   * message with the same index, which is probably about to be delivered. An application may occur
+   * several times. This must change nothing, and keep none of the arrays. Override it for many
+   * groups whose states do not stay in the cache. See {@link tessera.base.Prefetch}.
+   */
+  default int prefetch(Application[] applications, byte[][] messages, int count) {
+    return 0;
+  }
+
+  /**
    * Reports that the replica was erased, because this server was removed from the roster or the
    * group was dissolved. Its outstanding tickets are invalid. If the server is added again, it gets
    * a new replica.

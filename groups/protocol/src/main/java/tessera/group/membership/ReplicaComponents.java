@@ -7,6 +7,7 @@ import tessera.group.message.Viewstamp;
 import tessera.group.order.OrderingComponents;
 import tessera.group.order.ReadBarriers;
 import tessera.group.peer.GroupPeers;
+import tessera.group.peer.SyncBatcher;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.state.StateTransferReceiver;
@@ -27,6 +28,7 @@ public record ReplicaComponents(
     StateTransferReceiver transferReceiver,
     LongSupplier progress,
     StepPriority priority,
+    SyncBatcher syncs,
     StepTrigger trigger) {
   /** Describes this replica's log to the coordinator of the proposal with this number. */
   ViewChangeMessage.Report report(long number) {
@@ -43,6 +45,13 @@ public record ReplicaComponents(
   /** Returns the components that the ordering protocol of a view works on. */
   OrderingComponents forOrdering() {
     return new OrderingComponents(
-        id, groupLog, pendingMulticasts, barriers, divergenceDetector, transferReceiver, trigger);
+        id,
+        groupLog,
+        pendingMulticasts,
+        barriers,
+        divergenceDetector,
+        transferReceiver,
+        syncs,
+        trigger);
   }
 }

@@ -1,6 +1,5 @@
 package tessera.group.message;
 
-import tessera.base.Prefetch;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -39,10 +38,6 @@ public record Multicast(long seq, Audience audience, byte[] payload) {
    */
   public boolean isBulky() {
     return payload.length > SMALL_BYTES;
-  }
-
-  public int prefetch(int depth) {
-    return depth == 0 ? Prefetch.field(payload) : payload.length;
   }
 
   public int weight() {

@@ -1,12 +1,12 @@
 package tessera.group.order;
 
-import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 import static tessera.group.peer.Cursor.HELD;
 import static tessera.group.peer.Cursor.LOGGED_SEQ;
 
 import org.jspecify.annotations.Nullable;
+import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberProgress;
 import tessera.group.message.Multicast;
@@ -85,7 +85,7 @@ public final class OrderedMulticast {
     this.log = resources.log();
     this.memory = resources.memory();
     this.divergenceDetector = components.divergenceDetector();
-    this.stability = new StabilityTracker(startPosition, viewMembers, components, log);
+    this.stability = new StabilityTracker(startPosition, viewMembers, components);
     this.sender =
         new MulticastSender(viewMembers, pendingMulticasts, resources.settings().orderBytes());
     this.trigger = components.trigger();
@@ -97,27 +97,22 @@ public final class OrderedMulticast {
     this.tokenLoad = token;
   }
 
-  /** Reads what any message needs. See {@link tessera.base.Prefetchable}. */
+  /** Reads what any message needs, down to depth 2. See {@link Prefetch}. */
   public int prefetch(int depth) {
-    return switch (depth) {
-      case 0 -> (int) tokenPosition + Prefetch.field(viewMembers) + Prefetch.field(reads);
-      case 1 -> viewMembers.prefetch(0) + stability.prefetch(0);
-      case 2 -> viewMembers.prefetch(1);
-      default -> 0;
-    };
-  }
-
-  /** Reads what a step needs. */
-  public int prefetchStep(int depth) {
-    if (depth == 0 || sequencer == null) {
-      return prefetch(depth);
+    if (depth == 0) {
+      return (int) tokenPosition + Prefetch.field(viewMembers) + Prefetch.field(reads);
     }
-    return sequencer.prefetch(depth - 1) + (depth <= 2 ? prefetch(depth) : viewMembers.prefetch(depth - 1));
+    return viewMembers.prefetch(depth - 1) + (depth == 1 ? stability.prefetch(0) : 0);
   }
 
-  /** Whether the next step will probably deliver an entry. */
-  public boolean expectsDelivery() {
-    return Math.min(stability.safe(), groupLog.last()) > groupLog.deliveredPosition();
+  /** Reads what ordering and announcing an entry need, with the sequencer at depth 0. */
+  public int prefetchSequencer(int depth) {
+    return sequencer == null ? 0 : sequencer.prefetch(depth) + viewMembers.prefetchChannels(depth);
+  }
+
+  /** Returns the position up to which the next step may deliver. */
+  public long safeThrough() {
+    return Math.min(stability.safe(), groupLog.last());
   }
 
   /** Handles a progress report. Returns false if it or its sender does not belong to this view. */

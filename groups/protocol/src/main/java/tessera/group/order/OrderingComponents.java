@@ -1,6 +1,7 @@
 package tessera.group.order;
 
 import tessera.group.api.GroupId;
+import tessera.group.peer.SyncBatcher;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.state.StateTransferReceiver;
@@ -15,4 +16,5 @@ public record OrderingComponents(
     ReadBarriers barriers,
     DivergenceDetector divergenceDetector,
     StateTransferReceiver transferReceiver,
+    SyncBatcher syncs,
     StepTrigger trigger) {}

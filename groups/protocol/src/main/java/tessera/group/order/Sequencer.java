@@ -1,6 +1,5 @@
 package tessera.group.order;
 
-import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 import static tessera.group.peer.Cursor.ANNOUNCED;
@@ -9,6 +8,7 @@ import static tessera.group.peer.Cursor.SENT_SEQ;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
@@ -68,8 +68,7 @@ final class Sequencer {
     return switch (depth) {
       case 0 -> (int) orderedThrough + Prefetch.field(offers);
       case 1 -> quorum.prefetch(0) + tally.prefetch();
-      case 2 -> quorum.prefetch(1);
-      default -> 0;
+      default -> quorum.prefetch(1);
     };
   }
 

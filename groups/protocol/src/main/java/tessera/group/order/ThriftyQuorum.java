@@ -1,12 +1,12 @@
 package tessera.group.order;
 
-import tessera.base.Prefetch;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.group.peer.Cursor.ASKED;
 import static tessera.group.peer.Cursor.SYNCED;
 import static tessera.group.peer.Cursor.WANTED;
 
 import tessera.base.Counter;
+import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.GroupResources;
@@ -59,7 +59,9 @@ final class ThriftyQuorum {
   }
 
   int prefetch(int depth) {
-    return depth == 0 ? (int) orderedThrough + Prefetch.field(hedgeTimer) : hedgeTimer.isSet() ? 1 : 0;
+    return depth == 0
+        ? (int) orderedThrough + Prefetch.field(hedgeTimer)
+        : hedgeTimer.isSet() ? 1 : 0;
   }
 
   /** Notes a message that this member has ordered. Its sender is always asked. */

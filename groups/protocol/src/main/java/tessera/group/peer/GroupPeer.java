@@ -1,6 +1,5 @@
 package tessera.group.peer;
 
-import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.base.Prefetch;
 import tessera.base.ServerId;
 import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
@@ -418,7 +418,7 @@ public final class GroupPeer implements Links.Source {
     if (depth == 0) {
       return rank + Prefetch.field(channel) + Prefetch.field(refusal);
     }
-    return channel == null || outlet == null ? 0 : channel.prefetch(0) + outlet.prefetch();
+    return channel == null || outlet == null ? 0 : channel.prefetch() + outlet.prefetch();
   }
 
   public void wake() {

@@ -1,10 +1,10 @@
 package tessera.group.peer;
 
-import tessera.base.Prefetch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.base.Prefetch;
 import tessera.group.message.GroupMessage;
 import tessera.link.Links;
 

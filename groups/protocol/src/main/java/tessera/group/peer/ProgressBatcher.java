@@ -1,10 +1,8 @@
 package tessera.group.peer;
 
-import tessera.base.PrefetchQueue;
-import tessera.base.Prefetchable;
-import java.util.ArrayDeque;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.base.PrefetchQueue;
 import tessera.link.Links;
 
 /**
@@ -16,7 +14,24 @@ import tessera.link.Links;
  */
 public final class ProgressBatcher implements Links.Source {
   /** The source of one group's progress reports in one view. */
-  public interface Reporter extends Prefetchable {
+  public interface Reporter {
+    /** Reads what a report needs, down to depth 2. See {@link tessera.base.Prefetch}. */
+    int prefetch(int depth);
+
+    static int prefetchAll(Reporter[] reporters, int from, int to) {
+      int sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += reporters[i].prefetch(0);
+      }
+      for (int i = from; i < to; i++) {
+        sum += reporters[i].prefetch(1);
+      }
+      for (int i = from; i < to; i++) {
+        sum += reporters[i].prefetch(2);
+      }
+      return sum;
+    }
+
     /** Writes the pending progress report for the reader, if there is one. */
     void report(NeighbourTable.Neighbour reader, Encoder out);
 
@@ -38,7 +53,8 @@ public final class ProgressBatcher implements Links.Source {
   /**
    * Contains each working view at most once. Ended views are swept out, so they cannot accumulate.
    */
-  private final PrefetchQueue<Reporter> pending = new PrefetchQueue<>(3);
+  private final PrefetchQueue<Reporter> pending =
+      new PrefetchQueue<>(Reporter[]::new, Reporter::prefetchAll);
 
   private int sweepSize = MIN_SWEEP_SIZE;
 

@@ -1,6 +1,5 @@
 package tessera.group.peer;
 
-import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
+import tessera.base.Prefetch;
 import tessera.group.api.View;
 
 /**
@@ -86,17 +86,24 @@ public final class ViewMembers {
     roomy = where(memberIndex -> peers[memberIndex].hasRoom());
   }
 
-  /** Reads the cursors, and from depth 2 on the way to each member's channel. */
+  /** See {@link Prefetch}. */
   public int prefetch(int depth) {
-    if (depth == 0) {
-      return (int) viewNumber + count + Prefetch.field(cursors);
-    }
-    if (depth == 1) {
-      return Prefetch.field(neighbours[count - 1]) + Prefetch.of(cursors, Cursor.HELD.ordinal() * count);
-    }
-    int sum = Prefetch.field(peers[count - 1]);
-    for (int memberIndex = 0; depth > 2 && memberIndex < count; memberIndex++) {
-      sum += memberIndex == own ? 0 : peers[memberIndex].prefetchChannel(depth - 3);
+    return depth == 0
+        ? (int) viewNumber + Prefetch.field(cursors)
+        : Prefetch.field(neighbours[0]) + prefetchCursors();
+  }
+
+  /** A cache line holds about two columns. */
+  private int prefetchCursors() {
+    return (int)
+        (cursors[2 * count] + cursors[4 * count] + cursors[6 * count] + cursors[8 * count]);
+  }
+
+  /** Reads the way to each member's channel. */
+  public int prefetchChannels(int depth) {
+    int sum = Prefetch.field(peers[0]);
+    for (int memberIndex = 0; depth > 0 && memberIndex < count; memberIndex++) {
+      sum += memberIndex == own ? 0 : peers[memberIndex].prefetchChannel(depth - 1);
     }
     return sum;
   }

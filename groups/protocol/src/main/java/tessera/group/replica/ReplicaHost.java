@@ -8,6 +8,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.peer.MembershipBatcher;
+import tessera.group.peer.SyncBatcher;
 import tessera.group.schedule.StepScheduler;
 import tessera.group.schedule.TrafficMeter;
 import tessera.group.store.Tombstone;
@@ -19,6 +20,8 @@ interface ReplicaHost {
   Clock clock();
 
   StepScheduler scheduler();
+
+  SyncBatcher syncs();
 
   TrafficMeter newTrafficMeter(GroupId id);
 

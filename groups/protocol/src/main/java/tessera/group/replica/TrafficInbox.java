@@ -3,26 +3,31 @@ package tessera.group.replica;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
-import tessera.base.PrefetchQueue;
-import tessera.base.Prefetchable;
 import tessera.group.message.MemberProgress;
 import tessera.group.message.OrderingMessage;
 import tessera.group.peer.NeighbourTable.Neighbour;
+import tessera.group.store.GroupLog;
 
 /**
  * Collects a few ordering messages and progress reports, so that the cache misses of their replicas
- * overlap. Its owner drains it before any other news from a peer, and before the replicas' steps, so
- * a replica sees all events in the order and in the turn in which they arrived.
+ * overlap. Its owner drains it before any other news from a peer, and before the replicas' steps,
+ * so a replica sees all events in the order and in the turn in which they arrived.
  */
 final class TrafficInbox {
   private static final int MAX_ARRIVALS = 16;
 
-  /** Enough to reach the end of a replica's index in the log. */
-  private static final int PREFETCH_DEPTHS = 6;
-
   private final Int2ObjectHashMap<GroupReplica> replicas;
   private final Counter staleMessages;
-  private final PrefetchQueue<Arrival> arrivals = new PrefetchQueue<>(PREFETCH_DEPTHS);
+  private final int[] groups = new int[MAX_ARRIVALS];
+
+  // These are replaced at each drain, because storing a reference in an old object is slow under
+  // G1.
+  private @Nullable Neighbour[] senders = new Neighbour[MAX_ARRIVALS];
+  private Object[] messages = new Object[MAX_ARRIVALS];
+  private int count;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+  private int sink;
 
   TrafficInbox(Int2ObjectHashMap<GroupReplica> replicas, Counter staleMessages) {
     this.replicas = replicas;
@@ -30,60 +35,69 @@ final class TrafficInbox {
   }
 
   void add(@Nullable Neighbour sender, int group, OrderingMessage message) {
-    add(new Arrival(sender, group, message));
+    put(sender, group, message);
   }
 
   void add(@Nullable Neighbour sender, MemberProgress progress) {
-    add(new Arrival(sender, progress.group(), progress));
+    put(sender, progress.group(), progress);
   }
 
-  private void add(Arrival arrival) {
-    arrivals.add(arrival);
-    if (arrivals.size() == MAX_ARRIVALS) {
+  private void put(@Nullable Neighbour sender, int group, Object message) {
+    groups[count] = group;
+    senders[count] = sender;
+    messages[count++] = message;
+    if (count == MAX_ARRIVALS) {
       drain();
     }
   }
 
   void drain() {
-    while (!arrivals.isEmpty()) {
-      arrivals.remove().dispatch();
+    if (count == 0) {
+      return;
     }
+    GroupReplica[] receivers = findReceivers();
+    prefetch(receivers);
+    for (int i = 0; i < count; i++) {
+      if (messages[i] instanceof MemberProgress progress) {
+        receivers[i].onProgress(senders[i], progress);
+      } else {
+        receivers[i].onTraffic(senders[i], (OrderingMessage) messages[i]);
+      }
+    }
+    senders = new Neighbour[MAX_ARRIVALS];
+    messages = new Object[MAX_ARRIVALS];
+    count = 0;
   }
 
-  private final class Arrival implements Prefetchable {
-    private final @Nullable Neighbour sender;
-    private final int group;
-    private final Object message;
-    private @Nullable GroupReplica found;
-
-    Arrival(@Nullable Neighbour sender, int group, Object message) {
-      this.sender = sender;
-      this.group = group;
-      this.message = message;
-    }
-
-    private @Nullable GroupReplica replica() {
-      if (found == null) {
-        found = replicas.get(group);
-      }
-      return found;
-    }
-
-    @Override
-    public int prefetch(int depth) {
-      GroupReplica replica = replica();
-      return replica == null ? 0 : replica.prefetchArrival(depth, !(message instanceof MemberProgress));
-    }
-
-    void dispatch() {
-      GroupReplica replica = replica();
+  /** Drops the messages of groups that have no replica here. */
+  private GroupReplica[] findReceivers() {
+    var receivers = new GroupReplica[count];
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      GroupReplica replica = replicas.get(groups[i]);
       if (replica == null) {
         staleMessages.increment();
-      } else if (message instanceof MemberProgress progress) {
-        replica.onProgress(sender, progress);
-      } else {
-        replica.onTraffic(sender, (OrderingMessage) message);
+        continue;
+      }
+      if (found < i) {
+        senders[found] = senders[i];
+        messages[found] = messages[i];
+      }
+      receivers[found++] = replica;
+    }
+    count = found;
+    return receivers;
+  }
+
+  private void prefetch(GroupReplica[] receivers) {
+    int sum = ReplicaPrefetcher.common(receivers, count);
+    var logs = new GroupLog[count];
+    int appends = 0;
+    for (int i = 0; i < count; i++) {
+      if (!(messages[i] instanceof MemberProgress)) {
+        logs[appends++] = receivers[i].groupLog();
       }
     }
+    sink = sum + ReplicaPrefetcher.forAppends(logs, appends);
   }
 }

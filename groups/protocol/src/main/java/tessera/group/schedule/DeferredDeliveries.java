@@ -1,17 +1,16 @@
 package tessera.group.schedule;
 
-import org.agrona.collections.LongArrayQueue;
-import tessera.group.api.Application;
-import tessera.base.PrefetchQueue;
-import tessera.base.Prefetchable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
+import tessera.base.PrefetchQueue;
 import tessera.runtime.Clock;
 
 /**
@@ -41,23 +40,27 @@ public final class DeferredDeliveries {
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(20);
 
   /** One replica's deferred messages. */
-  public interface Holder extends Prefetchable {
-    /** The depth at which the messages have been prefetched, and the application begins. */
-    int APPLICATION_DEPTH = 3;
+  public interface Holder {
+    /** Reads the messages, which are at depth 2. See {@link tessera.base.Prefetch}. */
+    int prefetch(int depth);
+
+    void addTo(DeliveryForecast forecast);
 
     void onAgeLimit();
   }
 
   private final ArrayDeque<Encoder> free = new ArrayDeque<>();
-  private final PrefetchQueue<Holder> holders = new PrefetchQueue<>(Holder.APPLICATION_DEPTH + Application.PREFETCH_DEPTHS);
+  private final PrefetchQueue<Holder> holders = new PrefetchQueue<>(Holder[]::new, this::prefetch);
   private final LongArrayQueue deadlines = new LongArrayQueue();
+  private final Supplier<DeliveryForecast> forecasts;
   private final Clock clock;
   private final Clock.Timer timer;
   private final Counter batches;
   private final Counter messages;
   private int inUse;
 
-  public DeferredDeliveries(Clock clock, Metrics metrics) {
+  public DeferredDeliveries(Supplier<DeliveryForecast> forecasts, Clock clock, Metrics metrics) {
+    this.forecasts = forecasts;
     this.clock = clock;
     this.timer = clock.timer(this::expire);
     this.batches =
@@ -100,6 +103,20 @@ public final class DeferredDeliveries {
     if (!deadlines.isEmpty()) {
       timer.setAfter(nanosToNext() <= 0 ? 1 : Math.max(nanosToNext(), SLACK_NANOS));
     }
+  }
+
+  private int prefetch(Holder[] due, int from, int to) {
+    int sum = 0;
+    for (int depth = 0; depth <= 2; depth++) {
+      for (int i = from; i < to; i++) {
+        sum += due[i].prefetch(depth);
+      }
+    }
+    DeliveryForecast forecast = forecasts.get();
+    for (int i = from; i < to; i++) {
+      due[i].addTo(forecast);
+    }
+    return sum + forecast.prefetch();
   }
 
   private long nanosToNext() {

@@ -1,10 +1,10 @@
 package tessera.group.schedule;
 
-import tessera.base.PrefetchQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import tessera.base.PrefetchQueue;
 import tessera.runtime.Clock;
 
 /**
@@ -41,7 +41,7 @@ public final class StepScheduler {
   private static final long TRICKLE_NANOS = MILLISECONDS.toNanos(200);
 
   // A replica is in each queue at most once.
-  private final PrefetchQueue<StepTrigger> highPriority = new PrefetchQueue<>(StepTrigger.PREFETCH_DEPTHS);
+  private final PrefetchQueue<StepTrigger> highPriority;
   private final ArrayDeque<StepTrigger> lowPriority = new ArrayDeque<>();
   private final CatchUpLimiter catchUps;
   private final DeliveryPacer pacer;
@@ -54,7 +54,13 @@ public final class StepScheduler {
   /** When the last run began, if it left low-priority work for the next turn. */
   private long unfinishedNanos = Clock.NEVER;
 
-  public StepScheduler(CatchUpLimiter catchUps, DeliveryPacer pacer, int workPerTurn, Clock clock) {
+  public StepScheduler(
+      CatchUpLimiter catchUps,
+      DeliveryPacer pacer,
+      int workPerTurn,
+      Clock clock,
+      PrefetchQueue.Prefetcher<StepTrigger> prefetcher) {
+    this.highPriority = new PrefetchQueue<>(StepTrigger[]::new, prefetcher);
     this.clock = clock;
     this.pacer = pacer;
     this.catchUps = catchUps;

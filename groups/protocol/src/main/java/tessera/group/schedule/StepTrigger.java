@@ -1,7 +1,5 @@
 package tessera.group.schedule;
 
-import tessera.group.api.Application;
-import tessera.base.Prefetchable;
 import tessera.runtime.Clock;
 
 /**
@@ -15,10 +13,7 @@ import tessera.runtime.Clock;
  * <p>The replica extends this class, because every message needs both, and a second object would
  * cost a cache miss. Its components know it only by this type.
  */
-public abstract class StepTrigger implements Prefetchable {
-  /** Enough to reach the next message, and then the application's objects. */
-  static final int PREFETCH_DEPTHS = 7 + Application.PREFETCH_DEPTHS;
-
+public abstract class StepTrigger {
   private final Clock clock;
   private final StepScheduler scheduler;
   private final Clock.Timer timer;

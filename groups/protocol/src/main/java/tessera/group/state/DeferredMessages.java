@@ -1,11 +1,12 @@
 package tessera.group.state;
 
-import tessera.group.api.Application;
-import tessera.base.Prefetch;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Prefetch;
+import tessera.group.api.Application;
 import tessera.group.schedule.DeferredDeliveries;
+import tessera.group.schedule.DeliveryForecast;
 
 /**
  * Consecutive messages that one replica has taken from its log, and has not yet given to its
@@ -19,21 +20,20 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
 
   private final DeferredDeliveries shared;
   private final Application application;
-  private final Receiver receiver;
   private final Runnable onAgeLimit;
   private @Nullable Encoder batch;
-  
-  /** The first message, if it was copied out of the batch for the application to prefetch by. */
-  private byte @Nullable [] first;
 
+  /** The messages of the batch, if they have been copied out for a {@link DeliveryForecast}. */
+  private byte @Nullable [][] unpacked;
+
+  private int count;
   private long firstPosition;
   private boolean hasDeadline;
 
   /** The listener must {@link #drain} the messages. */
-  DeferredMessages(DeferredDeliveries shared, Application application, Receiver receiver, Runnable onAgeLimit) {
+  DeferredMessages(DeferredDeliveries shared, Application application, Runnable onAgeLimit) {
     this.shared = shared;
     this.application = application;
-    this.receiver = receiver;
     this.onAgeLimit = onAgeLimit;
   }
 
@@ -43,27 +43,34 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
     onAgeLimit.run();
   }
 
-  /** Reads what a {@link #drain} needs. */
   @Override
   public int prefetch(int depth) {
-    if (depth < APPLICATION_DEPTH - 1 || batch == null) {
-      return prefetchBatch(depth);
-    }
-    if (depth < APPLICATION_DEPTH) {
-      return Prefetch.of(batch.buffer(), batch.size());
-    }
-    if (first == null) {
-      first = new Decoder(batch.buffer(), 0, batch.size()).bytes();
-    }
-    return application.prefetch(depth - APPLICATION_DEPTH, first);
-  }
-
-  /** Reads what an {@link #offer} needs. */
-  int prefetchBatch(int depth) {
     if (depth == 0 || batch == null) {
-      return (int) firstPosition + Prefetch.field(first);
+      return count + Prefetch.field(unpacked);
     }
     return depth == 1 ? batch.size() : batch.buffer()[batch.size()];
+  }
+
+  @Override
+  public void addTo(DeliveryForecast forecast) {
+    if (batch != null) {
+      unpacked = unpack(batch);
+      for (byte[] message : unpacked) {
+        forecast.add(application, message);
+      }
+    }
+  }
+
+  private byte[][] unpack(Encoder packed) {
+    if (unpacked != null) {
+      return unpacked;
+    }
+    var in = new Decoder(packed.buffer(), 0, packed.size());
+    byte[][] messages = new byte[count][];
+    for (int i = 0; i < count; i++) {
+      messages[i] = in.bytes();
+    }
+    return messages;
   }
 
   boolean isEmpty() {
@@ -83,6 +90,8 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
       }
     }
     batch.bytes(message);
+    count++;
+    unpacked = null;
     if (!hasDeadline) {
       hasDeadline = true;
       shared.atAgeLimit(this);
@@ -91,30 +100,22 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
   }
 
   /** Removes all messages. The receiver finds this object empty already. */
-  void drain() {
-    drainTo(receiver);
-  }
-
-  private void drainTo(Receiver receiver) {
+  void drain(Receiver receiver) {
     Encoder drained = batch;
     if (drained != null) {
+      byte[][] messages = unpack(drained);
       batch = null;
+      unpacked = null;
+      count = 0;
+      shared.release(drained, messages.length);
       long position = firstPosition;
-      var in = new Decoder(drained.buffer(), 0, drained.size());
-      byte[] copied = first;
-      first = null;
-      if (copied != null) {
-        in.skipBytes();
-        receiver.onMessage(position++, copied);
+      for (byte[] message : messages) {
+        receiver.onMessage(position++, message);
       }
-      while (in.remaining() > 0) {
-        receiver.onMessage(position++, in.bytes());
-      }
-      shared.release(drained, position - firstPosition);
     }
   }
 
   void discard() {
-    drainTo((position, message) -> {});
+    drain((position, message) -> {});
   }
 }

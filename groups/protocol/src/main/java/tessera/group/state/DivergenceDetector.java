@@ -1,6 +1,5 @@
 package tessera.group.state;
 
-import tessera.base.Prefetch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Prefetch;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
 import tessera.group.api.GroupId;

@@ -1,6 +1,5 @@
 package tessera.group.store;
 
-import tessera.base.Prefetch;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
@@ -11,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.base.Prefetch;
 import tessera.base.ServerId;
 import tessera.group.api.View;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
+import tessera.group.message.Multicast;
 import tessera.group.message.PrefixSummary;
 import tessera.group.message.Viewstamp;
 import tessera.group.schedule.GroupCounters;
@@ -167,28 +168,31 @@ public final class GroupLog extends RingBuffer<LogEntry> {
     ledger.append(entry.position(), toRecord(entry));
   }
 
-  /** Reads what an append needs. See {@link tessera.base.Prefetchable}. */
-  public int prefetchEnd(int depth) {
-    return switch (depth) {
-      case 0 -> prefetch();
-      case 1 -> prefetchSlot(last() + 1) + ledger.prefetch(0);
-      default -> ledger.prefetch(depth - 1);
-    };
+  /** See {@link Prefetch}. */
+  public int prefetch(int depth) {
+    return depth == 0
+        ? size() + (int) tokenPosition + Prefetch.field(spilled)
+        : prefetchSlot(last());
   }
 
-  /** Reads the entry at the position, if it is in memory. Its payload is at depth 4. */
-  public int prefetchEntry(long position, int depth) {
-    if (depth < 2) {
-      return depth == 0 ? prefetch() : prefetchSlot(position);
-    }
-    if (depth > 4 || !has(position) || !(get(position) instanceof LogEntry.Message message)) {
-      return 0;
-    }
-    return depth == 2 ? Prefetch.field(message.multicast()) : message.multicast().prefetch(depth - 3);
+  /** Reads what an append needs of the ledger, which is at depth 0. */
+  public int prefetchLedger(int depth) {
+    return ledger.prefetch(depth);
   }
 
-  public int prefetch() {
-    return size() + (int) tokenPosition + Prefetch.field(spilled);
+  /** Returns the application's message at the position, if it is one and is in memory. */
+  public byte @Nullable [] payloadAt(long position) {
+    return has(position)
+            && get(position) instanceof LogEntry.Message message
+            && message.multicast().audience() == Multicast.Audience.APPLICATION
+            && !isSpilled(position)
+        ? message.multicast().payload()
+        : null;
+  }
+
+  /** Reads the oldest entry in memory. Its other objects were allocated right beside it. */
+  public int prefetchOldest() {
+    return size() > 0 && get(first()) instanceof LogEntry.Message ? 1 : 0;
   }
 
   public void markSafe(long position) {

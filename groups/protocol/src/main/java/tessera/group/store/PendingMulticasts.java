@@ -1,10 +1,10 @@
 package tessera.group.store;
 
-import tessera.base.Prefetch;
 import static tessera.base.Invariants.invariant;
 
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Prefetch;
 import tessera.group.message.Multicast;
 import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
@@ -45,7 +45,7 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
   }
 
   public int prefetch(int depth) {
-    return depth == 0 ? size() + Prefetch.field(trigger) : isEmpty() ? 0 : prefetchSlot(first());
+    return depth == 0 ? size() + Prefetch.field(trigger) : prefetchSlot(first());
   }
 
   public boolean hasRoom() {

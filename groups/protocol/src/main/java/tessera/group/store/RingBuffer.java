@@ -1,10 +1,10 @@
 package tessera.group.store;
 
-import tessera.base.Prefetch;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
 import org.jspecify.annotations.Nullable;
+import tessera.base.Prefetch;
 
 /**
  * A growable circular buffer of consecutively numbered items. Items are added at the end, and

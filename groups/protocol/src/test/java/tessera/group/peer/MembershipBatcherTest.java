@@ -32,7 +32,12 @@ final class MembershipBatcherTest {
   void theStatusesOfLargeRostersAreSplitIntoBatchesThatFitALink(boolean isHighPriority) {
     var clock = new Clock();
     var scheduler =
-        new StepScheduler(new CatchUpLimiter(1, clock), new DeliveryPacer(clock), 1024, clock);
+        new StepScheduler(
+            new CatchUpLimiter(1, clock),
+            new DeliveryPacer(clock),
+            1024,
+            clock,
+            (steps, from, to) -> 0);
     var batcher = new MembershipBatcher(PEER.server(), new IdleLinks(), scheduler, clock);
     for (int group = 1; group <= GROUPS; group++) {
       MemberStatus status = statusDuringARosterChange(group);

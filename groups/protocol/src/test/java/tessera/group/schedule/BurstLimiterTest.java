@@ -21,7 +21,12 @@ class BurstLimiterTest {
   private final Clock clock = new Clock();
   private final BurstLimiter limiter = BurstLimiter.ofViewChanges(clock);
   private final StepScheduler scheduler =
-      new StepScheduler(new CatchUpLimiter(1, clock), new DeliveryPacer(clock), 1024, clock);
+      new StepScheduler(
+          new CatchUpLimiter(1, clock),
+          new DeliveryPacer(clock),
+          1024,
+          clock,
+          (steps, from, to) -> 0);
   private final List<Replica> replicas = Stream.generate(Replica::new).limit(GROUPS).toList();
   private final TreeMap<Long, Integer> bursts = new TreeMap<>();
   private long workNanos = SECONDS.toNanos(1_000);

@@ -14,7 +14,7 @@ final class CatchUpLimiterTest {
   private final Clock clock = new Clock();
   private final CatchUpLimiter limiter = new CatchUpLimiter(64, clock);
   private final StepScheduler scheduler =
-      new StepScheduler(limiter, new DeliveryPacer(clock), 1024, clock);
+      new StepScheduler(limiter, new DeliveryPacer(clock), 1024, clock, (steps, from, to) -> 0);
   private final List<Long> begunNanos = new ArrayList<>();
 
   @Test

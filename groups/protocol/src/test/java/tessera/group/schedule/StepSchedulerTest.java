@@ -15,7 +15,7 @@ final class StepSchedulerTest {
   private final Clock clock = new Clock();
   private final DeliveryPacer pacer = new DeliveryPacer(clock);
   private final StepScheduler scheduler =
-      new StepScheduler(new CatchUpLimiter(1, clock), pacer, 1024, clock);
+      new StepScheduler(new CatchUpLimiter(1, clock), pacer, 1024, clock, (steps, from, to) -> 0);
   private int steps;
 
   @Test
