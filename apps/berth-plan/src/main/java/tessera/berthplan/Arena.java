@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * arena whose total size stays the same therefore allocates nothing, and gives the garbage
  * collector nothing to trace.
  */
-final class Arena {
+abstract class Arena {
   /** The value that means "no slot". Every slot is smaller, and so fits in 16 bits. */
   static final int NONE = 0xFFFF;
 
@@ -43,28 +43,33 @@ final class Arena {
     return offsets[slot] + HEADER_BYTES;
   }
 
-  int prefetch() {
-    return Prefetch.of(offsets, slotCount) + Prefetch.of(bytes, top);
+  int prefetchOffsets() {
+    return Prefetch.of(offsets, slotCount);
+  }
+
+  int prefetchBlocks() {
+    return Prefetch.of(bytes, top);
   }
 
   /** Returns the slots in use, in memory order. */
   int[] slots() {
-    IntStream.Builder inUse = IntStream.builder();
+    int[] inUse = new int[slotCount];
+ int count = 0;
     for (int offset = 0; offset < top; offset += sizeAt(offset)) {
       int slot = Bytes.getShort(bytes, offset + SLOT);
       if (slot != NONE) {
-        inUse.add(slot);
+        inUse[count++] = slot;
       }
     }
-    return inUse.build().toArray();
+    return Arrays.copyOf(inUse, count);
   }
 
   /** Reserves room for blocks of this total length, to avoid growing repeatedly. */
-  void reserve(int blocks, int length) {
+  void reserveBlocks(int blocks, int length) {
     makeRoom(blocks * sizeFor(0) + sizeFor(length));
   }
 
-  int add(int length) {
+  int addBlock(int length) {
     int slot = firstFree;
     if (slot == NONE) {
       slot = slotCount++;
@@ -81,7 +86,7 @@ final class Arena {
   }
 
   /** Resizes a block, keeping as much of its contents as fits. */
-  void resize(int slot, int length) {
+  void resizeBlock(int slot, int length) {
     int size = sizeAt(offsets[slot]);
     int wanted = sizeFor(length);
     if (HEADER_BYTES + length <= size && size <= 2 * wanted) {
@@ -94,7 +99,7 @@ final class Arena {
     vacate(old);
   }
 
-  void remove(int slot) {
+  void removeBlock(int slot) {
     int offset = offsets[slot];
     offsets[slot] = firstFree;
     firstFree = slot;

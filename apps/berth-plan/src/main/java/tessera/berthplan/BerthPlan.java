@@ -22,6 +22,9 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
+  /** A held part's {@code seq} is not known yet, so it reserves room for the longest version. */
+  private static final long HELD_VERSION = Limits.MAX_INTEGER;
+
   private final HashSum hash = new HashSum();
   private final Calls calls = new Calls(hash);
   private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls, hash);
@@ -46,19 +49,15 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
-    prefetch();
-    return apply(Parser.recent().take(opsJson), seq);
+    SingleCallEdit single = checkSingle(opsJson, seq, /* isHeld= */ false);
+    if (single == null || (holds != null && !holds.areFarFrom(single))) {
+      return apply(Parser.recent().take(opsJson), seq);
+    }
+    single.commit(this);
+    return Optional.empty();
   }
 
-  Optional<Rejection> apply(List<Op> ops, long seq) {
-    SingleCallEdit single = SingleCallEdit.check(this, ops, seq, /* isKept= */ false);
-    if (single != null) {
-      Optional<Rejection> held = holds == null ? Optional.empty() : collision(single.footprint());
-      if (held.isEmpty()) {
-        single.commit(this);
-      }
-      return held;
-    }
+  private Optional<Rejection> apply(List<Op> ops, long seq) {
     var draft = new Draft(this);
     Optional<Rejection> rejection = draft.evaluate(ops, seq);
     if (holds != null) {
@@ -72,37 +71,59 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
 
   @Override
   public HoldAttempt hold(byte[] opsJson) {
-    prefetch();
-    // The array is copied because the operations point into it and outlive this call.
-    return hold(Parser.ops(opsJson.clone()));
+    byte[] kept = opsJson.clone();
+    SingleCallEdit single = checkSingle(kept, HELD_VERSION, /* isHeld= */ true);
+    return single == null || (holds != null && !holds.areFarFrom(single))
+        ? hold(kept, Parser.ops(kept))
+        : holds().add(kept, single);
+  }
+
+  private HoldAttempt hold(byte[] opsJson, List<Op> ops) {
+    var draft = new Draft(this);
+    Optional<Rejection> own = draft.evaluate(ops, HELD_VERSION);
+    var footprint = EditFootprint.of(ops, draft);
+    Optional<Rejection> rejection = judge(footprint, own);
+    return rejection.isPresent() ? rejection.get() : holds().add(opsJson, ops, footprint);
   }
 
   @Override
   public HoldAttempt holdAgain(byte[] opsJson) {
-    List<Op> ops = Parser.ops(opsJson.clone()).stream().map(Op::withoutVersion).toList();
-    return allowingOverflow(() -> hold(ops));
+    byte[] kept = opsJson.clone();
+    List<Op> ops = Parser.ops(kept).stream().map(Op::withoutVersion).toList();
+    return allowingOverflow(() -> hold(kept, ops));
   }
 
-  private HoldAttempt hold(List<Op> ops) {
-    // The part's seq is not known yet, so reserve room for the longest possible version.
-    SingleCallEdit single = SingleCallEdit.check(this, ops, Limits.MAX_INTEGER, /* isKept= */ true);
+  /** Returns the edit if the fast path finds it valid, whatever the holds are. */
+  private @Nullable SingleCallEdit checkSingle(byte[] opsJson, long seq, boolean isHeld) {
+    SingleCallEdit single = SingleCallEdit.ofThisThread();
+    return single.op().read(opsJson) && single.check(this, seq, isHeld) ? single : null;
+  }
+
+  private Holds holds() {
+    if (holds == null) {
+      holds = new Holds(this);
+    }
+    return holds;
+  }
+
+  void onLastHoldEnded() {
+    holds = null;
+  }
+
+  /** Applies a part that was held until now. Its operations are null if they were never parsed. */
+  void applyHeld(byte[] opsJson, @Nullable List<Op> ops, long seq) {
+    SingleCallEdit single = checkSingle(opsJson, seq, /* isHeld= */ false);
     if (single != null) {
-      return hold(ops, single.footprint(), Optional.empty());
+      single.commit(this);
+      return;
     }
     var draft = new Draft(this);
-    Optional<Rejection> own = draft.evaluate(ops, Limits.MAX_INTEGER);
-    return hold(ops, EditFootprint.of(ops, draft), own);
-  }
-
-  private HoldAttempt hold(List<Op> ops, EditFootprint footprint, Optional<Rejection> own) {
-    Optional<Rejection> rejection = judge(footprint, own);
+    Optional<Rejection> rejection =
+        allowingOverflow(() -> draft.evaluate(ops != null ? ops : Parser.ops(opsJson), seq));
     if (rejection.isPresent()) {
-      return rejection.get();
+      throw new IllegalStateException("a held part does not apply: " + rejection.get().message());
     }
-    if (holds == null) {
-      holds = new Holds(berths, cranes);
-    }
-    return new HeldPart(ops, footprint, holds);
+    draft.commit();
   }
 
   @Override
@@ -139,6 +160,10 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
         : Math.max(Limits.MAX_PLAN_BYTES, jsonBytes);
   }
 
+  boolean hasRoomFor(int moreCalls, int moreBytes) {
+    return calls.size() + moreCalls <= Limits.MAX_CALLS && jsonBytes + moreBytes <= maxJsonBytes();
+  }
+
   /** Format 7 looked only at the windows of the operations that had run. */
   @Override
   public Optional<Rejection> rejectionInFormat7(byte[] opsJson, OptionalLong seq) {
@@ -148,8 +173,8 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
     return judge(EditFootprint.of(ops, draft, draft.written()), own);
   }
 
-  private void prefetch() {
-    prefetched = calls.prefetch() + berths.prefetch() + cranes.prefetch();
+  void prefetch(boolean withEquipment) {
+    prefetched = calls.prefetchOffsets() + (withEquipment ? berths.prefetch() + cranes.prefetch() : 0);
   }
 
   /** A collision with a hold outranks the reason that the edit itself gives. */
@@ -159,7 +184,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   }
 
   private Optional<Rejection> collision(EditFootprint footprint) {
-    return holds == null ? Optional.empty() : holds.collision(footprint, this);
+    return holds == null ? Optional.empty() : holds.collision(footprint);
   }
 
   @Override
@@ -186,7 +211,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   /** A restored plan has a quarter to spare, and one that has shrunk may have more. */
   @Override
   public long memoryBytes() {
-    long arenas = (long) calls.arenaBytes() + berths.arenaBytes() + cranes.arenaBytes();
+    long arenas = (long) calls.bytes().length + berths.bytes().length + cranes.bytes().length;
     return EMPTY_BYTES
         + Math.max(arenas, jsonBytes + jsonBytes / 4)
         + (holds == null ? 0 : holds.memoryBytes());
@@ -198,12 +223,12 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
    */
   @Override
   public long growthBound(byte[] opsJson, long bytesBefore) {
-    for (Op op : Parser.recent().get(opsJson)) {
-      if (!(op instanceof Op.Cancel || (op instanceof Op.Amend amend && !amend.set().hasText()))) {
-        return 3L * opsJson.length;
-      }
-    }
-    return 0;
+    SingleOp single = SingleCallEdit.ofThisThread().op();
+    boolean hasText =
+        single.readAgain(opsJson)
+            ? single.hasText()
+            : Parser.recent().get(opsJson).stream().anyMatch(Op::hasText);
+    return hasText ? 3L * opsJson.length : 0;
   }
 
   Calls calls() {
@@ -235,60 +260,5 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
 
   void growBy(int bytes) {
     jsonBytes += bytes;
-  }
-
-  void release(int slot, Call before, @Nullable Call after) {
-    berths.release(slot, before, after);
-    cranes.release(slot, before, after);
-  }
-
-  void occupy(int slot, @Nullable Call before, Call after) {
-    berths.hold(slot, before, after);
-    cranes.hold(slot, before, after);
-  }
-
-  private final class HeldPart implements Hold {
-    private final List<Op> ops;
-    private final EditFootprint footprint;
-    private final Holds among;
-
-    HeldPart(List<Op> ops, EditFootprint footprint, Holds among) {
-      this.ops = ops;
-      this.footprint = footprint;
-      this.among = among;
-      among.add(footprint);
-    }
-
-    @Override
-    public void apply(long seq) {
-      release();
-      Optional<Rejection> rejection = allowingOverflow(() -> commit(seq));
-      if (rejection.isPresent()) {
-        throw new IllegalStateException("a held part does not apply: " + rejection.get().message());
-      }
-    }
-
-    private Optional<Rejection> commit(long seq) {
-      SingleCallEdit single = SingleCallEdit.check(BerthPlan.this, ops, seq, /* isKept= */ false);
-      if (single != null) {
-        single.commit(BerthPlan.this);
-        return Optional.empty();
-      }
-      var draft = new Draft(BerthPlan.this);
-      Optional<Rejection> rejection = draft.evaluate(ops, seq);
-      if (rejection.isEmpty()) {
-        draft.commit();
-      }
-      return rejection;
-    }
-
-    @Override
-    public void release() {
-      if (among.count() == 1) {
-        holds = null;
-      } else {
-        among.remove(footprint);
-      }
-    }
   }
 }

@@ -33,11 +33,17 @@ public final class BerthPlanApp implements App {
 
   @Override
   public void validate(byte[] opsJson) {
-    Parser.recent().get(opsJson);
+    if (!SingleCallEdit.ofThisThread().op().readAgain(opsJson)) {
+      Parser.recent().get(opsJson);
+    }
   }
 
   @Override
   public long latestVersionNamedIn(byte[] opsJson) {
+    SingleOp single = SingleCallEdit.ofThisThread().op();
+    if (single.readAgain(opsJson)) {
+      return Math.max(0, single.ifVersionOr(0));
+    }
     long latest = 0;
     for (Op op : Parser.recent().get(opsJson)) {
       latest = Math.max(latest, op.ifVersion().orElse(0));

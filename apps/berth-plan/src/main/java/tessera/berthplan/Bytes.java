@@ -29,6 +29,23 @@ final class Bytes {
     return (long) LONG.get(bytes, at);
   }
 
+  /** Reads the first eight of so many bytes, and fills up with zeros if they are fewer. */
+  static long getHead(byte[] bytes, int at, int length) {
+    if (at + Long.BYTES <= bytes.length) {
+      long eight = getLong(bytes, at);
+      return length < Long.BYTES ? eight & ((1L << (Byte.SIZE * length)) - 1) : eight;
+    }
+    return getLast(bytes, at, length);
+  }
+
+  private static long getLast(byte[] bytes, int at, int length) {
+    long last = 0;
+    for (int i = length - 1; i >= 0; i--) {
+      last = (last << Byte.SIZE) | (bytes[at + i] & 0xff);
+    }
+    return last;
+  }
+
   /** Writes a 16-bit number. Like every put method, it returns the offset after the number. */
   static int putShort(byte[] bytes, int at, int value) {
     CHAR.set(bytes, at, (char) value);

@@ -1,5 +1,6 @@
 package tessera.berthplan;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,13 @@ record EditFootprint(
     List<Call> before,
     List<Call> after,
     SizeDelta peak) {
+  /** The heap that a call takes in a footprint, beside its packed value. */
+  private static final int CALL_BYTES = 600;
+
+  // The same for each of its cranes and custom fields.
+  private static final int CRANE_BYTES = 11;
+  private static final int FIELD_BYTES = 80;
+
   /** One berth or crane. */
   record Piece(EquipmentKind kind, Utf8Text name) {
     static List<Piece> neededBy(Call call) {
@@ -64,6 +72,30 @@ record EditFootprint(
     }
     return new EditFootprint(
         ids, equipped, setsTimeZone, guardsQuay, draft.replaced(), after, draft.peak());
+  }
+
+  /** Computes the footprint of a valid operation that has not been applied. */
+  static EditFootprint of(Op.OnCall op, SizeDelta peak, Calls calls) {
+    List<Call> before = op instanceof Op.Book ? List.of() : List.of(calls.get(calls.find(op.id())));
+    List<Call> after = List.of();
+    if (op instanceof Op.Book book) {
+      after = List.of(book.call());
+    } else if (op instanceof Op.Amend amend) {
+      after = List.of(amend.set().over(before.get(0), 0));
+    }
+    return new EditFootprint(List.of(op.id()), List.of(), false, false, before, after, peak);
+  }
+
+  long memoryBytes() {
+    return Stream.concat(before.stream(), after.stream())
+        .mapToLong(
+            call ->
+                memoryOfCall(PackedCall.valueBytes(call), call.cranes().size(), call.fields().size()))
+        .sum();
+  }
+
+  static long memoryOfCall(int valueBytes, long cranes, long fields) {
+    return CALL_BYTES + valueBytes + CRANE_BYTES * cranes + FIELD_BYTES * fields;
   }
 
   private static void addAll(

@@ -1,6 +1,6 @@
 package tessera.berthplan;
 
-import static tessera.berthplan.Arena.NONE;
+
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,7 +18,7 @@ import tessera.app.StateHash;
  * it. The hash thus covers the order, yet a removal from the middle affects only that piece and the
  * next.
  */
-final class Equipment {
+final class Equipment extends PackedHashTable {
   // The layout of a piece's value, which consists of 16-bit numbers.
   private static final int PREVIOUS = 0;
   private static final int NEXT = 2;
@@ -26,10 +26,13 @@ final class Equipment {
   private static final int TIMELINE = 6;
   private static final int ENTRY_BYTES = 2;
 
+  /** A search reads its last entries all at once, so that their cache misses overlap. */
+  private static final int SCANNED_ENTRIES = 16;
+
   private final EquipmentKind kind;
   private final Calls calls;
   private final HashSum planHash;
-  private final PackedHashTable pieces = new PackedHashTable();
+  
   private int first = NONE;
   private int last = NONE;
 
@@ -43,20 +46,10 @@ final class Equipment {
     return kind;
   }
 
-  int size() {
-    return pieces.size();
-  }
-
-  int arenaBytes() {
-    return pieces.bytes().length;
-  }
-
-  int prefetch() {
-    return pieces.prefetch();
-  }
+  
 
   boolean has(Utf8Text name) {
-    return pieces.find(name) != NONE;
+    return find(name) != NONE;
   }
 
   /**
@@ -64,14 +57,14 @@ final class Equipment {
    * removed, or {@link Arena#NONE} if there is no such piece.
    */
   int numberOf(Utf8Text name) {
-    return pieces.find(name);
+    return find(name);
   }
 
   /** Returns the numbers of those of the call's pieces that exist. */
   BitSet piecesOf(Call call) {
     var numbers = new BitSet();
     for (int i = 0; i < call.needs(kind); i++) {
-      int piece = pieces.find(call.piece(kind, i));
+      int piece = find(call.piece(kind, i));
       if (piece != NONE) {
         numbers.set(piece);
       }
@@ -83,7 +76,7 @@ final class Equipment {
   List<Utf8Text> inOrder() {
     var names = new ArrayList<Utf8Text>(size());
     for (int piece = first; piece != NONE; piece = get(piece, NEXT)) {
-      names.add(pieces.nameOf(piece));
+      names.add(nameOf(piece));
     }
     return names;
   }
@@ -93,7 +86,7 @@ final class Equipment {
    * ignored, or {@link Arena#NONE}.
    */
   int firstHolder(int piece, long start, long end, BitSet ignored) {
-    int value = pieces.valueAt(piece);
+    int value = valueAt(piece);
     int limit = endOfTimeline(value);
     for (int at = firstEndingAfter(value, start); at < limit; at += ENTRY_BYTES) {
       int call = callAt(at);
@@ -107,72 +100,28 @@ final class Equipment {
     return NONE;
   }
 
-  /**
-   * Returns whether every piece that a call needs exists and is free, ignoring the call in {@code
-   * slot}.
-   */
-  boolean canServe(Call call, int slot) {
-    for (int i = 0; i < call.needs(kind); i++) {
-      int piece = pieces.find(call.piece(kind, i));
-      if (piece == NONE || !isFree(piece, call, slot)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean isFree(int piece, Call call, int ignoredSlot) {
-    int value = pieces.valueAt(piece);
+  /** Returns whether no call but the one in {@code ignoredSlot} has the piece during the window. */
+  boolean isFree(int piece, long start, long end, int ignoredSlot) {
+    int value = valueAt(piece);
     int limit = endOfTimeline(value);
-    int at = firstEndingAfter(value, call.start());
+    int at = firstEndingAfter(value, start);
     if (at < limit && callAt(at) == ignoredSlot) {
       at += ENTRY_BYTES;
     }
-    return at == limit || calls.startOf(callAt(at)) >= call.end();
+    return at == limit || calls.startOf(callAt(at)) >= end;
   }
 
   private int callAt(int entry) {
-    return Bytes.getShort(pieces.bytes(), entry);
+    return Bytes.getShort(bytes(), entry);
   }
 
-  /** Removes a call from each timeline on which its new version does not keep the same position. */
-  void release(int slot, Call before, @Nullable Call after) {
-    for (int i = 0; i < before.needs(kind); i++) {
-      if (!keepsPlace(before, after, i)) {
-        release(before.piece(kind, i), slot);
-      }
-    }
-  }
-
-  /**
-   * Inserts a call into each timeline on which its old version did not keep the position for it.
-   */
-  void hold(int slot, @Nullable Call before, Call after) {
-    for (int i = 0; i < after.needs(kind); i++) {
-      if (!keepsPlace(before, after, i)) {
-        hold(after.piece(kind, i), slot);
-      }
-    }
-  }
-
-  /**
-   * Returns whether a call keeps its position on the timeline of its i-th piece. Calls whose new
-   * windows overlap their old ones cannot have changed order, so most amendments change no
-   * timeline.
-   */
-  private boolean keepsPlace(@Nullable Call before, @Nullable Call after, int i) {
-    return before != null
-        && after != null
-        && before.overlaps(after)
-        && i < Math.min(before.needs(kind), after.needs(kind))
-        && before.piece(kind, i).equals(after.piece(kind, i));
-  }
+  
 
   /** Removes the calls in these slots from the pieces' timelines, in one pass over each. */
   void releaseAll(BitSet numbers, BitSet slots) {
-    byte[] bytes = pieces.bytes();
+    byte[] bytes = bytes();
     for (int piece = numbers.nextSetBit(0); piece >= 0; piece = numbers.nextSetBit(piece + 1)) {
-      int value = pieces.valueAt(piece);
+      int value = valueAt(piece);
       int kept = value + TIMELINE;
       for (int at = kept, limit = endOfTimeline(value); at < limit; at += ENTRY_BYTES) {
         int call = Bytes.getShort(bytes, at);
@@ -191,10 +140,10 @@ final class Equipment {
    */
   void holdAll(int piece, char[] slots, int count) {
     int unmoved = get(piece, HOLDER_COUNT);
-    pieces.resize(piece, TIMELINE + (unmoved + count) * ENTRY_BYTES);
+    resize(piece, TIMELINE + (unmoved + count) * ENTRY_BYTES);
     set(piece, HOLDER_COUNT, unmoved + count);
-    byte[] bytes = pieces.bytes();
-    int timeline = pieces.valueAt(piece) + TIMELINE;
+    byte[] bytes = bytes();
+    int timeline = valueAt(piece) + TIMELINE;
     for (int i = count - 1; i >= 0; i--) {
       int earlier = countEndingBy(timeline, unmoved, calls.startOf(slots[i]));
       int from = timeline + earlier * ENTRY_BYTES;
@@ -205,21 +154,22 @@ final class Equipment {
     }
   }
 
-  private void hold(Utf8Text name, int call) {
-    int piece = pieces.find(name);
+  /** Inserts a call into a piece's timeline. */
+ void hold(int piece, int call) {
     int count = get(piece, HOLDER_COUNT) + 1;
-    pieces.resize(piece, TIMELINE + count * ENTRY_BYTES);
-    byte[] bytes = pieces.bytes();
-    int value = pieces.valueAt(piece);
+    resize(piece, TIMELINE + count * ENTRY_BYTES);
+    byte[] bytes = bytes();
+    int value = valueAt(piece);
     int at = firstEndingAfter(value, calls.startOf(call));
     System.arraycopy(bytes, at, bytes, at + ENTRY_BYTES, endOfTimeline(value) - at);
     Bytes.putShort(bytes, at, call);
     Bytes.putShort(bytes, value + HOLDER_COUNT, count);
   }
 
-  private void release(Utf8Text name, int call) {
-    byte[] bytes = pieces.bytes();
-    int value = pieces.valueAt(pieces.find(name));
+  /** Takes a call, which must still have its window, off a piece's timeline. */
+ void release(int piece, int call) {
+    byte[] bytes = bytes();
+    int value = valueAt(piece);
     int at = firstEndingAfter(value, calls.startOf(call));
     System.arraycopy(bytes, at + ENTRY_BYTES, bytes, at, endOfTimeline(value) - at - ENTRY_BYTES);
     Bytes.putShort(bytes, value + HOLDER_COUNT, Bytes.getShort(bytes, value + HOLDER_COUNT) - 1);
@@ -227,9 +177,9 @@ final class Equipment {
 
   /** Puts a piece at the end of the list. A piece that already exists keeps its timeline. */
   void append(Utf8Text name) {
-    int piece = pieces.find(name);
+    int piece = find(name);
     if (piece == NONE) {
-      piece = pieces.add(name, TIMELINE);
+      piece = add(name, TIMELINE);
       set(piece, HOLDER_COUNT, 0);
     } else {
       unlink(piece);
@@ -240,13 +190,13 @@ final class Equipment {
   }
 
   void remove(Utf8Text name) {
-    int piece = pieces.find(name);
+    int piece = find(name);
     unlink(piece);
-    pieces.remove(piece);
+    remove(piece);
   }
 
   private int endOfTimeline(int value) {
-    return value + TIMELINE + Bytes.getShort(pieces.bytes(), value + HOLDER_COUNT) * ENTRY_BYTES;
+    return value + TIMELINE + Bytes.getShort(bytes(), value + HOLDER_COUNT) * ENTRY_BYTES;
   }
 
   /**
@@ -254,15 +204,16 @@ final class Equipment {
    * end of the timeline.
    */
   private int firstEndingAfter(int value, long time) {
-    int count = Bytes.getShort(pieces.bytes(), value + HOLDER_COUNT);
+    int count = Bytes.getShort(bytes(), value + HOLDER_COUNT);
     return value + TIMELINE + countEndingBy(value + TIMELINE, count, time) * ENTRY_BYTES;
   }
 
   /** Returns how many of the first {@code count} calls of a timeline have ended at that time. */
   private int countEndingBy(int timeline, int count, long time) {
-    byte[] bytes = pieces.bytes();
+    byte[] bytes = bytes();
     int low = 0;
-    for (int high = count; low < high; ) {
+    int high = count;
+    while (high - low > SCANNED_ENTRIES) {
       int middle = (low + high) >>> 1;
       if (calls.endOf(Bytes.getShort(bytes, timeline + middle * ENTRY_BYTES)) > time) {
         high = middle;
@@ -270,7 +221,11 @@ final class Equipment {
         low = middle + 1;
       }
     }
-    return low;
+    int ended = low;
+    for (int i = low; i < high; i++) {
+      ended += calls.endOf(Bytes.getShort(bytes, timeline + i * ENTRY_BYTES)) > time ? 0 : 1;
+    }
+    return ended;
   }
 
   private void unlink(int piece) {
@@ -299,14 +254,14 @@ final class Equipment {
     }
     int previous = get(piece, PREVIOUS);
     return PartHash.of(
-        kind, previous == NONE ? Utf8Text.EMPTY : pieces.nameOf(previous), pieces.nameOf(piece));
+        kind, previous == NONE ? Utf8Text.EMPTY : nameOf(previous), nameOf(piece));
   }
 
   private int get(int piece, int field) {
-    return Bytes.getShort(pieces.bytes(), pieces.valueAt(piece) + field);
+    return Bytes.getShort(bytes(), valueAt(piece) + field);
   }
 
   private void set(int piece, int field, int number) {
-    Bytes.putShort(pieces.bytes(), pieces.valueAt(piece) + field, number);
+    Bytes.putShort(bytes(), valueAt(piece) + field, number);
   }
 }

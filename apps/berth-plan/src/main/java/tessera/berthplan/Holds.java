@@ -1,173 +1,135 @@
 package tessera.berthplan;
 
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.app.Hold;
 import tessera.app.Rejection;
 
 /**
- * The footprints of the held parts, which a plan has promised to apply. No other edit or hold may
- * touch a footprint, so each part finds exactly the calls and free time that it was checked
- * against.
- *
- * <p>The time windows that a part vacates are held too. An edit that wants one is then rejected as
- * "held" and retries. Rejecting it as "overlap" might name a ship that already appears on another
- * board.
+ * The held parts, which a plan has promised to apply. Nearly all of them end without an edit having
+ * come near them. So each has a {@link Sketch}, and its footprint is entered in the {@link
+ * HoldIndex} only when some edit needs an exact answer.
  */
 final class Holds {
-  /** The heap that a call takes in a footprint, beside its texts. */
-  private static final int CALL_BYTES = 600;
+  private final BerthPlan plan;
 
-  private static final int FIELD_BYTES = 80;
+  /** They are in no order. */
+  private final List<Part> parts = new ArrayList<>(2);
 
-  /** The same for each crane of a call. */
-  private static final int CRANE_BYTES = 12;
-
-  private record Windows(Equipment equipment, TimeReservations taken) {
-    void add(Call call) {
-      taken.add(equipment.piecesOf(call), call);
-    }
-
-    boolean isTaken(Utf8Text piece, Call call) {
-      int number = equipment.numberOf(piece);
-      return number != Arena.NONE && taken.overlapping(number, call) != null;
-    }
-
-    boolean isAnyTaken(Call call) {
-      return taken.mayOverlap(call) && taken.overlapping(equipment.piecesOf(call), call) != null;
-    }
-  }
-
-  private final Set<Utf8Text> ids = new HashSet<>(2);
-  private final Set<EditFootprint.Piece> equipped = new HashSet<>();
-
-  /**
-   * The windows on pieces that the plan has. Those cannot be removed meanwhile, and any other piece
-   * that a part needs is {@link #equipped}.
-   */
-  private final Windows berths;
-
-  private final Windows cranes;
-
+  private @Nullable HoldIndex index;
   private long footprintBytes;
   private SizeDelta reserved = SizeDelta.NONE;
-  private boolean holdsTimeZone;
-  private int quayGuards;
-  private int count;
 
-  Holds(Equipment berths, Equipment cranes) {
-    this.berths = new Windows(berths, new TimeReservations());
-    this.cranes = new Windows(cranes, new TimeReservations());
+  Holds(BerthPlan plan) {
+    this.plan = plan;
   }
 
-  int count() {
-    return count;
-  }
-
-  /** Returns the heap that the footprints take, and that the parts will add to the plan. */
+  /** Returns the heap that the footprints may take, and that the parts will add to the plan. */
   long memoryBytes() {
     return footprintBytes + reserved.bytes();
   }
 
-  void add(EditFootprint part) {
-    count++;
-
-    holdsTimeZone |= part.setsTimeZone();
-    quayGuards += part.guardsQuay() ? 1 : 0;
-    reserved = reserved.plus(part.peak(), 1);
-    ids.addAll(part.ids());
-    equipped.addAll(part.equipped());
-    reserve(part.before());
-    reserve(part.after());
+  /** Returns true only if the valid edit is sure to have no {@link #collision}. */
+  boolean areFarFrom(SingleCallEdit edit) {
+    Sketch sketch = edit.sketch();
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i).sketch.meets(sketch)) {
+        return false;
+      }
+    }
+    SizeDelta peak = edit.peak();
+    return plan.hasRoomFor(reserved.calls() + peak.calls(), reserved.bytes() + peak.bytes());
   }
 
-  void remove(EditFootprint part) {
-    count--;
-
-    holdsTimeZone &= !part.setsTimeZone();
-    quayGuards -= part.guardsQuay() ? 1 : 0;
-    reserved = reserved.plus(part.peak(), -1);
-    part.ids().forEach(ids::remove);
-    part.equipped().forEach(equipped::remove);
-    free(part.before());
-    free(part.after());
-  }
-
-  Optional<Rejection> collision(EditFootprint edit, BerthPlan plan) {
-    for (Utf8Text id : edit.ids()) {
-      if (ids.contains(id)) {
-        return Rejections.held("call '" + id + "'");
-      }
-    }
-    var inUse = new EnumMap<EquipmentKind, BitSet>(EquipmentKind.class);
-    for (EditFootprint.Piece piece : edit.equipped()) {
-      Windows kind = windowsOf(piece);
-      int number = kind.equipment().numberOf(piece.name());
-      if (equipped.contains(piece)
-          || inUse.computeIfAbsent(piece.kind(), unused -> kind.taken().pieces()).get(number)) {
-        return Rejections.held(piece.toString());
-      }
-    }
-    if (holdsTimeZone && edit.setsTimeZone()) {
-      return Rejections.held("the time zone");
-    }
-    if ((edit.guardsQuay() && (holdsTimeZone || !equipped.isEmpty()))
-        || (quayGuards > 0 && (edit.setsTimeZone() || !edit.equipped().isEmpty()))) {
-      return Rejections.held("the quay");
-    }
-    for (Call call : edit.after()) {
-      if (!collides(call)) {
-        continue;
-      }
-      for (EditFootprint.Piece piece : EditFootprint.Piece.neededBy(call)) {
-        if (equipped.contains(piece) || windowsOf(piece).isTaken(piece.name(), call)) {
-          return Rejections.held(piece + ", which call '" + call.id() + "' needs,");
-        }
-      }
-    }
-    boolean needsReservedRoom = edit.peak().fits(plan) && !edit.peak().plus(reserved, 1).fits(plan);
-    return needsReservedRoom
+  Optional<Rejection> collision(EditFootprint edit) {
+    Optional<Rejection> held = completeIndex().collision(edit);
+    return held.isEmpty() && edit.peak().fits(plan) && !edit.peak().plus(reserved, 1).fits(plan)
         ? Rejections.held("the room that is left on this board")
-        : Optional.empty();
+        : held;
   }
 
-  /** Tests all of a call's pieces at once, before they are searched for the one that is held. */
-  private boolean collides(Call call) {
-    return berths.isAnyTaken(call)
-        || cranes.isAnyTaken(call)
-        || (!equipped.isEmpty()
-            && !Collections.disjoint(equipped, EditFootprint.Piece.neededBy(call)));
+  Hold add(byte[] opsJson, SingleCallEdit edit) {
+    return new Part(opsJson, null, edit.sketch(), edit.peak(), edit.footprintBytes(plan.calls()));
   }
 
-  private Windows windowsOf(EditFootprint.Piece piece) {
-    return piece.kind() == EquipmentKind.BERTH ? berths : cranes;
+  Hold add(byte[] opsJson, List<Op> ops, EditFootprint footprint) {
+    var part =
+        new Part(opsJson, ops, Sketch.of(footprint, plan), footprint.peak(), footprint.memoryBytes());
+    part.enter(footprint);
+    return part;
   }
 
-  private void reserve(List<Call> calls) {
-    for (int i = 0; i < calls.size(); i++) {
-      footprintBytes += memoryOf(calls.get(i));
-      berths.add(calls.get(i));
-      cranes.add(calls.get(i));
+  private HoldIndex index() {
+    if (index == null) {
+      index = new HoldIndex(plan.berths(), plan.cranes());
     }
+    return index;
   }
 
-  private void free(List<Call> calls) {
-    for (int i = 0; i < calls.size(); i++) {
-      footprintBytes -= memoryOf(calls.get(i));
-      berths.taken().remove(calls.get(i));
-      cranes.taken().remove(calls.get(i));
+  /** A held call cannot change, so its footprint is what it would have been from the start. */
+  private HoldIndex completeIndex() {
+    for (Part part : parts) {
+      if (part.footprint == null) {
+        var op = (Op.OnCall) Parser.ops(part.opsJson).get(0);
+        part.enter(EditFootprint.of(op, part.peak, plan.calls()));
+      }
     }
+    return index();
   }
 
-  private static long memoryOf(Call call) {
-    long bytes = CALL_BYTES + call.textBytes() + (long) CRANE_BYTES * call.cranes().size();
-    for (int i = 0; i < call.fields().size(); i++) {
-      bytes += FIELD_BYTES + call.fields().get(i).textBytes();
+  private final class Part implements Hold {
+    private final byte[] opsJson;
+
+    /** It is null if the fast path can read the operations. */
+    private final @Nullable List<Op> ops;
+
+    private final Sketch sketch;
+    private final SizeDelta peak;
+    private final long bytes;
+    private int position = parts.size();
+    private @Nullable EditFootprint footprint;
+
+    Part(byte[] opsJson, @Nullable List<Op> ops, Sketch sketch, SizeDelta peak, long bytes) {
+      this.opsJson = opsJson;
+      this.ops = ops;
+      this.sketch = sketch;
+      this.peak = peak;
+      this.bytes = bytes;
+      parts.add(this);
+      reserved = reserved.plus(peak, 1);
+      footprintBytes += bytes;
     }
-    return bytes;
+
+    void enter(EditFootprint own) {
+      footprint = own;
+      index().add(own);
+    }
+
+    @Override
+    public void apply(long seq) {
+      release();
+      plan.applyHeld(opsJson, ops, seq);
+    }
+
+    @Override
+    public void release() {
+      if (position < 0) {
+        return; // It has failed to apply.
+      }
+      Part last = parts.get(parts.size() - 1);
+      last.position = position;
+      parts.set(position, last);
+      parts.remove(parts.size() - 1);
+      position = -1;
+      reserved = reserved.plus(peak, -1);
+      footprintBytes -= bytes;
+      if (parts.isEmpty()) {
+        plan.onLastHoldEnded();
+      } else if (footprint != null) {
+        index().remove(footprint);
+      }
+    }
   }
 }

@@ -44,7 +44,7 @@ enum JsonKeyword {
   static {
     Arrays.fill(WORDS, OTHER);
     for (JsonKeyword word : EnumSet.complementOf(EnumSet.of(OTHER))) {
-      long head = headOf(Utf8Text.of(word.spelling).bytes(), 0, word.length);
+      long head = Bytes.getHead(Utf8Text.of(word.spelling).bytes(), 0, word.length);
       int slot = slotOf(head);
       HEADS[slot] = head;
       WORDS[slot] = word;
@@ -65,7 +65,7 @@ enum JsonKeyword {
   }
 
   static JsonKeyword find(byte[] json, int from, int length) {
-    JsonKeyword word = WORDS[slotOf(headOf(json, from, length))];
+    JsonKeyword word = WORDS[slotOf(Bytes.getHead(json, from, length))];
     return word.length == length
             && (length <= Long.BYTES || Utf8Text.of(word.spelling).isAt(json, from))
         ? word
@@ -77,16 +77,7 @@ enum JsonKeyword {
     return 1 << ordinal();
   }
 
-  private static long headOf(byte[] json, int from, int length) {
-    if (length < Long.BYTES && from + Long.BYTES <= json.length) {
-      return Bytes.getLong(json, from) & ((1L << (Byte.SIZE * length)) - 1);
-    }
-    long head = 0;
-    for (int i = Math.min(length, Long.BYTES) - 1; i >= 0; i--) {
-      head = (head << Byte.SIZE) | (json[from + i] & 0xff);
-    }
-    return head;
-  }
+  
 
   /** Returns the slot of the keyword with these first bytes, or else a free slot. */
   private static int slotOf(long head) {

@@ -42,9 +42,12 @@ final class JsonStrings {
 
   /** Returns the escaped length of a string, without its quotes. */
   static int bytesOf(Utf8Text text) {
-    byte[] bytes = text.bytes();
-    int length = text.length();
-    for (int i = endOfPlain(bytes, text.from(), text.end()); i < text.end(); i++) {
+    return bytesOf(text.bytes(), text.from(), text.end());
+  }
+
+  static int bytesOf(byte[] bytes, int from, int to) {
+    int length = to - from;
+    for (int i = endOfPlain(bytes, from, to); i < to; i++) {
       length += bytes[i] < 0 ? 0 : SPELLINGS[bytes[i]].length() - 1;
     }
     return length;

@@ -21,6 +21,10 @@ sealed interface Op {
     return this instanceof Cancel cancel ? new Cancel(cancel.id(), OptionalLong.empty()) : this;
   }
 
+  default boolean hasText() {
+    return this instanceof Amend amend ? amend.set().hasText() : !(this instanceof Cancel);
+  }
+
   /** An operation on one call. */
   sealed interface OnCall extends Op {
     Utf8Text id();

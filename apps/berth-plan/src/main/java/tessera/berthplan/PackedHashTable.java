@@ -1,15 +1,17 @@
 package tessera.berthplan;
 
-import static tessera.berthplan.Arena.NONE;
+
 
 /**
  * A linear-probing hash table that stores its names and values in one {@link Arena}. Each block
  * holds the name's length, the name and the value, which the caller reads and writes in place.
+ *
+ * <p>A table extends its arena, and is extended by its users, because each further object on the way to the bytes would cost an edit a cache miss.
  */
-final class PackedHashTable {
+class PackedHashTable extends Arena {
   private static final int EMPTY = 0;
 
-  private final Arena arena = new Arena();
+  
 
   /**
    * Each cell holds the high half of a name's hash, and below it the slot plus one. At most three
@@ -23,50 +25,42 @@ final class PackedHashTable {
     return size;
   }
 
-  /**
-   * Returns the backing array. It and all offsets into it are valid until a value is added, resized
-   * or removed.
-   */
-  byte[] bytes() {
-    return arena.bytes();
-  }
+  
 
   Utf8Text nameOf(int slot) {
-    int at = arena.offsetOf(slot);
+    int at = offsetOf(slot);
     return new Utf8Text(bytes(), at + 1, bytes()[at]);
   }
 
   int valueAt(int slot) {
-    int at = arena.offsetOf(slot);
+    int at = offsetOf(slot);
     return at + 1 + bytes()[at];
   }
 
   int prefetch() {
-    return Prefetch.of(cells, cells.length) + arena.prefetch();
+    return Prefetch.of(cells, cells.length) + prefetchOffsets() + prefetchBlocks();
   }
 
   /** Returns the name's slot, or {@link Arena#NONE}. */
   int find(Utf8Text name) {
-    int tag = tagOf(name.hashCode());
+    return find(name.bytes(), name.from(), name.length());
+  }
+
+  int find(byte[] name, int from, int length) {
+    int tag = tagOf(Utf8Text.hash(Utf8Text.HASH_SEED, name, from, length));
     for (int i = wrap(tag); cells[i] != EMPTY; i = wrap(i + 1)) {
-      if (tagOf(cells[i]) == tag && hasName(slotOf(cells[i]), name)) {
-        return slotOf(cells[i]);
+      if (tagOf(cells[i]) == tag) {
+        int at = offsetOf(slotOf(cells[i]));
+        if (bytes()[at] == length && Utf8Text.equal(name, from, bytes(), at + 1, length)) {
+          return slotOf(cells[i]);
+        }
       }
     }
     return NONE;
   }
 
-  private boolean hasName(int slot, Utf8Text name) {
-    int at = arena.offsetOf(slot);
-    return bytes()[at] == name.length() && name.isAt(bytes(), at + 1);
-  }
-
-  int[] slots() {
-    return arena.slots();
-  }
-
   void reserve(int names, int nameAndValueBytes) {
-    arena.reserve(names, names + nameAndValueBytes);
+    reserveBlocks(names, names + nameAndValueBytes);
   }
 
   /**
@@ -74,8 +68,8 @@ final class PackedHashTable {
    * value.
    */
   int add(Utf8Text name, int valueBytes) {
-    int slot = arena.add(1 + name.length() + valueBytes);
-    int at = arena.offsetOf(slot);
+    int slot = addBlock(1 + name.length() + valueBytes);
+    int at = offsetOf(slot);
     bytes()[at] = (byte) name.length();
     name.copyTo(bytes(), at + 1);
     if (4 * ++size > 3 * cells.length) {
@@ -87,7 +81,7 @@ final class PackedHashTable {
 
   /** Resizes a value, keeping as much of its contents as fits. */
   void resize(int slot, int valueBytes) {
-    arena.resize(slot, valueAt(slot) - arena.offsetOf(slot) + valueBytes);
+    resizeBlock(slot, valueAt(slot) - offsetOf(slot) + valueBytes);
   }
 
   /**
@@ -108,7 +102,7 @@ final class PackedHashTable {
     }
     cells[gap] = EMPTY;
     size--;
-    arena.remove(slot);
+    removeBlock(slot);
   }
 
   private void grow() {

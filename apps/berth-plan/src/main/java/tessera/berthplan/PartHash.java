@@ -66,23 +66,33 @@ final class PartHash {
     return name.length() == 0 ? StateHash.ZERO : begin(TIME_ZONE).string(name).finish();
   }
 
-  /** Returns the sum of the hashes of the call and its custom fields. */
-  static StateHash of(Call call) {
-    PartHash part = begin(CALL).string(call.id()).string(call.vessel());
-    part.string(call.berth()).number(call.cranes().size());
-    for (int i = 0; i < call.cranes().size(); i++) {
-      part.string(call.cranes().get(i));
-    }
-    part.number(call.start()).number(call.end()).string(call.note()).number(call.version());
-    StateHash hash = part.finish();
-    for (int i = 0; i < call.fields().size(); i++) {
-      hash = hash.plus(of(call.id(), call.fields().get(i)));
+  /** Returns the sum of the hashes of a {@link PackedCall} and its custom fields. */
+  static StateHash ofCall(byte[] bytes, int call, long start, long end) {
+    int cranes = PackedCall.craneCount(bytes, call);
+    int fields = PackedCall.fieldCount(bytes, call);
+    PartHash part = begin(CALL);
+    part.names(bytes, call, 1);
+    int at = part.names(bytes, PackedCall.vesselOf(bytes, call), 2);
+    at = part.number(cranes).names(bytes, at, cranes);
+    int note = PackedCall.afterNames(bytes, at, 2 * fields);
+    part.number(start).number(end).string(bytes, note, PackedCall.endOf(bytes, call) - note);
+    StateHash hash = part.number(PackedCall.versionOf(bytes, call)).finish();
+    for (int i = 0; i < fields; i++) {
+      part = begin(FIELD);
+      part.names(bytes, call, 1);
+      at = part.names(bytes, at, 2);
+      hash = hash.plus(part.finish());
     }
     return hash;
   }
 
-  private static StateHash of(Utf8Text call, CustomField field) {
-    return begin(FIELD).string(call).string(field.name()).string(field.value()).finish();
+  /** Adds packed names as strings, and returns the offset after them. */
+  private int names(byte[] bytes, int at, int count) {
+    for (int i = 0; i < count; i++) {
+      string(bytes, at + 1, Byte.toUnsignedInt(bytes[at]));
+      at = PackedCall.afterName(bytes, at);
+    }
+    return at;
   }
 
   private PartHash number(long value) {
@@ -92,9 +102,13 @@ final class PartHash {
   }
 
   private PartHash string(Utf8Text value) {
-    number(value.length());
-    makeRoom(value.length());
-    length = value.copyTo(encoded, length);
+    return string(value.bytes(), value.from(), value.length());
+  }
+
+  private PartHash string(byte[] bytes, int from, int count) {
+    makeRoom(Long.BYTES + count);
+    System.arraycopy(bytes, from, encoded, Bytes.putLong(encoded, length, count), count);
+    length += Long.BYTES + count;
     return this;
   }
 

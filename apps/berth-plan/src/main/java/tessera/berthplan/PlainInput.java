@@ -35,7 +35,9 @@ final class PlainInput implements JsonInput {
 
   private int depth;
 
-  private PlainInput(byte[] json) {
+  private boolean hasRewritten;
+
+  PlainInput(byte[] json) {
     this.json = json;
   }
 
@@ -46,9 +48,50 @@ final class PlainInput implements JsonInput {
   static <T> T read(byte[] json, Function<JsonInput, T> reader) {
     var in = new PlainInput(json);
     T value = reader.apply(in);
-    in.peek();
-    in.require(in.at == json.length);
+    in.require(in.endsAt(json.length));
     return value;
+  }
+
+  /** Begins to read a list that has been put in the array, with a zero byte after it. */
+  void restartAtList() {
+    at = 0;
+    depth = 0;
+    hasRewritten = false;
+    beginList();
+  }
+
+  void beginList() {
+    begin( '[');
+  }
+
+  boolean hasItem() {
+    return hasNextBefore(']');
+  }
+
+  boolean endsAt(int end) {
+    peek();
+    return at == end;
+  }
+
+  /**
+   * Works like {@link #text}, but returns a {@link Span} of the array. A string that must be
+   * decoded is {@linkplain #hasRewritten rewritten} in its place.
+   */
+  int span(int maxBytes) {
+    take('"');
+    int from = at;
+    if (skipPlain(maxBytes)) {
+      return Span.of(from, at - 1 - from);
+    }
+    Utf8Text decoded = decode(from - 1, maxBytes);
+    require(from + decoded.length() < at);
+    decoded.copyTo(json, from);
+    hasRewritten = true;
+    return Span.of(from, decoded.length());
+  }
+
+  boolean hasRewritten() {
+    return hasRewritten;
   }
 
   @Override
@@ -86,23 +129,23 @@ final class PlainInput implements JsonInput {
 
   @Override
   public <T> List<T> list(Function<JsonInput, T> item) {
-    begin('[');
-    if (!hasNextBefore(']')) {
+    beginList();
+ if (!hasItem()) {
       return List.of();
     }
     // Nearly every list has one or two items, and then needs no array.
     T first = item.apply(this);
-    if (!hasNextBefore(']')) {
+    if (!hasItem()) {
       return List.of(first);
     }
     List<T> pair = List.of(first, item.apply(this));
-    if (!hasNextBefore(']')) {
+    if (!hasItem()) {
       return pair;
     }
     var items = new ArrayList<T>(pair);
     do {
       items.add(item.apply(this));
-    } while (hasNextBefore(']'));
+    } while (hasItem());
     return items;
   }
 
@@ -129,13 +172,18 @@ final class PlainInput implements JsonInput {
   public Utf8Text text(int maxBytes) {
     take('"');
     int from = at;
+    return skipPlain(maxBytes) ? new Utf8Text(json, from, at - 1 - from) : decode(from - 1, maxBytes);
+  }
+
+  /** Passes the plain part of a string, and returns whether that was all of it. */
+  private boolean skipPlain(int maxBytes) {
+    int from = at;
     at = JsonStrings.endOfPlain(json, from, json.length);
     if (at == json.length || json[at] != '"') {
-      return decode(from - 1, maxBytes);
+      return false;
     }
-    int length = at++ - from;
-    require(length <= maxBytes);
-    return new Utf8Text(json, from, length);
+    require(at++ - from <= maxBytes);
+    return true;
   }
 
   @Override
@@ -213,7 +261,7 @@ final class PlainInput implements JsonInput {
     return 0;
   }
 
-  private void require(boolean isPlain) {
+  void require(boolean isPlain) {
     if (!isPlain) {
       throw NOT_PLAIN;
     }

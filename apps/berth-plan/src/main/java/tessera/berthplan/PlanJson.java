@@ -75,6 +75,23 @@ final class PlanJson {
     return bytesWithoutCranes(call) + bytesOfCranes(call.cranes());
   }
 
+  /** Works like the other {@code bytesOf}, for a {@link PackedCall}. */
+  static int bytesOfPacked(byte[] packed, int call, long start, long end) {
+    int cranes = PackedCall.craneCount(packed, call);
+    int fields = PackedCall.fieldCount(packed, call);
+    int bytes = CALL_FRAME_BYTES + Math.max(0, cranes * "'',".length() - ",".length());
+    bytes += fields == 0 ? 0 : CALL_FIELDS.length() + fields * "'':'',".length();
+    bytes += 2 * JsonStrings.bytesOf(packed, call + 1, PackedCall.valueOf(packed, call));
+    int at = PackedCall.vesselOf(packed, call);
+    for (int left = 2 + cranes + 2 * fields; left > 0; left--) {
+      int next = PackedCall.afterName(packed, at);
+      bytes += JsonStrings.bytesOf(packed, at + 1, next);
+      at = next;
+    }
+    bytes += JsonStrings.bytesOf(packed, at, PackedCall.endOf(packed, call));
+    return bytes + bytesOf(start) + bytesOf(end) + bytesOf(PackedCall.versionOf(packed, call));
+  }
+
   static int bytesOfCranes(List<Utf8Text> cranes) {
     int bytes = cranes.isEmpty() ? 0 : -",".length();
     for (int i = 0; i < cranes.size(); i++) {

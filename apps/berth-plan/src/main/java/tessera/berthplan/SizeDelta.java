@@ -21,8 +21,7 @@ record SizeDelta(int calls, int bytes, int berths, int cranes) {
   }
 
   boolean fits(BerthPlan plan) {
-    return plan.calls().size() + calls <= Limits.MAX_CALLS
-        && plan.jsonBytes() + bytes <= plan.maxJsonBytes()
+    return plan.hasRoomFor(calls, bytes)
         && plan.berths().size() + berths <= Limits.MAX_EQUIPMENT
         && plan.cranes().size() + cranes <= Limits.MAX_EQUIPMENT;
   }

@@ -16,7 +16,9 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
    * Keeps a client from choosing names that collide, which would make each of an edit's millions of
    * lookups a scan. No outcome depends on the order of a hash table.
    */
-  private static final long HASH_SEED = new SecureRandom().nextLong();
+  static final long HASH_SEED = new SecureRandom().nextLong();
+
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   static Utf8Text of(String string) {
     byte[] utf8 = string.getBytes(UTF_8);
@@ -33,13 +35,15 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
     return at + length;
   }
 
-  /**
-   * Returns whether {@code other} contains these bytes at {@code at}. Names are too short to
-   * benefit from a vectorised comparison.
-   */
+  /** Returns whether {@code other} contains these bytes at {@code at}. */
   boolean isAt(byte[] other, int at) {
-    for (int i = 0; i < length; i++) {
-      if (bytes[from + i] != other[at + i]) {
+    return equal(bytes, from, other, at, length);
+  }
+
+  /** Names are too short to benefit from a vectorised comparison. */
+  static boolean equal(byte[] one, int from, byte[] other, int at, int length) {
+    for (int i = 0; i < length; i += Long.BYTES) {
+      if (Bytes.getHead(one, from + i, length - i) != Bytes.getHead(other, at + i, length - i)) {
         return false;
       }
     }
@@ -51,14 +55,19 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
     return other instanceof Utf8Text text && length == text.length && isAt(text.bytes, text.from);
   }
 
-  /** Returns a hash whose high bits are the best mixed. */
   @Override
   public int hashCode() {
-    long hash = HASH_SEED;
-    for (int i = from; i < end(); i++) {
-      hash = (hash ^ (hash >>> 29) ^ bytes[i]) * 0x9E3779B97F4A7C15L;
+    return hash(HASH_SEED, bytes, from, length);
+  }
+
+  /** Returns a hash whose high bits are the best mixed. */
+  static int hash(long seed, byte[] bytes, int from, int length) {
+    long hash = seed * (2 * length + 1);
+    for (int i = 0; i < length; i += Long.BYTES) {
+      long mixed = hash ^ Bytes.getHead(bytes, from + i, length - i);
+      hash = Math.multiplyHigh(mixed, GOLDEN_RATIO) ^ (mixed * GOLDEN_RATIO);
     }
-    return (int) (hash >>> Integer.SIZE);
+    return (int) ((hash * GOLDEN_RATIO) >>> Integer.SIZE);
   }
 
   @Override

@@ -11,7 +11,7 @@
  * <p>A server has thousands of plans, and nearly all of them are outside its CPU caches. A plan is
  * therefore a few arrays that are updated in place: {@link tessera.berthplan.Calls} and {@link
  * tessera.berthplan.Equipment} each pack their data into a {@link
- * tessera.berthplan.PackedHashTable}. The objects that an edit allocates do not outlive it.
+ * tessera.berthplan.PackedHashTable}. The fast path makes no object for a call or a text.
  *
  * <p>Only one thread at a time uses a plan. The app itself may be shared.
  */

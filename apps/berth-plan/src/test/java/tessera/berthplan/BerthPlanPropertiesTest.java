@@ -138,6 +138,32 @@ class BerthPlanPropertiesTest {
                 .forEach(label -> coverage.check(label).count(count -> count >= 100)));
   }
 
+  /** The fast path gives up on a byte order mark, so the second plan does all by drafts. */
+  @Property(tries = 1_000, edgeCases = EdgeCasesMode.NONE)
+  void theFastPathDoesWhatADraftDoes(
+      @ForAll("edits") List<List<Map<String, Object>>> edits, @ForAll long seed) {
+    assertThat(play(edits, seed, "")).isEqualTo(play(edits, seed, "\ufeff"));
+  }
+
+  private List<Object> play(List<List<Map<String, Object>>> edits, long seed, String prefix) {
+    var random = new Random(seed);
+    State plan = app.create(INIT.getBytes(UTF_8));
+    var holds = new ArrayList<Hold>();
+    var seen = new ArrayList<Object>();
+    int seq = 0;
+    for (var edit : edits) {
+      var sent = random.nextInt(4) == 0 ? edit : edit.subList(0, 1);
+      byte[] ops = (prefix + JSON.writeValueAsString(sent)).getBytes(UTF_8);
+      Object outcome = random.nextBoolean() ? plan.hold(ops) : plan.apply(ops, ++seq);
+      seen.add(outcome instanceof Hold hold ? holds.add(hold) : outcome);
+      if (!holds.isEmpty() && random.nextInt(8) == 0) {
+        holds.remove(random.nextInt(holds.size())).apply(++seq);
+      }
+      seen.add(plan.hash() + new String(plan.toJson(), UTF_8));
+    }
+    return seen;
+  }
+
   @Example
   void aHoldKeepsRoomForWhatItWillAdd() {
     String berths =

@@ -61,6 +61,47 @@ class JsonAgainstJacksonTest {
   }
 
   @Test
+  void whatTheFastPathTakesOfAnEditHasTheEffectThatJacksonReads() {
+    var app = new BerthPlanApp();
+    byte[] init =
+        json(
+            "{'berths':['B1'],'cranes':['C1','C2','C3'],'calls':{'c':{'id':'c','berth':'B1',"
+                + "'cranes':['C2'],'start':-30,'end':-20,'fields':{'imo':'1'},'note':'old'}}}");
+    List<String> seeds =
+        List.of(
+            "[{'op':'book','call':" + CALL.replaceAll(",'fields.*", "}") + "}]",
+            "[{'id':'c','ifVersion':0,'set':{'start':-25,'cranes':['C1','C2']},'op':'amend'}]",
+            "[{'op':'amend','id':'c','set':{'note':'new','vessel':'V','berth':'B1','end':1}}]",
+            " [ {'op' : 'cancel',\n\t'id':'c'}\r ] ");
+    var single = new SingleOp();
+    seeds.forEach(seed -> assertThat(single.read(json(seed))).as(seed).isTrue());
+    var random = new Random(1);
+    int taken = 0;
+    for (int i = 0; i < MUTANTS; i++) {
+      byte[] ops = mutate(json(seeds.get(i % seeds.size())), random);
+      if (single.readAgain(ops)) {
+        taken++;
+        // Only Jackson reads a byte order mark.
+        byte[] marked = ("\u00ef\u00bb\u00bf" + new String(ops, ISO_8859_1)).getBytes(ISO_8859_1);
+        assertThat(effectOf(ops, app, init))
+            .as(HexFormat.of().formatHex(ops))
+            .isEqualTo(effectOf(marked, app, init));
+      }
+    }
+    assertThat(taken).isBetween(MUTANTS / 50, MUTANTS / 2);
+  }
+
+  private static List<Object> effectOf(byte[] ops, BerthPlanApp app, byte[] init) {
+    var plan = (BerthPlan) app.create(init);
+    return List.of(
+        app.latestVersionNamedIn(ops),
+        plan.growthBound(ops, 0) > 0,
+        plan.apply(ops, 1),
+        plan.hash(),
+        new String(plan.toJson(), ISO_8859_1));
+  }
+
+  @Test
   void whatIsOddButRightIsStillRead() {
     String plain = "[{\"op\":\"cancel\",\"id\":\"c\"}]";
     List<Op> ops = Parser.ops(plain.getBytes(UTF_8));
