@@ -86,6 +86,11 @@ public final class AnswerCodec {
     }
   }
 
+  /** Tells this of an encoded answer without reading it. */
+  public static boolean isConfirmation(byte[] answer) {
+    return answer.length > 0 && answer[0] == Kind.CONFIRMED.ordinal();
+  }
+
   public static Answer read(Decoder in) {
     return read(in.choice(Kind.values()), in);
   }

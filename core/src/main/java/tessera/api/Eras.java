@@ -67,7 +67,10 @@ public record Eras(Map<String, Long> tags) {
   }
 
   public void write(Encoder out) {
-    out.list(tags.entrySet(), (tag, to) -> to.string(tag.getKey()).number(tag.getValue()));
+    out.number(tags.size());
+    if (!tags.isEmpty()) {
+      tags.forEach((board, tag) -> out.string(board).number(tag));
+    }
   }
 
   public static @Nullable Eras readOptional(Decoder in) {

@@ -37,6 +37,9 @@ final class StateMachineHolder {
 
   void replace(@Nullable BoardStateMachine next) {
     machine = next;
+    if (next != null) {
+      next.dedupTable().packClients();
+    }
     account.onReplaced(next);
     countOutcomes(next == null ? 0 : next.dedupTable().entries());
   }

@@ -1,7 +1,6 @@
 package tessera.berthplan;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * A compacting allocator for blocks of bytes in one array. Each block is identified by a
@@ -54,7 +53,7 @@ abstract class Arena {
   /** Returns the slots in use, in memory order. */
   int[] slots() {
     int[] inUse = new int[slotCount];
- int count = 0;
+    int count = 0;
     for (int offset = 0; offset < top; offset += sizeAt(offset)) {
       int slot = Bytes.getShort(bytes, offset + SLOT);
       if (slot != NONE) {

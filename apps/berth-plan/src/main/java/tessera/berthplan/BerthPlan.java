@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Format7Reasons;
-import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.SelfCheckingState;
@@ -174,7 +173,8 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   }
 
   void prefetch(boolean withEquipment) {
-    prefetched = calls.prefetchOffsets() + (withEquipment ? berths.prefetch() + cranes.prefetch() : 0);
+    prefetched =
+        calls.prefetchOffsets() + (withEquipment ? berths.prefetch() + cranes.prefetch() : 0);
   }
 
   /** A collision with a hold outranks the reason that the edit itself gives. */

@@ -1,13 +1,8 @@
 package tessera.berthplan;
 
-
-
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.RandomAccess;
 import tessera.app.StateHash;
 
 /** A plan's calls, each a {@link PackedCall}, by their ids. */
@@ -26,8 +21,6 @@ final class Calls extends PackedHashTable {
     this.planHash = planHash;
   }
 
-  
-
   StateHash rehash() {
     StateHash sum = StateHash.ZERO;
     for (int slot : slots()) {
@@ -42,8 +35,6 @@ final class Calls extends PackedHashTable {
   long visits() {
     return visits;
   }
-
-  
 
   long startOf(int slot) {
     return windows[2 * slot];
@@ -75,7 +66,8 @@ final class Calls extends PackedHashTable {
   }
 
   void reserveFor(List<Call> calls) {
-    int bytes = calls.stream().mapToInt(call -> call.id().length() + PackedCall.valueBytes(call)).sum();
+    int bytes =
+        calls.stream().mapToInt(call -> call.id().length() + PackedCall.valueBytes(call)).sum();
     reserve(calls.size(), bytes);
   }
 

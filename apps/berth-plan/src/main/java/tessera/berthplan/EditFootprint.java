@@ -1,8 +1,8 @@
 package tessera.berthplan;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Everything that an edit's outcome depends on, which is used to detect conflicts with holds.
@@ -90,7 +90,8 @@ record EditFootprint(
     return Stream.concat(before.stream(), after.stream())
         .mapToLong(
             call ->
-                memoryOfCall(PackedCall.valueBytes(call), call.cranes().size(), call.fields().size()))
+                memoryOfCall(
+                    PackedCall.valueBytes(call), call.cranes().size(), call.fields().size()))
         .sum();
   }
 

@@ -1,11 +1,8 @@
 package tessera.berthplan;
 
-
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
 /**
@@ -32,7 +29,7 @@ final class Equipment extends PackedHashTable {
   private final EquipmentKind kind;
   private final Calls calls;
   private final HashSum planHash;
-  
+
   private int first = NONE;
   private int last = NONE;
 
@@ -45,8 +42,6 @@ final class Equipment extends PackedHashTable {
   EquipmentKind kind() {
     return kind;
   }
-
-  
 
   boolean has(Utf8Text name) {
     return find(name) != NONE;
@@ -115,8 +110,6 @@ final class Equipment extends PackedHashTable {
     return Bytes.getShort(bytes(), entry);
   }
 
-  
-
   /** Removes the calls in these slots from the pieces' timelines, in one pass over each. */
   void releaseAll(BitSet numbers, BitSet slots) {
     byte[] bytes = bytes();
@@ -155,7 +148,7 @@ final class Equipment extends PackedHashTable {
   }
 
   /** Inserts a call into a piece's timeline. */
- void hold(int piece, int call) {
+  void hold(int piece, int call) {
     int count = get(piece, HOLDER_COUNT) + 1;
     resize(piece, TIMELINE + count * ENTRY_BYTES);
     byte[] bytes = bytes();
@@ -167,7 +160,7 @@ final class Equipment extends PackedHashTable {
   }
 
   /** Takes a call, which must still have its window, off a piece's timeline. */
- void release(int piece, int call) {
+  void release(int piece, int call) {
     byte[] bytes = bytes();
     int value = valueAt(piece);
     int at = firstEndingAfter(value, calls.startOf(call));
@@ -253,8 +246,7 @@ final class Equipment extends PackedHashTable {
       return StateHash.ZERO;
     }
     int previous = get(piece, PREVIOUS);
-    return PartHash.of(
-        kind, previous == NONE ? Utf8Text.EMPTY : nameOf(previous), nameOf(piece));
+    return PartHash.of(kind, previous == NONE ? Utf8Text.EMPTY : nameOf(previous), nameOf(piece));
   }
 
   private int get(int piece, int field) {

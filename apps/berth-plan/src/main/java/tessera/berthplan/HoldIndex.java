@@ -54,7 +54,6 @@ final class HoldIndex {
     this.cranes = new Windows(cranes, new TimeReservations());
   }
 
-
   void add(EditFootprint part) {
 
     holdsTimeZone |= part.setsTimeZone();
@@ -135,5 +134,4 @@ final class HoldIndex {
       cranes.taken().remove(calls.get(i));
     }
   }
-
 }

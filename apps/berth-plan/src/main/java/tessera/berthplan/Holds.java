@@ -56,7 +56,8 @@ final class Holds {
 
   Hold add(byte[] opsJson, List<Op> ops, EditFootprint footprint) {
     var part =
-        new Part(opsJson, ops, Sketch.of(footprint, plan), footprint.peak(), footprint.memoryBytes());
+        new Part(
+            opsJson, ops, Sketch.of(footprint, plan), footprint.peak(), footprint.memoryBytes());
     part.enter(footprint);
     return part;
   }

@@ -77,8 +77,6 @@ enum JsonKeyword {
     return 1 << ordinal();
   }
 
-  
-
   /** Returns the slot of the keyword with these first bytes, or else a free slot. */
   private static int slotOf(long head) {
     int slot = (int) ((head * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));

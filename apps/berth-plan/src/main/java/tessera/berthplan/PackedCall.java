@@ -81,7 +81,15 @@ final class PackedCall {
     }
     var note = new Utf8Text(bytes, at, endOf(bytes, call) - at);
     return new Call(
-        nameAt(bytes, call), vessel, berth, cranes, start, end, note, fields, versionOf(bytes, call));
+        nameAt(bytes, call),
+        vessel,
+        berth,
+        cranes,
+        start,
+        end,
+        note,
+        fields,
+        versionOf(bytes, call));
   }
 
   static int valueBytes(Call call) {

@@ -1,17 +1,14 @@
 package tessera.berthplan;
 
-
-
 /**
  * A linear-probing hash table that stores its names and values in one {@link Arena}. Each block
  * holds the name's length, the name and the value, which the caller reads and writes in place.
  *
- * <p>A table extends its arena, and is extended by its users, because each further object on the way to the bytes would cost an edit a cache miss.
+ * <p>A table extends its arena, and is extended by its users, because each further object on the
+ * way to the bytes would cost an edit a cache miss.
  */
 class PackedHashTable extends Arena {
   private static final int EMPTY = 0;
-
-  
 
   /**
    * Each cell holds the high half of a name's hash, and below it the slot plus one. At most three
@@ -24,8 +21,6 @@ class PackedHashTable extends Arena {
   int size() {
     return size;
   }
-
-  
 
   Utf8Text nameOf(int slot) {
     int at = offsetOf(slot);

@@ -61,7 +61,7 @@ final class PlainInput implements JsonInput {
   }
 
   void beginList() {
-    begin( '[');
+    begin('[');
   }
 
   boolean hasItem() {
@@ -130,7 +130,7 @@ final class PlainInput implements JsonInput {
   @Override
   public <T> List<T> list(Function<JsonInput, T> item) {
     beginList();
- if (!hasItem()) {
+    if (!hasItem()) {
       return List.of();
     }
     // Nearly every list has one or two items, and then needs no array.
@@ -172,7 +172,9 @@ final class PlainInput implements JsonInput {
   public Utf8Text text(int maxBytes) {
     take('"');
     int from = at;
-    return skipPlain(maxBytes) ? new Utf8Text(json, from, at - 1 - from) : decode(from - 1, maxBytes);
+    return skipPlain(maxBytes)
+        ? new Utf8Text(json, from, at - 1 - from)
+        : decode(from - 1, maxBytes);
   }
 
   /** Passes the plain part of a string, and returns whether that was all of it. */

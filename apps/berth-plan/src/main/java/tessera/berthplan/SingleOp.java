@@ -19,7 +19,10 @@ final class SingleOp {
 
   private static final int TARGET = JsonKeyword.OP.bit() | JsonKeyword.ID.bit();
   private static final int NEEDED_IN_CALL =
-      JsonKeyword.ID.bit() | JsonKeyword.BERTH.bit() | JsonKeyword.START.bit() | JsonKeyword.END.bit();
+      JsonKeyword.ID.bit()
+          | JsonKeyword.BERTH.bit()
+          | JsonKeyword.START.bit()
+          | JsonKeyword.END.bit();
   private static final int FORBIDDEN_IN_SET = JsonKeyword.ID.bit() | JsonKeyword.VERSION.bit();
 
   private final byte[] json = new byte[MAX_JSON_BYTES + Long.BYTES];
@@ -209,7 +212,10 @@ final class SingleOp {
     int oldField = PackedCall.afterNames(old, oldCrane, oldCranes);
     int oldNote = PackedCall.afterNames(old, oldField, 2 * fields);
     int at = value + PackedCall.TEXTS;
-    at = vessel == Span.ABSENT ? copy(old, oldVessel, oldBerth, target, at) : put(vessel, target, at);
+    at =
+        vessel == Span.ABSENT
+            ? copy(old, oldVessel, oldBerth, target, at)
+            : put(vessel, target, at);
     at = berth == Span.ABSENT ? copy(old, oldBerth, oldCrane, target, at) : put(berth, target, at);
     for (int i = 0; i < craneCount; i++) {
       at = put(cranes[i], target, at);

@@ -1,72 +1,228 @@
 package tessera.board.machine;
 
-import java.util.Collection;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
+import tessera.base.Encoder;
 
 /**
  * Indexes the clients that a board remembers, by name and by the tick of their latest outcome.
+ * Their order is that of their arrival, which is the same on every replica.
  *
- * <p>Nearly every edit changes that tick, so the priority queue is updated lazily. A client stays
- * queued under its old tick until that reaches the head, about ten minutes later, and is then
- * requeued.
+ * <p>Most clients are visitors, which leave one outcome and stay silent for its ten minutes. Such a
+ * client is kept as a {@link PackedClient}, and becomes a {@link ClientOutcomes} again when it is
+ * looked up. Which clients are packed is not replicated, and decides no outcome.
  */
-final class ClientIndex {
-  private record Queued(long tick, ClientOutcomes client) {}
+final class ClientIndex extends OrderedTable<ClientName, Object> {
+  /**
+   * The memory of a packed client is counted without its copies in a snapshot or a restore, so a
+   * board may have only so many, of this size.
+   */
+  private static final int MAX_PACKED = 1 << 10;
 
-  /** The name breaks ties, since a queue that was built from a snapshot has another layout. */
-  private static final Comparator<Queued> OLDEST_FIRST =
-      Comparator.comparingLong(Queued::tick).thenComparing(queued -> queued.client().name().text());
+  private static final int MAX_PACKED_BYTES = 256;
 
-  private final Map<ClientName, ClientOutcomes> byName = new LinkedHashMap<>();
-  private final PriorityQueue<Queued> byAge = new PriorityQueue<>(1, OLDEST_FIRST);
+  private record Aged(long tick, String name, ClientOutcomes client) {}
+
+  private final ObjLongConsumer<ClientOutcomes> onGrown;
+  private int packedCount;
+  private boolean isCorrupt;
 
   /** No client's latest outcome is older than this. */
   private long oldestTick = Long.MAX_VALUE;
+
+  /**
+   * The same by position, once a client may be due. Nearly every edit changes its client's tick, so
+   * a tick is corrected only when it has become the least, about ten minutes later.
+   */
+  private @Nullable MinimumTree ticks;
+
+  /** The listener is told by how much a client's memory has grown when it is unpacked. */
+  ClientIndex(ObjLongConsumer<ClientOutcomes> onGrown) {
+    this.onGrown = onGrown;
+  }
 
   @Nullable ClientOutcomes find(EditId id) {
     return find(ClientName.of(id));
   }
 
   @Nullable ClientOutcomes find(ClientName name) {
-    return byName.get(name);
+    int position = positionOf(name);
+    return position == ABSENT ? null : unpackAt(position);
   }
 
-  void add(ClientOutcomes client) {
-    byName.put(client.name(), client);
-    byAge.add(new Queued(client.lastTick(), client));
+  void enter(ClientOutcomes client) {
+    int position = insert(client);
+    if (ticks != null) {
+      ticks.set(position, client.lastTick());
+    }
     oldestTick = Math.min(oldestTick, client.lastTick());
   }
 
-  /** Returns the clients in insertion order, which is the same on every replica. */
-  Collection<ClientOutcomes> all() {
-    return byName.values();
+  /**
+   * Packs the client if it is small, and returns the memory that this has saved. The object must
+   * not be changed afterwards.
+   */
+  long pack(ClientOutcomes client) {
+    int position =
+        packedCount < MAX_PACKED && client.size() <= 1 ? positionOf(client.name()) : ABSENT;
+    byte[] packed = position == ABSENT ? null : PackedClient.pack(client);
+    if (packed == null || packed.length > MAX_PACKED_BYTES) {
+      return 0;
+    }
+    set(position, packed);
+    packedCount++;
+    return client.bytes() - PackedClient.memoryBytes(packed);
   }
 
-  int size() {
-    return byName.size();
+  /** Returns whether a flipped bit has been found in a packed client, which is thus lost. */
+  boolean isCorrupt() {
+    return isCorrupt;
+  }
+
+  /** Returns the clients for reading. Some are copies. */
+  Iterable<ClientOutcomes> all() {
+    return () -> stream().map(this::clientOf).iterator();
+  }
+
+  /** Returns the clients that are not packed, and so all that have several outcomes. */
+  List<ClientOutcomes> unpacked() {
+    return stream().filter(ClientOutcomes.class::isInstance).map(this::clientOf).toList();
+  }
+
+  /** Returns the clients for changing them. */
+  List<ClientOutcomes> unpackAll() {
+    for (int position = 0; position < capacity(); position++) {
+      if (at(position) != null) {
+        unpackAt(position);
+      }
+    }
+    return unpacked();
+  }
+
+  /** Passes each client's subject and memory to the action. */
+  void forEachCharge(ObjLongConsumer<String> action) {
+    for (Object value : this) {
+      action.accept(keyOf(value).subject(), memoryOf(value));
+    }
   }
 
   long oldestTick() {
-    while (!byAge.isEmpty() && byAge.element().tick() < byAge.element().client().lastTick()) {
-      ClientOutcomes client = byAge.remove().client();
-      byAge.add(new Queued(client.lastTick(), client));
-    }
-    oldestTick = byAge.isEmpty() ? Long.MAX_VALUE : byAge.element().tick();
+    oldestTick = isEmpty() ? Long.MAX_VALUE : correctedTicks().least();
     return oldestTick;
   }
 
-  /** Removes the client that has been silent longest, if it has been so since before this tick. */
-  @Nullable ClientOutcomes pollOlderThan(long tick) {
-    if (oldestTick >= tick || oldestTick() >= tick) {
-      return null;
+  /**
+   * Removes the clients that have been silent since before this tick, oldest first, then by name.
+   */
+  List<ClientOutcomes> removeOlderThan(long tick) {
+    return oldestTick >= tick ? Collections.emptyList() : removeAged(tick);
+  }
+
+  private List<ClientOutcomes> removeAged(long tick) {
+    var aged = new ArrayList<Aged>();
+    while (oldestTick() < tick) {
+      MinimumTree tree = correctedTicks();
+      int position = tree.indexOfLeast();
+      ClientOutcomes client = unpackAt(position);
+      aged.add(new Aged(client.lastTick(), client.name().text(), client));
+      tree.set(position, Long.MAX_VALUE);
+      deleteAt(position);
     }
-    ClientOutcomes client = byAge.remove().client();
-    byName.remove(client.name());
+    aged.sort(Comparator.comparingLong(Aged::tick).thenComparing(Aged::name));
+    return aged.stream().map(Aged::client).toList();
+  }
+
+  void write(Encoder out) {
+    out.number(size());
+    for (Object value : this) {
+      if (value instanceof byte[] packed && isSound(packed)) {
+        PackedClient.write(packed, out);
+      } else {
+        clientOf(value).write(out);
+      }
+    }
+  }
+
+  private MinimumTree correctedTicks() {
+    if (ticks == null) {
+      ticks = new MinimumTree(capacity(), this::tickAt);
+    }
+    for (int oldest; tickAt(oldest = ticks.indexOfLeast()) != ticks.least(); ) {
+      ticks.set(oldest, tickAt(oldest));
+    }
+    return ticks;
+  }
+
+  private long tickAt(int position) {
+    Object value = at(position);
+    if (value instanceof byte[] packed && isSound(packed)) {
+      return PackedClient.lastTick(packed);
+    }
+    return value == null ? Long.MAX_VALUE : clientOf(value).lastTick();
+  }
+
+  private ClientOutcomes unpackAt(int position) {
+    Object value = requireNonNull(at(position));
+    if (value instanceof ClientOutcomes client) {
+      return client;
+    }
+    ClientOutcomes client = clientOf(value);
+    set(position, client);
+    packedCount--;
+    onGrown.accept(client, client.bytes() - memoryOf(value));
     return client;
+  }
+
+  /** A client that cannot be read has a blank one in its place, until the replica is rebuilt. */
+  private ClientOutcomes clientOf(Object value) {
+    if (value instanceof byte[] packed) {
+      return isSound(packed) ? PackedClient.unpack(packed) : new ClientOutcomes("");
+    }
+    return (ClientOutcomes) value;
+  }
+
+  private static long memoryOf(Object value) {
+    return value instanceof byte[] packed
+        ? PackedClient.memoryBytes(packed)
+        : ((ClientOutcomes) value).bytes();
+  }
+
+  private boolean isSound(byte[] packed) {
+    boolean isSound = PackedClient.isSound(packed);
+    isCorrupt |= !isSound;
+    return isSound;
+  }
+
+  @Override
+  ClientName keyOf(Object value) {
+    return value instanceof byte[] packed && isSound(packed)
+        ? PackedClient.name(packed)
+        : clientOf(value).name();
+  }
+
+  @Override
+  boolean hasKey(Object value, ClientName name) {
+    return value instanceof ClientOutcomes client
+        ? client.isNamed(name)
+        : super.hasKey(value, name);
+  }
+
+  @Override
+  int hashOfKeyIn(Object value) {
+    return value instanceof byte[] packed
+        ? PackedClient.nameHash(packed)
+        : super.hashOfKeyIn(value);
+  }
+
+  @Override
+  void onRebuilt() {
+    ticks = null;
   }
 }

@@ -1,6 +1,7 @@
 package tessera.board.machine;
 
-import java.util.Comparator;
+import java.util.Arrays;
+import tessera.api.Author;
 import tessera.api.EditId;
 
 /**
@@ -8,36 +9,43 @@ import tessera.api.EditId;
  * settle another's edits. Every edit looks up several of these, so the text is built only for what
  * is stored. They are comparable so that a hash table stays fast when names collide.
  */
-record ClientName(Kind kind, String subject, String client) implements Comparable<ClientName> {
+record ClientName(Kind kind, byte[] author, int authorHash) implements Comparable<ClientName> {
   enum Kind {
     /** The entry has the final answers to the client's edits. */
     EDITS,
     /** The entry has the client's {@link AppliedParts}. */
     PARTS,
-    /** The text, which is in {@code client}, is no edit's. A backup may hold any name. */
+    /** The text, which is in the client's place, is no edit's. A backup may hold any name. */
     OTHER
   }
 
   /** The text of a name of {@link Kind#PARTS} has this before its subject. */
   private static final String PARTS_MARK = "\0";
 
-  private static final Comparator<ClientName> ORDER =
-      Comparator.comparing(ClientName::client)
-          .thenComparing(ClientName::subject)
-          .thenComparing(ClientName::kind);
-
   static ClientName of(EditId edit) {
-    return of(edit.subject(), edit.client());
+    // After a subject's length of one byte, its first byte shows that it has no mark.
+    return edit.author()[0] > 0 && edit.author()[1] != 0
+        ? new ClientName(Kind.EDITS, edit.author(), edit.authorHash())
+        : of(edit.subject(), edit.client());
   }
 
   private static ClientName of(String subject, String client) {
-    boolean isMarked = subject.startsWith(PARTS_MARK);
-    return new ClientName(
-        isMarked ? Kind.PARTS : Kind.EDITS, isMarked ? subject.substring(1) : subject, client);
+    return subject.startsWith(PARTS_MARK)
+        ? of(Kind.PARTS, subject.substring(1), client)
+        : of(Kind.EDITS, subject, client);
+  }
+
+  private static ClientName of(Kind kind, String subject, String client) {
+    byte[] author = Author.of(subject, client);
+    return new ClientName(kind, author, Author.hashOf(author));
   }
 
   static ClientName ofParts(EditId edit) {
-    return new ClientName(Kind.PARTS, edit.subject(), edit.client());
+    return new ClientName(Kind.PARTS, edit.author(), edit.authorHash());
+  }
+
+  String subject() {
+    return Author.subjectOf(author);
   }
 
   /** Is the inverse of {@link #text}, for any string. */
@@ -51,11 +59,13 @@ record ClientName(Kind kind, String subject, String client) implements Comparabl
     } catch (IndexOutOfBoundsException | NumberFormatException e) {
       // No edit has such a name.
     }
-    return new ClientName(Kind.OTHER, "", text);
+    return of(Kind.OTHER, "", text);
   }
 
   /** Returns the form that snapshots, backups and hashes use. */
   String text() {
+    String subject = subject();
+    String client = Author.clientOf(author);
     return switch (kind) {
       case EDITS -> subject.length() + ":" + subject + client;
       case PARTS -> (subject.length() + 1) + ":" + PARTS_MARK + subject + client;
@@ -67,18 +77,18 @@ record ClientName(Kind kind, String subject, String client) implements Comparabl
   public boolean equals(Object other) {
     return other instanceof ClientName name
         && kind == name.kind
-        && client.equals(name.client)
-        && subject.equals(name.subject);
+        && Arrays.equals(author, name.author);
   }
 
-  /** An enum's own hash differs from run to run. */
+  /** A client's two kinds of entries are neighbours in a table, and so share a cache line. */
   @Override
   public int hashCode() {
-    return 31 * (31 * kind.ordinal() + subject.hashCode()) + client.hashCode();
+    return authorHash + kind.ordinal();
   }
 
   @Override
   public int compareTo(ClientName other) {
-    return ORDER.compare(this, other);
+    int order = Author.compare(author, other.author);
+    return order != 0 ? order : kind.compareTo(other.kind);
   }
 }

@@ -105,9 +105,8 @@ public record CommitRecord(
     return seqs.size() == votes.size();
   }
 
-  CommitRecord withAtLeast(long attemptMillis) {
-    return new CommitRecord(
-        id, fingerprint, Math.max(atMillis, attemptMillis), settled, votes, eras, seqs);
+  CommitRecord withAt(long attemptMillis) {
+    return new CommitRecord(id, fingerprint, attemptMillis, settled, votes, eras, seqs);
   }
 
   static CommitRecord read(Decoder in, long format) {

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -33,7 +31,13 @@ public final class DecisionTable {
   private final BoardContent content;
   private final TimestampQueue timestampQueue;
   private final DedupTable dedupTable;
-  private final Map<EditId, CommitRecord> open = new LinkedHashMap<>();
+  private final OrderedTable<EditId, CommitRecord> open =
+      new OrderedTable<>() {
+        @Override
+        EditId keyOf(CommitRecord commitRecord) {
+          return commitRecord.id();
+        }
+      };
   private long digest;
 
   DecisionTable(BoardContent content, TimestampQueue timestampQueue, DedupTable dedupTable) {
@@ -44,7 +48,7 @@ public final class DecisionTable {
 
   /** The edit's record, if it is committed and some board's {@code seq} is still missing. */
   public @Nullable CommitRecord find(EditId id) {
-    return open.isEmpty() ? null : open.get(id);
+    return open.get(id);
   }
 
   /**
@@ -52,9 +56,12 @@ public final class DecisionTable {
    * {@link DedupTable#recall}, it makes the outcome outlast every copy with this {@code at}.
    */
   @Nullable CommitRecord recall(EditId id, long atMillis) {
-    return open.isEmpty()
-        ? null
-        : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
+    CommitRecord known = find(id);
+    if (known != null && atMillis > known.atMillis()) {
+      known = known.withAt(atMillis);
+      open.set(open.positionOf(id), known);
+    }
+    return known;
   }
 
   /** Returns whether the open record that has this name is a different edit's. */
@@ -92,7 +99,7 @@ public final class DecisionTable {
   }
 
   public Collection<CommitRecord> all() {
-    return open.values();
+    return open;
   }
 
   /** Returns the boards to which some decision is still offered. */
@@ -223,7 +230,7 @@ public final class DecisionTable {
   }
 
   void renumber(Renumbering renumbering) {
-    open.values().forEach(commitRecord -> renumbering.applyTo(commitRecord.seqs()));
+    open.forEach(commitRecord -> renumbering.applyTo(commitRecord.seqs()));
   }
 
   void write(Encoder out) {
@@ -237,12 +244,12 @@ public final class DecisionTable {
   }
 
   private void add(CommitRecord commitRecord) {
-    open.put(commitRecord.id(), commitRecord);
+    open.insert(commitRecord);
     digest += commitRecord.digest();
   }
 
   private void remove(CommitRecord commitRecord) {
-    open.remove(commitRecord.id());
+    open.delete(commitRecord.id());
     digest -= commitRecord.digest();
   }
 

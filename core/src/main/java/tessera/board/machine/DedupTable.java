@@ -42,7 +42,10 @@ public final class DedupTable {
    */
   private static final int MAX_AGING_TICKS = 1 << 14;
 
-  private final ClientIndex clients = new ClientIndex();
+  /** A client that is new, or has paused for this long, is not expected back soon. */
+  private static final long VISITOR_PAUSE_MILLIS = 10_000;
+
+  private final ClientIndex clients = new ClientIndex(this::count);
   private final ForgottenEdits forgottenEdits = new ForgottenEdits();
   private long tick;
 
@@ -124,7 +127,7 @@ public final class DedupTable {
   /** Returns false if a flipped bit could hide this edit's outcome, or has changed it. */
   public boolean isSoundFor(EditId id) {
     ClientOutcomes client = clients.find(id);
-    return client == null || client.isSoundFor(id.n());
+    return !clients.isCorrupt() && (client == null || client.isSoundFor(id.n()));
   }
 
   public boolean isSettled(EditId id) {
@@ -169,7 +172,7 @@ public final class DedupTable {
    * whose clock is wrong would otherwise be found only once it had made its peers forget too early.
    */
   long digest() {
-    return Digests.of(digest, tick, agedTick);
+    return Digests.of(digest, tick, agedTick) + (clients.isCorrupt() ? 1 : 0);
   }
 
   public int entries() {
@@ -195,12 +198,17 @@ public final class DedupTable {
   /** Tells the observer how each subject's part of {@link #bytes} changes, beginning from 0. */
   public void observe(ObjLongConsumer<String> next) {
     observer = next;
-    clients.all().forEach(client -> observer.accept(client.subject(), client.bytes()));
+    clients.forEachCharge(observer);
+  }
+
+  /** Saves memory in a table that has just been read. */
+  public void packClients() {
+    clients.unpacked().forEach(client -> count(client, -clients.pack(client)));
   }
 
   /** Takes back all that the observer was told. */
   public void discard() {
-    clients.all().forEach(client -> observer.accept(client.subject(), -client.bytes()));
+    clients.forEachCharge((subject, charged) -> observer.accept(subject, -charged));
     observer = (subject, grownBytes) -> {};
   }
 
@@ -229,7 +237,7 @@ public final class DedupTable {
     }
     agedTick = Math.max(agedTick, Math.min(tick, timestamps.agedTick()));
     List<Tombstone> tombstones = null;
-    for (ClientOutcomes client; (client = clients.pollOlderThan(horizonTick())) != null; ) {
+    for (ClientOutcomes client : clients.removeOlderThan(horizonTick())) {
       outcomes -= client.size();
       digest -= client.digest();
       forgotten += client.size();
@@ -248,7 +256,7 @@ public final class DedupTable {
   /** Advances the time, and drops the old outcomes of the clients that are still active too. */
   void forget(Timestamps timestamps) {
     advance(timestamps);
-    for (ClientOutcomes client : clients.all()) {
+    for (ClientOutcomes client : clients.unpacked()) {
       if (client.size() > 1) {
         long bytesBefore = client.bytes();
         outcomes -= client.size();
@@ -262,17 +270,18 @@ public final class DedupTable {
   }
 
   void renumber(Renumbering renumbering) {
-    for (ClientOutcomes client : clients.all()) {
+    for (ClientOutcomes client : clients.unpackAll()) {
       long bytesBefore = client.bytes();
       digest -= client.digest();
       client.renumber(renumbering);
       digest += client.digest();
       count(client, client.bytes() - bytesBefore);
     }
+    packClients();
   }
 
   private void add(ClientOutcomes client) {
-    clients.add(client);
+    clients.enter(client);
     digest += client.digest();
     outcomes += client.size();
     count(client, client.bytes());
@@ -307,7 +316,7 @@ public final class DedupTable {
   }
 
   private void convertFromFormat6() {
-    for (ClientOutcomes client : clients.all()) {
+    for (ClientOutcomes client : clients.unpackAll()) {
       client.convertFromFormat6(format6FloorMillis);
       tick = Math.max(tick, client.lastTick());
     }
@@ -344,6 +353,7 @@ public final class DedupTable {
     long bytesBefore = known == null ? 0 : known.bytes();
     outcomes -= client.size();
     digest -= known == null ? 0 : known.digest();
+    boolean isVisitor = atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS;
     client.add(n, outcome, atMillis, tick);
     if (isFormat6()) {
       client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
@@ -351,10 +361,10 @@ public final class DedupTable {
     client.trim(settled, horizonTick());
     digest += client.digest();
     outcomes += client.size();
-    count(client, client.bytes() - bytesBefore);
     if (known == null) {
-      clients.add(client);
+      clients.enter(client);
     }
+    count(client, client.bytes() - bytesBefore - (isVisitor ? clients.pack(client) : 0));
   }
 
   /** The edits that are committed may be applied already, and have no outcome yet. */
@@ -392,7 +402,7 @@ public final class DedupTable {
 
   public void write(Encoder out) {
     out.number(format6FloorMillis).number(agedTick).number(tick);
-    out.list(clients.all(), ClientOutcomes::write);
+    clients.write(out);
     forgottenEdits.write(out);
   }
 

@@ -22,6 +22,9 @@ final class Digests {
 
   /** It is 0 for first eras, so an item of disk format 10 or earlier keeps its hash. */
   static long of(Eras eras) {
+    if (eras.tags().isEmpty()) {
+      return 0;
+    }
     long sum = 0;
     for (var tag : eras.tags().entrySet()) {
       sum += stream().putString(tag.getKey()).putLong(tag.getValue()).getAsLong();

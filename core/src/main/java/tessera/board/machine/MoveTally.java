@@ -1,14 +1,12 @@
 package tessera.board.machine;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Eras;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 
 /**
  * A count and a checksum of the multi-board edits that a board has applied with each other board,
@@ -41,7 +39,66 @@ public final class MoveTally {
     }
   }
 
-  private final Map<String, List<Run>> byPartner = new LinkedHashMap<>();
+  /** A partner's runs. The last one changes in place, and is absent while its count is 0. */
+  private static final class Partner {
+    final String name;
+    List<Run> earlier = List.of();
+    long ownEra;
+    long partnerEra;
+    long count;
+    long sum;
+    long firstSeq;
+    long lastSeq;
+
+    Partner(String name) {
+      this.name = name;
+    }
+
+    List<Run> runs() {
+      var runs = new ArrayList<>(earlier);
+      if (count != 0) {
+        runs.add(new Run(ownEra, partnerEra, count, sum, firstSeq, lastSeq));
+      }
+      return runs;
+    }
+
+    void append(Run run) {
+      if (count != 0) {
+        earlier = runs();
+      }
+      ownEra = run.ownEra;
+      partnerEra = run.partnerEra;
+      count = run.count;
+      sum = run.sum;
+      firstSeq = run.firstSeq;
+      lastSeq = run.lastSeq;
+    }
+
+    void renumber(Renumbering renumbering) {
+      List<Run> runs = runs();
+      earlier = List.of();
+      count = 0;
+      for (Run run : runs) {
+        append(run);
+        firstSeq = renumbering.of(firstSeq);
+        lastSeq = renumbering.of(lastSeq);
+      }
+    }
+  }
+
+  private final OrderedTable<String, Partner> byPartner =
+      new OrderedTable<>() {
+        @Override
+        String keyOf(Partner partner) {
+          return partner.name;
+        }
+
+        @Override
+        int hashOf(String name) {
+          return (int) Digests.of(name.hashCode(), 0, 0);
+        }
+      };
+
   private int entries;
   private long digest;
   private boolean hasOverflowed;
@@ -54,12 +111,13 @@ public final class MoveTally {
 
   /** In the order of their names. */
   public List<String> partners() {
-    return byPartner.keySet().stream().sorted().toList();
+    return byPartner.stream().map(partner -> partner.name).sorted().toList();
   }
 
   /** Oldest first. */
   public List<Run> runsWith(String partner) {
-    return byPartner.getOrDefault(partner, List.of());
+    Partner known = byPartner.get(partner);
+    return known == null ? List.of() : known.runs();
   }
 
   public boolean hasOverflowed() {
@@ -93,25 +151,30 @@ public final class MoveTally {
     hadLossBeforeCounting |= entries == 0;
   }
 
-  /** Notes a partner, and returns its runs, or null if there is no room. */
-  @Nullable List<Run> meet(String partner) {
-    return byPartner.computeIfAbsent(partner, unused -> takeEntry() ? new ArrayList<>(1) : null);
+  /** Notes a partner, if there is room. */
+  void meet(String partner) {
+    if (byPartner.get(partner) == null && takeEntry()) {
+      byPartner.insert(new Partner(partner));
+    }
   }
 
   void onApplied(String board, EditPart part, Eras eras, long seq) {
     long hash = hashOf(part.id());
     long ownEra = eras.of(board);
-    for (String partner : part.with()) {
-      List<Run> runs = meet(partner);
-      long partnerEra = eras.of(partner);
-      Run last = runs == null || runs.isEmpty() ? null : runs.get(runs.size() - 1);
-      if (runs != null && last != null && last.ownEra == ownEra && last.partnerEra == partnerEra) {
-        runs.set(
-            runs.size() - 1,
-            new Run(ownEra, partnerEra, last.count + 1, last.sum + hash, last.firstSeq, seq));
+    for (String name : part.with()) {
+      meet(name);
+      Partner partner = byPartner.get(name);
+      if (partner == null) {
+        continue;
+      }
+      long partnerEra = eras.of(name);
+      if (partner.count != 0 && partner.ownEra == ownEra && partner.partnerEra == partnerEra) {
+        partner.count++;
+        partner.sum += hash;
+        partner.lastSeq = seq;
         digest += hash;
-      } else if (runs != null && takeEntry()) {
-        runs.add(new Run(ownEra, partnerEra, 1, hash, seq, seq));
+      } else if (takeEntry()) {
+        partner.append(new Run(ownEra, partnerEra, 1, hash, seq, seq));
         digest += hash;
       }
     }
@@ -124,24 +187,12 @@ public final class MoveTally {
   }
 
   void renumber(Renumbering renumbering) {
-    for (List<Run> runs : byPartner.values()) {
-      runs.replaceAll(
-          run ->
-              new Run(
-                  run.ownEra,
-                  run.partnerEra,
-                  run.count,
-                  run.sum,
-                  renumbering.of(run.firstSeq),
-                  renumbering.of(run.lastSeq)));
-    }
+    byPartner.forEach(partner -> partner.renumber(renumbering));
   }
 
   void write(Encoder out) {
     out.flag(hasOverflowed).flag(lacksOldEdits).flag(hadLossBeforeCounting);
-    out.list(
-        byPartner.entrySet(),
-        (partner, to) -> to.string(partner.getKey()).list(partner.getValue(), Run::write));
+    out.list(byPartner, (partner, to) -> to.string(partner.name).list(partner.runs(), Run::write));
   }
 
   void read(Decoder in) {
@@ -149,9 +200,13 @@ public final class MoveTally {
     lacksOldEdits = in.flag();
     hadLossBeforeCounting = in.flag();
     for (int left = in.int31(); left > 0; left--) {
-      String partner = in.string();
-      List<Run> runs = new ArrayList<>(in.list(Run::read));
-      byPartner.put(partner, runs);
+      var partner = new Partner(in.string());
+      List<Run> runs = in.list(Run::read);
+      if (byPartner.get(partner.name) != null || runs.stream().anyMatch(run -> run.count == 0)) {
+        throw new MalformedException("a tally has a partner twice, or an empty run");
+      }
+      runs.forEach(partner::append);
+      byPartner.insert(partner);
       entries += 1 + runs.size();
       runs.forEach(run -> digest += run.sum);
     }

@@ -29,7 +29,9 @@ final class OutcomeRows {
 
   private long[] cells = new long[MIN_ROWS * STRIDE];
 
-  /** By row, the encoded answers that are more than a {@code seq}. Null until there is one. */
+  /**
+   * By row, the encoded answers that are more than a {@code seq}. It may be null if there is none.
+   */
   private byte @Nullable [] @Nullable [] others;
 
   private int start;
@@ -62,7 +64,9 @@ final class OutcomeRows {
       makeRoom();
     }
     int row = firstRowFrom(n);
-    move(start + row, start + row + 1, size() - row);
+    if (row < size()) {
+      move(start + row, start + row + 1, size() - row);
+    }
     end++;
     set(row, N, n);
     set(row, SEQ, seq);
@@ -184,6 +188,9 @@ final class OutcomeRows {
       clearOthers(size, end);
       start = 0;
       end = size;
+      if (size == 1 && otherAt(0) == null) {
+        others = null;
+      }
     }
   }
 

@@ -41,15 +41,18 @@ public final class PreparedEdit {
    * can get.
    */
   static final Comparator<PreparedEdit> IN_TURN =
-      Comparator.<PreparedEdit>comparingLong(
-              prepared -> Math.max(prepared.vote, prepared.timestamp))
-          .thenComparing(prepared -> prepared.part.id())
-          .thenComparingLong(prepared -> prepared.vote);
+      (one, other) -> {
+        int order =
+            Long.compare(Math.max(one.vote, one.timestamp), Math.max(other.vote, other.timestamp));
+        order = order != 0 ? order : one.id.compareTo(other.id);
+        return order != 0 ? order : Long.compare(one.vote, other.vote);
+      };
 
   /** These are not empty, since that marks a fence. */
   private static final byte[] NO_OPERATIONS = {'[', ']'};
 
   private final long vote;
+  private final EditId id;
   private final @Nullable Decider decider;
   private EditPart part;
   private long partDigest;
@@ -73,6 +76,7 @@ public final class PreparedEdit {
       @Nullable Eras eras,
       @Nullable Hold hold) {
     this.vote = vote;
+    this.id = part.id();
     this.part = part;
     this.partDigest = digestOf(part);
     this.decider = decider;
@@ -86,6 +90,10 @@ public final class PreparedEdit {
 
   public long vote() {
     return vote;
+  }
+
+  EditId id() {
+    return id;
   }
 
   public EditPart part() {

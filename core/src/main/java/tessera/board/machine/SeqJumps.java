@@ -1,7 +1,7 @@
 package tessera.board.machine;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -16,11 +16,11 @@ public final class SeqJumps {
   /** The board went from {@code keptSeq} to {@code nextSeq} without an edit. */
   private record Jump(long keptSeq, long nextSeq) {}
 
-  /** Oldest first. */
-  private final List<Jump> jumps = new ArrayList<>(0);
+  /** Oldest first. Nearly all boards share the empty list, which is thus in the CPU cache. */
+  private List<Jump> jumps = List.of();
 
   void add(long keptSeq, long nextSeq) {
-    jumps.add(new Jump(keptSeq, nextSeq));
+    jumps = Stream.concat(jumps.stream(), Stream.of(new Jump(keptSeq, nextSeq))).toList();
   }
 
   /** Returns the {@code seq} at which the last gap ends, or 0. */
@@ -91,10 +91,7 @@ public final class SeqJumps {
   }
 
   public void restore(Decoder in, long format) {
-    jumps.clear();
-    if (format > 7) {
-      jumps.addAll(in.list(from -> readJump(from, format)));
-    }
+    jumps = format > 7 ? List.copyOf(in.list(from -> readJump(from, format))) : List.of();
   }
 
   private static Jump readJump(Decoder in, long format) {

@@ -2,8 +2,6 @@ package tessera.board.machine;
 
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -19,6 +17,7 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 
 /**
  * One board's queue in Skeen's algorithm (promise 4). The board votes with the next timestamp of
@@ -44,11 +43,21 @@ public final class TimestampQueue {
   private final Consumer<PreparedEdit> onTurn;
 
   /** All entries, in the order of their votes. Most are applied, and only await their release. */
-  private final Map<EditId, PreparedEdit> byId = new LinkedHashMap<>();
+  private final OrderedTable<EditId, PreparedEdit> byId =
+      new OrderedTable<>() {
+        @Override
+        EditId keyOf(PreparedEdit prepared) {
+          return prepared.id();
+        }
+      };
 
   // These two have only the entries that are not applied yet.
   private final TreeMap<Long, PreparedEdit> byVote = new TreeMap<>();
   private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
+
+  /** The size of those two, which every edit asks for. */
+  private int waitingCount;
+
   private long clock;
   private long clockAtJump;
   private int openBytes;
@@ -78,7 +87,7 @@ public final class TimestampQueue {
 
   /** Whether some entry has yet to be applied or dropped. */
   public boolean hasWaiting() {
-    return !waiting.isEmpty();
+    return waitingCount > 0;
   }
 
   public int size() {
@@ -102,7 +111,7 @@ public final class TimestampQueue {
 
   /** Oldest first. */
   public Collection<PreparedEdit> all() {
-    return byId.values();
+    return byId;
   }
 
   /** Returns the entry with this vote, unless it is another edit's. An old log gives no id. */
@@ -125,12 +134,12 @@ public final class TimestampQueue {
   }
 
   boolean contains(EditId id) {
-    return byId.containsKey(id);
+    return byId.get(id) != null;
   }
 
   /** Returns whether the entry that has this name is a different edit's. */
   boolean knowsOtherEdit(EditId id, long fingerprint) {
-    PreparedEdit prepared = byId.isEmpty() ? null : byId.get(id);
+    PreparedEdit prepared = byId.get(id);
     return prepared != null && Fingerprint.differ(prepared.fingerprint(), fingerprint);
   }
 
@@ -212,7 +221,7 @@ public final class TimestampQueue {
 
   /** Holds a part and votes yes, or returns a rejection. */
   Answer prepare(EditPart part, PreparedEdit.@Nullable Decider decider, @Nullable Eras eras) {
-    if (byId.containsKey(part.id())) {
+    if (contains(part.id())) {
       return content.toAnswer(
           new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
     }
@@ -279,13 +288,20 @@ public final class TimestampQueue {
   void read(Decoder in, long format) {
     clock = in.number();
     isSealed = in.flag();
-    in.list(from -> PreparedEdit.read(from, format, content)).forEach(this::add);
+    in.list(from -> PreparedEdit.read(from, format, content)).forEach(this::restore);
     if (format > 7) {
       clockAtJump = in.number();
     }
     if (format == 9 || format == 10) {
       skipSharedEdits(in);
     }
+  }
+
+  private void restore(PreparedEdit prepared) {
+    if (contains(prepared.id())) {
+      throw new MalformedException("an edit is prepared twice");
+    }
+    add(prepared);
   }
 
   /** Passes over what once served the choice between a board's sides. No hash covers it. */
@@ -308,9 +324,10 @@ public final class TimestampQueue {
   }
 
   private void add(PreparedEdit prepared) {
-    byId.put(prepared.part().id(), prepared);
+    byId.insert(prepared);
     count(prepared, 1);
     if (prepared.seq() == 0) {
+      waitingCount++;
       byVote.put(prepared.vote(), prepared);
       waiting.add(prepared);
     }
@@ -326,7 +343,7 @@ public final class TimestampQueue {
   }
 
   private boolean isDue() {
-    return !waiting.isEmpty() && waiting.first().isCommitted();
+    return hasWaiting() && waiting.first().isCommitted();
   }
 
   /**
@@ -352,12 +369,13 @@ public final class TimestampQueue {
   }
 
   private void forget(PreparedEdit prepared) {
-    byId.remove(prepared.part().id());
+    byId.delete(prepared.id());
     withdraw(prepared);
   }
 
   private void withdraw(PreparedEdit prepared) {
-    if (byVote.remove(prepared.vote()) != null) {
+    if (hasWaiting() && byVote.remove(prepared.vote()) != null) {
+      waitingCount--;
       waiting.remove(prepared);
     }
     count(prepared, -1);

@@ -107,6 +107,11 @@ public final class Decoder {
     return items;
   }
 
+  /** Returns a copy of the bytes that have been read since this {@link #offset}. */
+  public byte[] bytesSince(int start) {
+    return Arrays.copyOfRange(buffer, start, offset);
+  }
+
   /** Returns a copy of all unread bytes. */
   public byte[] rest() {
     int from = offset;
