@@ -12,7 +12,8 @@ A seed admits an empty server only if [its cluster knows most of that server's o
 
 ## Fix
 
-An address also counts as known if the answering seed has a session there with a server whose name its cluster has on record, and the joiner's name is on record too (`JoinAdmission`). A removed server counts only while its recorded address is in the answering seed's own list of seeds.
+An address also counts as known if the answering seed has a session there with a server whose name its cluster has on record, and the joiner's name is on record too (`JoinAdmission`). A removed server counts only while its recorded address is in the answering seed's own list of seeds, or it answers at an address of that list.
+The latter is for a removed seed that is replaced twice while its first address still leads to it (seed 90002802 at `7e172718`, which passes with it).
 A server of another cluster gets no session, and neither does one whose namesake answers.
 
 ## Test

@@ -117,7 +117,8 @@ public final class JoinAdmission {
     FleetPosition position = mirror.directory().position(server);
     return position != null
         && (position.duty() != FleetPosition.Duty.REMOVED
-            || seeds.include(position.server().address()));
+            || seeds.include(position.server().address())
+            || seeds.answered().servers().contains(server));
   }
 
   private boolean isOnRecord(Address address) {
