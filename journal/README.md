@@ -199,6 +199,7 @@ system as it is now, and explains its terms.
 - [Moves across a loss: votes are bound to eras, and halves are listed](moves-across-a-loss.md). What no rule can prevent, and how it is reported.
 - [A replacement is final: no supplanted log completes a quorum](replacement-is-final.md). A wait in place of a fork.
 - [A restart beside a dead server](restart-beside-a-dead-server.md). A process inherits its proof, and rosters do not shrink.
+- [Using the nearest member](nearest-member.md). Clients measure distances, forwarders go by zones, and the token follows the editors.
 - [Judging rival sides through the API](simulating-rival-sides.md). A random simulation with an operator who follows the guide.
 - [Recovering the directory, checked on real servers](directory-recovery-on-real-servers.md). The stories that were run under load, and three bugs that they found.
 - [A sole seed skips group numbers](sole-seed-skips-group-numbers.md). The boards of its old disk become orphans, and so kept copies.

@@ -3,6 +3,7 @@ package tessera.bench;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -234,6 +235,7 @@ final class Options {
         loaded.count("servers"),
         mostServers(loaded),
         loaded.count("zones"),
+        Duration.ofMillis(loaded.count("zoneRoundTripMs")),
         host,
         data,
         logs,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +85,7 @@ final class SmokeTest {
     try (var cluster =
         new LocalCluster(
             new LocalCluster.Settings(
-                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0, 0))) {
+                3, 3, 1, Duration.ZERO, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0, 0))) {
       String token = cluster.found();
       Function<Integer, Integer> part =
           i ->
@@ -121,7 +122,7 @@ final class SmokeTest {
     try (var cluster =
         new LocalCluster(
             new LocalCluster.Settings(
-                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0, 0))) {
+                3, 3, 1, Duration.ZERO, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0, 0))) {
       String token = cluster.found();
       startAt = Instant.now().getEpochSecond() - 100;
 

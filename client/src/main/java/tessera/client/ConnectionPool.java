@@ -60,7 +60,11 @@ final class ConnectionPool implements ServerLink.Owner {
     this.maxLinks = maxLinks;
     this.environment = environment;
     this.routingTable = routingTable;
-    this.routes = new SessionRoutes(routingTable, environment.random().nextInt(1 << 30));
+    this.routes =
+        new SessionRoutes(
+            routingTable,
+            environment.random().nextInt(1 << 30),
+            (server, nanos) -> DistanceProbe.startIfDue(server, environment, nanos));
     this.retries = new RetryScheduler(environment);
     this.nextConnectNanos = environment.nanos();
     this.nextDisusedReplacementNanos = environment.nanos();

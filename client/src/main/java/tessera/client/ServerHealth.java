@@ -21,6 +21,7 @@ final class ServerHealth {
   private static final long REMEMBER_MISTAKE_NANOS = SECONDS.toNanos(30);
 
   private final URI url;
+  private final Distance distance = new Distance();
   private volatile boolean heard;
   private volatile long heardAtNanos;
   private volatile boolean suspected;
@@ -39,10 +40,15 @@ final class ServerHealth {
     return url;
   }
 
+  Distance distance() {
+    return distance;
+  }
+
   void suspect(long nowNanos) {
     if (!suspected) {
       suspectedSinceNanos = nowNanos;
     }
+    distance.onFailure();
     suspectedAtNanos = nowNanos;
     suspected = true;
     leaving = false;
@@ -59,6 +65,7 @@ final class ServerHealth {
 
   /** Suspects a server that is stopping. Its answers do not clear this suspicion. */
   void onLeaving(long nowNanos) {
+    distance.onFailure();
     leaving = true;
     suspectedAtNanos = nowNanos;
     suspected = true;

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,16 @@ final class SessionRoutes {
   /** For this long, hints do not lead a board back to the overloaded server that it left. */
   private static final long AVOID_NANOS = SECONDS.toNanos(2);
 
+  /** For this long after a refusal, a board does not go back to a nearer member. */
+  private static final long SETTLE_NANOS = SECONDS.toNanos(10);
+
   private static final class Route {
     ServerHealth server;
     @Nullable ServerHealth overloaded;
     long overloadedAtNanos;
     @Nullable ServerHealth lastOutsider;
+    boolean wasRefused;
+    long refusedAtNanos;
 
     Route(ServerHealth server) {
       this.server = server;
@@ -38,12 +44,19 @@ final class SessionRoutes {
   }
 
   private final RoutingTable table;
+  private final ObjLongConsumer<ServerHealth> prober;
   private final Map<String, Route> routes = new LinkedHashMap<>(4, 0.75f, true);
 
   /** A random number that makes different sessions choose differently. */
   private final int offset;
 
+  /** Creates routes that use the distances which sessions have measured, and measure none. */
   SessionRoutes(RoutingTable table, int offset) {
+    this(table, offset, (server, nanos) -> {});
+  }
+
+  SessionRoutes(RoutingTable table, int offset, ObjLongConsumer<ServerHealth> prober) {
+    this.prober = prober;
     this.table = table;
     this.offset = offset;
   }
@@ -59,8 +72,24 @@ final class SessionRoutes {
         table.markStale();
         return serverFor(RoutingTable.ANY_BOARD, nowNanos);
       }
+    } else if (route.server.distance().mayBeFar()
+        && (!route.wasRefused || nowNanos - route.refusedAtNanos > SETTLE_NANOS)) {
+      route.server = nearest(route.server, table.members(board), nowNanos);
     }
     return route.server;
+  }
+
+  /** Returns the given server, unless a member is known to be much nearer. */
+  private ServerHealth nearest(ServerHealth server, List<ServerHealth> members, long nowNanos) {
+    ServerHealth nearest = server;
+    for (int i = 0; i < members.size(); i++) {
+      ServerHealth member = members.get((offset + i) % members.size());
+      prober.accept(member, nowNanos);
+      if (member.distance().isWellBelow(nearest.distance()) && !member.isSuspected(nowNanos)) {
+        nearest = member;
+      }
+    }
+    return nearest;
   }
 
   /** Returns the board's members that seem to be up, in this session's order of preference. */
@@ -68,12 +97,19 @@ final class SessionRoutes {
     var members = new ArrayList<>(table.members(board));
     members.removeIf(server -> server.isSuspected(nowNanos));
     Collections.rotate(members, offset);
+    if (!members.isEmpty() && members.get(0).distance().mayBeFar()) {
+      Collections.swap(members, 0, members.indexOf(nearest(members.get(0), members, nowNanos)));
+    }
     return members;
   }
 
   /** Switches the board to its next server. Requests that fail together switch it only once. */
   void moveOn(String board, ServerHealth failed, long nowNanos) {
     Route route = routeOf(board);
+    if (!failed.isSuspected(nowNanos)) {
+      route.wasRefused = true;
+      route.refusedAtNanos = nowNanos;
+    }
     if (route.server.equals(failed)) {
       route.server = table.after(failed, board, nowNanos);
     } else if (route.server.isSuspected(nowNanos) && !board.equals(RoutingTable.ANY_BOARD)) {

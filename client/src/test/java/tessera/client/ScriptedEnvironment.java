@@ -164,7 +164,10 @@ final class ScriptedEnvironment implements Environment {
     this(3);
   }
 
-  ScriptedEnvironment(int maxConnections) {
+  ScriptedEnvironment(int maxConnections, long... roundTripsMillis) {
+    for (int i = 0; i < roundTripsMillis.length; i++) {
+      servers.get(i).roundTripMillis = roundTripsMillis[i];
+    }
     var urls = new LinkedHashMap<String, URI>();
     servers.forEach(server -> urls.put(server.name, URI.create("http://" + server.name + ":1")));
     this.maxConnections = maxConnections;

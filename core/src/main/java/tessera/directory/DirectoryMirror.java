@@ -141,6 +141,11 @@ public final class DirectoryMirror {
     return seq;
   }
 
+  public @Nullable String zoneOf(ServerId server) {
+    FleetPosition position = directory().position(server);
+    return position == null ? null : position.server().zone();
+  }
+
   /** Whether the copy has disagreed with the directory, and may be wrong. */
   public boolean needsSnapshot() {
     return needsSnapshot;

@@ -7,12 +7,13 @@ import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.link.DatagramLinks;
+import tessera.routing.Zones;
 
 /**
  * Attaches servers' addresses to messages and learns them from messages, because an excerpt holds
  * only the addresses of a server's neighbours.
  */
-public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links) {
+public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links, Zones zones) {
   /** Returns the addresses of those servers that the mirror knows. */
   public List<Report.Site> sitesOf(List<ServerId> servers) {
     return servers.stream()
@@ -46,6 +47,7 @@ public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links) {
   public void learn(Report.Site site) {
     if (mirror.directory().position(site.server()) == null) {
       links.learn(site.server(), site.address());
+      zones.learn(site.server(), site.zone());
     }
   }
 

@@ -13,13 +13,16 @@ import tessera.group.api.Group;
  * packets alone would fill the sequencer's core, so each client is assigned to one member by
  * rendezvous hashing. All members compute the same assignment, and the loss of a member moves only
  * its own clients. Between the two rates a client stays where it is, so members that measure
- * slightly different rates do not pass it back and forth.
+ * slightly different rates do not pass it back and forth. Only a slow server sends its clients to a
+ * far zone.
  */
 final class ClientSpreader {
   private final ServerId self;
   private final MonitoredServers monitoredServers;
+  private final Zones zones;
 
-  ClientSpreader(ServerId self, MonitoredServers monitoredServers) {
+  ClientSpreader(ServerId self, MonitoredServers monitoredServers, Zones zones) {
+    this.zones = zones;
     this.self = self;
     this.monitoredServers = monitoredServers;
   }
@@ -33,7 +36,9 @@ final class ClientSpreader {
     } else if (traffic == Group.Traffic.HEAVY && request instanceof Request.Edit edit) {
       best = assignedMember(edit.client(), group);
     }
-    return self.equals(best) ? null : best;
+    boolean stays =
+        best == null || self.equals(best) || (zones.isFar(best) && !isAvoided(self, group));
+    return stays ? null : best;
   }
 
   /**

@@ -39,6 +39,7 @@ final class RequestForwarder {
   private final LocalReplicaHandler replicas;
   private final OutstandingCalls calls;
   private final MonitoredServers monitoredServers;
+  private final Zones zones;
   private final ClientSpreader spreader;
   private final CoordinatorRotation coordinators;
   private final Clock clock;
@@ -57,6 +58,7 @@ final class RequestForwarder {
       LocalReplicaHandler replicas,
       OutstandingCalls calls,
       MonitoredServers monitoredServers,
+      Zones zones,
       Clock clock,
       TimeoutQueue deadlines,
       Metrics metrics) {
@@ -64,7 +66,8 @@ final class RequestForwarder {
     this.replicas = replicas;
     this.calls = calls;
     this.monitoredServers = monitoredServers;
-    this.spreader = new ClientSpreader(self, monitoredServers);
+    this.zones = zones;
+    this.spreader = new ClientSpreader(self, monitoredServers, zones);
     this.coordinators = new CoordinatorRotation(deadlines);
     this.clock = clock;
     this.deadlines = deadlines;
@@ -239,8 +242,11 @@ final class RequestForwarder {
         return;
       }
       if (candidates == null) {
-        candidates =
-            new RosterIterator(route.roster(), likelySequencerRank(route), self, monitoredServers);
+        int rank = zones.nearestTo(likelySequencerRank(route), route.roster());
+        candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
+        if (zones.isAnyFar()) {
+          candidates.keepOrder();
+        }
       }
       ServerId peer = isLocalUntried ? candidates.nextNotSlow() : candidates.next();
       boolean needsProbe = request instanceof Request.Edit && !seesMajority();

@@ -28,6 +28,7 @@ final class RosterIterator {
   private final long startNanos;
   private final MonitoredServers monitoredServers;
   private final List<ServerId> untried;
+  private boolean keepsOrder;
 
   RosterIterator(Roster roster, int firstRank, ServerId self, MonitoredServers monitoredServers) {
     this.monitoredServers = monitoredServers;
@@ -39,6 +40,11 @@ final class RosterIterator {
         untried.add(server);
       }
     }
+  }
+
+  /** Has the pass wait briefly for a verdict on its first member, instead of taking another. */
+  void keepOrder() {
+    keepsOrder = true;
   }
 
   /**
@@ -67,6 +73,9 @@ final class RosterIterator {
         wanted--;
         if (!monitoredServers.isAlive(server)) {
           monitoredServers.wakeWithin(HEDGE_NANOS);
+          if (keepsOrder && monitoredServers.nanos() - startNanos < HEDGE_NANOS) {
+            return null;
+          }
         }
       }
     }

@@ -40,6 +40,7 @@ public final class Router {
       Links links,
       Liveness liveness,
       MonitoredServers monitoredServers,
+      Zones zones,
       BoardTable boards,
       ServerRequestHandler serverHandler,
       Clock clock,
@@ -57,7 +58,8 @@ public final class Router {
         new RpcServer(
             links, rpcStreams, liveness, replicas, localFeeds, serverHandler, clock, metrics);
     this.forwarder =
-        new RequestForwarder(self, replicas, calls, monitoredServers, clock, deadlines, metrics);
+        new RequestForwarder(
+            self, replicas, calls, monitoredServers, zones, clock, deadlines, metrics);
     this.subscriptions =
         new WatchSubscriptions(self, localFeeds, remoteFeeds, monitoredServers, deadlines, metrics);
     links.register(Links.Protocol.ROUTING, new Dispatcher());

@@ -38,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
    * The cluster's settings.
    *
    * @param mostServers the size after any servers have been added
+   * @param zoneRoundTrip the distance between any two zones; the generator is in the first
    * @param data the folder that holds the servers' data until the end of the run
    * @param logs the folder for their logs, which are kept
    * @param coresEach how many cores each server is pinned to, or 0 to let them share all
@@ -47,6 +48,7 @@ public final class LocalCluster implements AutoCloseable {
       int size,
       int mostServers,
       int zones,
+      Duration zoneRoundTrip,
       String host,
       Path data,
       Path logs,
@@ -59,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path home;
   private final Path secretFile;
   private final @Nullable CoreAllocation allocation;
+  private final @Nullable ZoneRelay relay;
 
   /**
    * The servers' addresses, sorted by server number, which is the order in which they were first
@@ -67,6 +70,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, String> addresses =
       new ConcurrentSkipListMap<>(
           Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+
+  /** Where the servers listen that are reached through the relay. */
+  private final Map<String, String> relayed = new ConcurrentHashMap<>();
 
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
   private final Map<String, InjectedFault> disks = new ConcurrentHashMap<>();
@@ -85,6 +91,7 @@ public final class LocalCluster implements AutoCloseable {
         settings.coresEach > 0
             ? new CoreAllocation(settings.mostServers, settings.coresEach, settings.sharedCores)
             : null;
+    this.relay = settings.zoneRoundTrip.isZero() ? null : new ZoneRelay(settings.zoneRoundTrip);
     this.home =
         Files.createTempDirectory(Files.createDirectories(settings.data), "tessera-bench-")
             .toAbsolutePath();
@@ -98,14 +105,28 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private String nameAnother() throws IOException {
+    String name = "s" + (addresses.size() + 1);
+    InetSocketAddress advertised = freeAddress();
+    addresses.put(name, settings.host + ":" + advertised.getPort());
+    if (relay != null) {
+      InetSocketAddress own = freeAddress();
+      relayed.put(name, settings.host + ":" + own.getPort());
+      relay.add(advertised, own, zoneOf(name));
+    }
+    return name;
+  }
+
+  private int zoneOf(String name) {
+    return names().indexOf(name) % settings.zones;
+  }
+
+  private InetSocketAddress freeAddress() throws IOException {
     while (!isFree(new InetSocketAddress(settings.host, nextPort))) {
       if (++nextPort > 32_000) {
         throw new IOException("found no free ports on " + settings.host);
       }
     }
-    String name = "s" + (addresses.size() + 1);
-    addresses.put(name, settings.host + ":" + nextPort++);
-    return name;
+    return new InetSocketAddress(settings.host, nextPort++);
   }
 
   /** Starts the servers, founds the cluster, and returns an admin's token once all are ready. */
@@ -227,7 +248,8 @@ public final class LocalCluster implements AutoCloseable {
         settings.launcher.command(
             "server",
             "--name=" + name,
-            "--listen=" + addresses.get(name),
+            "--listen=" + relayed.getOrDefault(name, addresses.get(name)),
+            "--advertise=" + addresses.get(name),
             "--data=" + (disks.containsKey(name) ? diskOf(name) : home).resolve(name),
             "--seeds=" + addresses.values().stream().limit(SEEDS).collect(Collectors.joining(",")),
             "--secret-file=" + secretFile,
@@ -236,7 +258,7 @@ public final class LocalCluster implements AutoCloseable {
       command.command().add("--allow-plaintext");
     }
     if (settings.zones > 1) {
-      command.command().add("--zone=z" + (1 + names().indexOf(name) % settings.zones));
+      command.command().add("--zone=z" + (1 + zoneOf(name)));
     }
     if (allocation != null) {
       allocation.assign(command, names().indexOf(name));

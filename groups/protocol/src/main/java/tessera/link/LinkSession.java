@@ -294,6 +294,10 @@ final class LinkSession {
     }
   }
 
+  Distance distance() {
+    return lossDetector.distance();
+  }
+
   /**
    * Returns the least time between two datagrams. The queues of a saturated machine lengthen the
    * round trip, and the gap grows with it, so that a backlog travels in fewer and fuller datagrams.

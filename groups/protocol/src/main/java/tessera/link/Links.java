@@ -118,6 +118,10 @@ public interface Links {
    */
   @Nullable Member sessionWith(ServerId peer);
 
+  default Distance distanceTo(ServerId peer) {
+    return Distance.UNKNOWN;
+  }
+
   /** Returns this node's part of a limit on a whole server's queues, which its lanes divide. */
   default long partOf(long serverBytes) {
     return serverBytes;

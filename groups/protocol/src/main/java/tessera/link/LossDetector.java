@@ -81,6 +81,10 @@ final class LossDetector {
     return inFlight.isEmpty() ? Clock.NEVER : inFlight.getFirst().sentNanos() + ackDelayNanos;
   }
 
+  Distance distance() {
+    return rtt.distance();
+  }
+
   long roundTripNanos() {
     return rtt.smoothedNanos();
   }

@@ -16,12 +16,14 @@ final class RttEstimator {
   private long latestNanos = INITIAL_NANOS;
   private long smoothedNanos = INITIAL_NANOS;
   private long variationNanos = INITIAL_NANOS / 2;
+  private long leastNanos;
   private boolean sampled;
 
   void onSample(long nanos) {
     // The sample is capped, because a peer that was paused for seconds says nothing about the
     // path.
     latestNanos = Math.max(0, Math.min(nanos, MAX_TIMEOUT_NANOS));
+    leastNanos = sampled ? Math.min(leastNanos, latestNanos) : latestNanos;
     if (sampled) {
       variationNanos += (Math.abs(smoothedNanos - latestNanos) - variationNanos) / 4;
       smoothedNanos += (latestNanos - smoothedNanos) / 8;
@@ -30,6 +32,10 @@ final class RttEstimator {
       smoothedNanos = latestNanos;
       variationNanos = latestNanos / 2;
     }
+  }
+
+  Distance distance() {
+    return sampled ? Distance.of(leastNanos) : Distance.UNKNOWN;
   }
 
   long smoothedNanos() {

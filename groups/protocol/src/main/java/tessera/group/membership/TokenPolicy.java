@@ -22,6 +22,9 @@ import tessera.group.store.GroupLog;
  * quiet group's token returns to the preferred sequencer, which is the roster's first server, and a
  * busy group's token goes to the server that the {@link SequencerBalancer} chooses. No token
  * returns to a server while that server is reserved for a group with heavy traffic.
+ *
+ * <p>Where members are far apart, the token also follows the messages' senders, if that upsets no
+ * balance. An edit then waits only for the majority that is nearest to them.
  */
 final class TokenPolicy implements SequencerBalancer.TokenLoad {
   /**
@@ -42,6 +45,9 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
    */
   private static final long STAY_NANOS = SECONDS.toNanos(5);
 
+  /** How long a token that is in use stays away from a far server that sends nothing. */
+  private static final long FAR_STAY_NANOS = SECONDS.toNanos(30);
+
   private final ViewMembers viewMembers;
   private final OrderedMulticast multicast;
   private final ReplicaComponents components;
@@ -51,6 +57,12 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
   private long stayUntilNanos;
   private boolean hasTurnToReturn;
   private @Nullable GroupPeer balancerTarget;
+  private @Nullable FarSenders farSenders;
+
+  /** The end of the log when the token's stay last began. */
+  private long stayPosition;
+
+  private boolean hasPreferredSent;
 
   TokenPolicy(
       ViewMembers viewMembers,
@@ -73,6 +85,8 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     if (tokenTerm != tokenPosition) {
       tokenTerm = tokenPosition;
       stayUntilNanos = trigger.nowNanos() + MEASUREMENT_NANOS;
+      stayPosition = tokenPosition;
+      hasPreferredSent = false;
       hasTurnToReturn = false;
       balancerTarget = null;
     }
@@ -128,6 +142,20 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     components.trigger().wake();
   }
 
+  @Override
+  public void onFarMessage(ServerId sender, long position) {
+    hasPreferredSent |= sender.equals(components.hardState().roster().server(0));
+    if (farSenders == null) {
+      farSenders = new FarSenders();
+    }
+    long weight = farSenders.onMessage(position, components.trigger().nowNanos());
+    if (weight >= 0
+        && resources.balancer().wouldKeep(sender, weight)
+        && onBusy().contains(sender)) {
+      moveTo(sender);
+    }
+  }
+
   /**
    * Whether a steady member could take the token. After a period of failures no member may be
    * steady for a minute, and any member that is not slow is then better than a slow sequencer.
@@ -145,6 +173,14 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     StepTrigger trigger = components.trigger();
     if (trigger.isPast(stayUntilNanos) && resources.balancer().isReserved(preferred.server())) {
       stayUntilNanos = trigger.nowNanos() + STAY_NANOS;
+    }
+    long last = components.groupLog().last();
+    if (trigger.isPast(stayUntilNanos)
+        && last > stayPosition
+        && !hasPreferredSent
+        && resources.balancer().isFar(preferred.server())) {
+      stayPosition = last;
+      stayUntilNanos = trigger.nowNanos() + FAR_STAY_NANOS;
     }
     if (!preferred.isSteady() || !trigger.isPast(stayUntilNanos)) {
       resources.tokenReturns().withdraw(trigger);

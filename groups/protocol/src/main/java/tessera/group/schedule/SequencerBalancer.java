@@ -9,6 +9,8 @@ import java.util.List;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.api.Group.Traffic;
+import tessera.link.Distance;
+import tessera.link.Links;
 import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
@@ -49,6 +51,9 @@ public final class SequencerBalancer {
     List<ServerId> onBusy();
 
     void moveTo(ServerId taker);
+
+    /** Is called when a message of a member that is far away has been ordered. */
+    void onFarMessage(ServerId sender, long position);
   }
 
   /** Counts the entries that are ordered with one token in the current window. */
@@ -64,6 +69,13 @@ public final class SequencerBalancer {
 
     public int prefetch() {
       return (int) entries;
+    }
+
+    /** Notes that a message came from another member. */
+    public void onMessageOf(ServerId sender, long position) {
+      if (isFar(sender)) {
+        tokenLoad.onFarMessage(sender, position);
+      }
     }
 
     public void add(long ordered) {
@@ -88,6 +100,7 @@ public final class SequencerBalancer {
 
   private final int busyEntries;
   private final Liveness liveness;
+  private final Links links;
   private final Clock.Timer timer;
   private final List<Tally> busy = new ArrayList<>();
   private final List<Handover> handovers = new ArrayList<>();
@@ -96,7 +109,9 @@ public final class SequencerBalancer {
   private long load;
   private long reservedUntilWindow;
 
-  public SequencerBalancer(int busyEntries, Liveness liveness, Clock clock, Metrics metrics) {
+  public SequencerBalancer(
+      int busyEntries, Liveness liveness, Links links, Clock clock, Metrics metrics) {
+    this.links = links;
     this.busyEntries = busyEntries;
     this.liveness = liveness;
     this.timer = clock.timer(this::onWindowEnded);
@@ -110,6 +125,19 @@ public final class SequencerBalancer {
   /** Whether that server last reported that it is reserved for a group with heavy traffic. */
   public boolean isReserved(ServerId server) {
     return liveness.load(server) % 2 == 1;
+  }
+
+  public boolean isFar(ServerId server) {
+    return links.distanceTo(server) == Distance.FAR;
+  }
+
+  /** Whether a server has room for a token of that load, and would not pass it back. */
+  public boolean wouldKeep(ServerId taker, long weight) {
+    long itsLoad = loadOf(taker) + weight;
+    long busyLoad = busyEntries * WINDOWS_PER_SECOND;
+    boolean isSlight = weight < busyLoad && itsLoad < HEAVY_FACTOR * busyLoad;
+    return (isReserved() || !isReserved(taker))
+        && (isSlight || load > itsLoad - itsLoad / MARGIN_DIVISOR);
   }
 
   private boolean isReserved() {
