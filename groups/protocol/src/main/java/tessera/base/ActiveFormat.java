@@ -9,8 +9,8 @@ import java.util.function.Consumer;
  * cluster to have finalized. It never falls. While it is below the build's newest, the node writes
  * nothing that an earlier build could not read, so the server can go back to that build.
  *
- * <p>The links tell it to each peer ahead of all other data, and the log records it ahead of that
- * data. So no node, and no log, holds anything in a later format than its own.
+ * <p>The links tell it to each peer ahead of all other data, and every batch of the log names it.
+ * So no node, and no log, holds anything in a later format than its own.
  */
 public final class ActiveFormat {
   private final Build build;

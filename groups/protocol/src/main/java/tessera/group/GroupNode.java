@@ -13,6 +13,7 @@ import tessera.link.DatagramLinks;
 import tessera.liveness.DiskHealth;
 import tessera.liveness.FailureDetector;
 import tessera.log.Lineage;
+import tessera.log.Log;
 import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
@@ -62,10 +63,15 @@ public final class GroupNode {
     this.random = random;
     this.fatal = fatal;
     this.self = new Member(name, random.nextLong(1, Long.MAX_VALUE));
-    this.log = SegmentedLog.recover(disk, config.log(), clock, random, metrics);
+    this.log = SegmentedLog.recover(disk, config.build(), config.log(), clock, random, metrics);
     this.format = new ActiveFormat(config.build(), this::stop);
     metrics.gauge("format", "The format that it writes.", Metrics.Merge.MIN, format::number);
-    this.identity = new ServerIdentity(log, name, format);
+    this.identity = new ServerIdentity(log, name);
+    // A server that holds nothing may yet join another cluster than the one whose format it heard.
+    if (identity.cluster() != 0 || !log.ledgers(Log.Namespace.GROUP).isEmpty()) {
+      format.raiseTo(log.format());
+    }
+    log.useFormat(format);
     if (!identity.owner().equals(name)) {
       stop("the data folder belongs to server " + identity.owner() + ", not to " + name);
     }

@@ -1,7 +1,5 @@
 package tessera.group;
 
-import tessera.base.ActiveFormat;
-import tessera.base.Build;
 import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -10,14 +8,13 @@ import tessera.base.ServerId;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
-/** What a server keeps on its own disk about itself: its name, its cluster and its format. */
+/** What a server keeps on its own disk about itself: its name, and its cluster's. */
 public final class ServerIdentity {
   /** Stands for the seeds of a server that joined before they were recorded. No digest is even. */
   public static final long SEEDS_UNRECORDED = 2;
 
   private final Ledger ledger;
   private final ServerId owner;
-  private final ActiveFormat format;
   private ClusterId cluster = ClusterId.NONE;
   private ClusterId promised = ClusterId.NONE;
   private boolean predatesAncestors;
@@ -25,20 +22,18 @@ public final class ServerIdentity {
   private long seenSeeds;
 
   /** Reads what the log holds, or claims a log that names no owner. */
-  public ServerIdentity(Log log, ServerId self, ActiveFormat format) {
-    this.format = format;
-    this.ledger = ledgerIn(log);
+  public ServerIdentity(Log log, ServerId self) {
+    this.ledger = log.ledger(Log.Namespace.SERVER, 0);
     byte[] state = ledger.state();
     if (state == null) {
       owner = self;
       isDiskNew = true;
       save();
-      format.addListener(this::save);
       return;
     }
-    requireReadable(log, format.build());
     var in = new Decoder(state);
     int written = in.int31();
+    Formats.requireReadable("the server's identity", written);
     owner = ServerId.read(in);
     long id = in.fixed64();
     // Disk formats 6 and 7 end here.
@@ -47,25 +42,9 @@ public final class ServerIdentity {
     predatesAncestors = written <= Formats.LAST_UNVERSIONED || in.flag();
     cluster = predatesAncestors ? ClusterId.of(id) : ClusterId.read(in);
     promised = predatesAncestors ? ClusterId.NONE : ClusterId.read(in);
-    if (id != 0) { // Or else it may yet join another cluster than the one that told it the format.
-      format.raiseTo(written);
-    }
-    format.addListener(this::save);
     if (ledger.wasDamaged()) {
       save();
     }
-  }
-
-  /** Throws if the log may hold data in a format that the build cannot read. */
-  public static void requireReadable(Log log, Build build) {
-    byte[] state = ledgerIn(log).state();
-    if (state != null) {
-      build.requireReadable("the server's identity", new Decoder(state).number());
-    }
-  }
-
-  private static Ledger ledgerIn(Log log) {
-    return log.ledger(Log.Namespace.SERVER, 0);
   }
 
   /** The name of the server that first wrote to this log. */
@@ -126,7 +105,7 @@ public final class ServerIdentity {
   }
 
   private void save() {
-    var out = new Encoder().number(format.number());
+    var out = new Encoder().number(Formats.OLDEST_WRITTEN);
     owner.write(out);
     out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds).flag(predatesAncestors);
     if (!predatesAncestors) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Formats;
+import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
@@ -48,8 +49,12 @@ public final class VersionProbe {
     var in =
         new Decoder(
             datagram, DatagramHeader.PREFIX_BYTES, datagram.length - DatagramHeader.PREFIX_BYTES);
-    return Formats.Range.read(in).newest() < Formats.WIRE.oldest()
-        ? Optional.of(Member.read(in).server())
-        : Optional.empty();
+    try {
+      return Formats.Range.read(in).newest() < Formats.WIRE.oldest()
+          ? Optional.of(Member.read(in).server())
+          : Optional.empty();
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
   }
 }

@@ -2,6 +2,7 @@ package tessera.log;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -27,6 +28,7 @@ final class BatchBuilder {
     }
   }
 
+  private final IntSupplier format;
   private final long salt;
   private final Checksum checksum;
   private final int segmentBytes;
@@ -55,12 +57,14 @@ final class BatchBuilder {
       int sectorBytes,
       int batchBytes,
       LongSupplier oldestPinned,
+      IntSupplier format,
       Consumer<Batch> onClosed) {
     this.salt = tail.salt();
     this.checksum = new Checksum(salt);
     this.segmentBytes = tail.segmentBytes();
     this.sectorBytes = sectorBytes;
     this.maxFramesBytes = Math.min(batchBytes, segmentBytes / 4);
+    this.format = format;
     this.oldestPinned = oldestPinned;
     this.onClosed = onClosed;
     this.previousManifest = tail.manifest();
@@ -153,6 +157,7 @@ final class BatchBuilder {
         Math.min(oldestPinned.getAsLong(), LogOffset.segment(inChange ? changeStart : position));
     var header =
         new BatchHeader(
+            format.getAsInt(),
             salt,
             segmentBytes,
             serial++,

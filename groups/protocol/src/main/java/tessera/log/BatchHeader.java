@@ -2,13 +2,14 @@ package tessera.log;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Formats;
+import tessera.base.Build;
 
 /**
  * The header of a batch. A batch is one disk write, and consists of this header, the {@link
  * BatchManifest} of the previous batch, and {@link LogFrame}s. Every version of the format keeps
  * the size of the header and its first four fields: magic, checksum, version and salt.
  *
+ * @param format the writer's active format, and so the latest that any record so far may have
  * @param salt the log's secret random number. A client may put anything in a payload, but cannot
  *     forge a header without the salt
  * @param serial the serial number of the previous batch plus one
@@ -18,6 +19,7 @@ import tessera.base.Formats;
  *     cannot pass as one complete batch
  */
 record BatchHeader(
+    int format,
     long salt,
     int segmentBytes,
     long serial,
@@ -43,7 +45,7 @@ record BatchHeader(
     ByteBuffer.wrap(batch)
         .putInt(MAGIC)
         .putInt(0)
-        .putInt(Formats.OLDEST_WRITTEN)
+        .putInt(format)
         .putLong(salt)
         .putInt(segmentBytes)
         .putLong(serial)
@@ -73,12 +75,14 @@ record BatchHeader(
   }
 
   /** Reads a header that {@link #saltAt} has found. */
-  static BatchHeader read(byte[] bytes, long position) {
+  static BatchHeader read(byte[] bytes, long position, Build reader) {
     int offset = LogOffset.offset(position);
     ByteBuffer header = ByteBuffer.wrap(bytes, offset + CHECKED, BYTES - CHECKED);
-    Formats.requireReadable("the log", header.getInt());
+    int format = header.getInt();
+    reader.requireReadable("the log", format);
     var found =
         new BatchHeader(
+            format,
             header.getLong(),
             header.getInt(),
             header.getLong(),

@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Build;
+import tessera.base.Formats;
 import tessera.runtime.Disk;
 
 /**
@@ -43,6 +45,7 @@ final class LogScanner {
   }
 
   private final Disk disk;
+  private final Build reader;
   private final Listener listener;
   private final List<Long> segments;
   private final BatchManifest manifest = new BatchManifest();
@@ -61,7 +64,8 @@ final class LogScanner {
   private boolean hasGarbageAtEnd;
   private final List<Long> spoiledAhead = new ArrayList<>();
 
-  LogScanner(Disk disk, Listener listener) {
+  LogScanner(Disk disk, Build reader, Listener listener) {
+    this.reader = reader;
     this.disk = disk;
     this.listener = listener;
     this.segments = disk.segments();
@@ -105,7 +109,7 @@ final class LogScanner {
       byte[] bytes = readIfThere(LogOffset.of(segment, 0), BatchHeader.BYTES);
       Long salt = saltAt(bytes, segment, 0);
       if (salt != null && first == null) {
-        first = BatchHeader.read(bytes, LogOffset.of(segment, 0));
+        first = BatchHeader.read(bytes, LogOffset.of(segment, 0), reader);
       } else if (salt != null && first != null && salt != first.salt()) {
         throw new UnreadableLogException("the data directory mixes segments of different logs");
       }
@@ -120,7 +124,7 @@ final class LogScanner {
           offset < bytes.length;
           offset = skipZeros(bytes, offset + 1)) {
         if (saltAt(bytes, segment, offset) != null) {
-          return BatchHeader.read(bytes, LogOffset.of(segment, offset));
+          return BatchHeader.read(bytes, LogOffset.of(segment, offset), reader);
         }
       }
     }
@@ -132,7 +136,8 @@ final class LogScanner {
     for (int offset = skipZeros(bytes, 0); offset < end; ) {
       Long found = saltAt(bytes, segment, offset);
       if (found != null && found == first.salt()) {
-        ScannedBatch batch = ScannedBatch.read(bytes, LogOffset.of(segment, offset), checksum);
+        ScannedBatch batch =
+            ScannedBatch.read(bytes, LogOffset.of(segment, offset), checksum, reader);
         onFound(batch, checksum);
         offset = skipZeros(bytes, LogOffset.offset(batch.end()));
       } else {
@@ -285,6 +290,11 @@ final class LogScanner {
   /** Returns the positions of the unreadable sectors in which the log will continue. */
   List<Long> spoiledAhead() {
     return spoiledAhead;
+  }
+
+  /** Returns the format that the last batch names, or the oldest that can still be written. */
+  int lastFormat() {
+    return Math.max(newest == null ? 0 : newest.header().format(), Formats.OLDEST_WRITTEN);
   }
 
   private List<Long> unreadableFrom(long position, int segmentBytes) {

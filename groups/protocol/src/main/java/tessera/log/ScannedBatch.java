@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Build;
 
 /**
  * A valid batch header that recovery has found, and the content that it could read after it.
@@ -17,8 +18,8 @@ record ScannedBatch(
     byte @Nullable [] manifest,
     @Nullable List<LogFrame> frames) {
 
-  static ScannedBatch read(byte[] segment, long position, Checksum checksum) {
-    BatchHeader header = BatchHeader.read(segment, position);
+  static ScannedBatch read(byte[] segment, long position, Checksum checksum, Build reader) {
+    BatchHeader header = BatchHeader.read(segment, position, reader);
     int manifestStart = LogOffset.offset(position) + BatchHeader.BYTES;
     int framesStart = manifestStart + header.manifestBytes();
     byte[] manifest = Arrays.copyOfRange(segment, manifestStart, framesStart);

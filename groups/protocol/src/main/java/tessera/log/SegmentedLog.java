@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
+import tessera.base.ActiveFormat;
+import tessera.base.Build;
 import tessera.base.Metrics;
 import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
@@ -34,9 +37,11 @@ public final class SegmentedLog implements Log {
   private final SegmentReclaimer reclaimer;
   private final LedgerRewriter rewriter;
   private LongConsumer batchListener = batch -> {};
+  private IntSupplier format;
 
   private SegmentedLog(
-      Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
+      Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
+    this.format = () -> lastFormat;
     this.settings = settings;
     var survey =
         new MoveSurvey(
@@ -46,7 +51,15 @@ public final class SegmentedLog implements Log {
     segments = new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
-            disk, segments, tail, settings, pins::oldestSegment, this::onSynced, clock, metrics);
+            disk,
+            segments,
+            tail,
+            settings,
+            pins::oldestSegment,
+            this::format,
+            this::onSynced,
+            clock,
+            metrics);
     reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
     carrier = new LedgerCarrier(writer, reader, settings.batchBytes());
     reclaimer =
@@ -70,8 +83,19 @@ public final class SegmentedLog implements Log {
    */
   public static SegmentedLog recover(
       Disk disk, LogSettings settings, Clock clock, RandomGenerator random, Metrics metrics) {
+    return recover(disk, Build.named(""), settings, clock, random, metrics);
+  }
+
+  /** Opens the log as the given build would. */
+  public static SegmentedLog recover(
+      Disk disk,
+      Build build,
+      LogSettings settings,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
     var recovery = new LogRecovery(disk.segments());
-    var scanner = new LogScanner(disk, recovery);
+    var scanner = new LogScanner(disk, build, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
     for (long sector : scanner.spoiledAhead()) {
       // A batch may end within the sector, and the kernel would then have to read the rest.
@@ -79,7 +103,7 @@ public final class SegmentedLog implements Log {
       byte[] zeros = new byte[Math.min(disk.sectorBytes(), tail.segmentBytes() - offset)];
       disk.write(LogOffset.segment(sector), offset, zeros, () -> {});
     }
-    var log = new SegmentedLog(disk, tail, settings, clock, metrics);
+    var log = new SegmentedLog(disk, tail, scanner.lastFormat(), settings, clock, metrics);
     log.start(recovery.finish(metrics));
     return log;
   }
@@ -95,6 +119,16 @@ public final class SegmentedLog implements Log {
       }
     }
     reclaimer.wake();
+  }
+
+  /** Returns the format that new batches name. At first it is that of the last batch found. */
+  public int format() {
+    return format.getAsInt();
+  }
+
+  /** Has each batch name the node's format, so that no damage can hide it from an older build. */
+  public void useFormat(ActiveFormat active) {
+    format = active::number;
   }
 
   /** Returns the serial number of the last batch that is synced. */

@@ -24,7 +24,6 @@ import tessera.base.UnknownFormatException;
 import tessera.board.Salvage;
 import tessera.board.machine.MissingAppException;
 import tessera.directory.DirectoryApp;
-import tessera.group.ServerIdentity;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 import tessera.log.LogSettings;
@@ -107,10 +106,7 @@ final class SalvageCommand implements Callable<Integer> {
 
   private static Log recover(Disk disk) {
     LogSettings settings = LogSettings.DEFAULT;
-    Log log =
-        SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
-    ServerIdentity.requireReadable(log, ReleaseInfo.build());
-    return log;
+    return SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
   }
 
   private static void addRow(TextTable table, int number, SetAsideCopy copy) {

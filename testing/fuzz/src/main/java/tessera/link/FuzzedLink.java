@@ -36,6 +36,7 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
   int sessions;
   int messages;
 
+  private final VersionProbe probe = new VersionProbe(List.of(SECRET));
   private final Clock clock = new Clock();
 
   FuzzedLink() {
@@ -83,6 +84,7 @@ final class FuzzedLink implements Links.Receiver, DiskHealth {
 
   void turn(byte[] datagram) {
     clock.advance(clock.nanos() + TURN_NANOS, 0);
+    probe.outdatedSenderOf(datagram);
     links.onDatagram(PEER_ADDRESS, datagram);
     clock.runDueTimers();
     links.flush();

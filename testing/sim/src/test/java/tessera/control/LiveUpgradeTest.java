@@ -143,6 +143,25 @@ final class LiveUpgradeTest extends FleetScenario {
   }
 
   @Test
+  void damageToALogDoesNotHideItsFormat() {
+    begin(10, 4);
+    SimulatedBoard north = fleet.createBoard("north", B, C, D);
+    upgradeAll();
+    finalizeVia(A);
+    for (int edit = 0; edit < 30; edit++) {
+      confirm(north, D);
+    }
+    fleet.server(D).install(THIS);
+    for (int flip = 0; flip < 60; flip++) {
+      fleet.server(D).disk().flipBit();
+    }
+
+    fleet.restart(D);
+
+    assertIsStoppedAndUpgraded(D, "the log has format version");
+  }
+
+  @Test
   void aServerThatTheDirectoryCannotReachLearnsTheFormatFromAPeer() {
     begin(6, 6, 1);
     fleet.createBoard("north", D, E, F);

@@ -172,6 +172,7 @@ public final class SimulatedFleet {
     var totals = new TreeMap<String, Long>();
     servers.values().forEach(server -> server.addCountsTo(totals));
     totals.put("real_losses_total", world.losses().count());
+    world.builds().addCountsTo(totals);
     return totals;
   }
 

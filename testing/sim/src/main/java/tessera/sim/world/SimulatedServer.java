@@ -174,6 +174,7 @@ public final class SimulatedServer {
   void onOutdated(SimulatedLane lane, String why) {
     if (lanes().contains(lane)) {
       onStoppedItself(lane, why);
+      world.builds().onStopped();
       build = SimulatedBuilds.NEXT;
     }
   }
@@ -276,7 +277,7 @@ public final class SimulatedServer {
     if (world.builds().isNextFormatWanted() && build.equals(SimulatedBuilds.THIS)) {
       try {
         for (int lane = 0; lane < folder.lanes(); lane++) {
-          ServerIdentity.requireReadable(OfflineLog.of(folder.disk(lane)), build);
+          OfflineLog.of(folder.disk(lane));
         }
       } catch (UnknownFormatException refusal) {
         lastWords = refusal.getMessage();
