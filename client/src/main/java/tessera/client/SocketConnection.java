@@ -1,5 +1,6 @@
 package tessera.client;
 
+import tessera.client.wire.WebSocketFrames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import tessera.client.wire.JsonReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

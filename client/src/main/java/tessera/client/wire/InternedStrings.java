@@ -1,4 +1,4 @@
-package tessera.client;
+package tessera.client.wire;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -17,7 +17,7 @@ final class InternedStrings {
   static {
     String common =
         "type ref status seqs try board seq hash view subject client n ops with answer edit"
-            + " confirmed ok";
+            + " confirmed ok time";
     for (String word : common.split(" ", -1)) {
       int slot = slot(word.charAt(0), word.length());
       while (WORDS[slot] != null) {

@@ -1,4 +1,4 @@
-package tessera.client;
+package tessera.client.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A message is a few hundred bytes, most of which are passed on unparsed. Setting up a general
  * parser for each message cost more than parsing it; see {@code journal/generator-speed.md}.
  */
-final class JsonReader {
+public final class JsonReader {
   private static final int MAX_DEPTH = 500;
   private static final long ONES = 0x0101_0101_0101_0101L;
   private static final VarHandle EIGHT_BYTES =
@@ -30,14 +30,14 @@ final class JsonReader {
   /** Whether the last string had an escape in it. */
   private boolean escaped;
 
-  JsonReader(byte[] bytes, int from, int end) {
+  public JsonReader(byte[] bytes, int from, int end) {
     this.bytes = bytes;
     this.at = from;
     this.end = end;
   }
 
   /** The first byte of whatever comes next, or -1 at the end. */
-  int peek() {
+  public int peek() {
     for (; at < end; at++) {
       int next = bytes[at] & 0xff;
       if (next > ' ' || (next != ' ' && next != '\n' && next != '\r' && next != '\t')) {
@@ -47,13 +47,13 @@ final class JsonReader {
     return -1;
   }
 
-  void open(char bracket) {
+  public void open(char bracket) {
     expect(bracket);
     opened = true;
   }
 
   /** Moves to the next element or member, or past the closing bracket. */
-  boolean hasNext(char closing) {
+  public boolean hasNext(char closing) {
     boolean first = opened;
     opened = false;
     if (peek() == closing) {
@@ -66,7 +66,7 @@ final class JsonReader {
   }
 
   /** The name of an object's next member, or null past its end. */
-  @Nullable String nextName() {
+  public @Nullable String nextName() {
     if (!hasNext('}')) {
       return null;
     }
@@ -76,18 +76,18 @@ final class JsonReader {
   }
 
   /** Reads a string, and returns the interned instance if it is one of the API's keywords. */
-  String word() {
+  public String word() {
     int from = skipString();
     String known = InternedStrings.find(bytes, from, at - 1);
     return known != null ? known : decode(from, at - 1);
   }
 
-  String string() {
+  public String string() {
     int from = skipString();
     return decode(from, at - 1);
   }
 
-  long integer() {
+  public long integer() {
     boolean negative = peek() == '-' && take('-');
     int from = at;
     long value = 0;
@@ -99,18 +99,18 @@ final class JsonReader {
   }
 
   /** The next value, as it was written. */
-  String verbatim() {
+  public String verbatim() {
     peek();
     int from = at;
     skip();
     return new String(bytes, from, at - from, UTF_8);
   }
 
-  void skip() {
+  public void skip() {
     skip(0);
   }
 
-  void expectEnd() {
+  public void expectEnd() {
     require(peek() == -1, "the end");
   }
 

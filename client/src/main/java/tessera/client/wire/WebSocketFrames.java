@@ -1,4 +1,4 @@
-package tessera.client;
+package tessera.client.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * The client side of the WebSocket protocol (RFC 6455), without extensions. It parses bytes
  * incrementally, and throws {@link IllegalStateException} when the connection must be closed.
  */
-final class WebSocketFrames {
-  static final int TEXT = 1;
-  static final int PONG = 10;
+public final class WebSocketFrames {
+  public static final int TEXT = 1;
+  public static final int PONG = 10;
 
   /** A board's 16 MiB, with room for JSON's escapes and for whatever shares its frame. */
-  static final int MAX_MESSAGE_BYTES = 128 << 20;
+  public static final int MAX_MESSAGE_BYTES = 128 << 20;
 
   private static final int MAX_HANDSHAKE_BYTES = 8 << 10;
   private static final int CONTINUATION = 0;
@@ -34,7 +34,7 @@ final class WebSocketFrames {
   private static final byte[] NOTHING = {};
 
   /** Receives what the server sends. The byte arrays are valid only during the call. */
-  interface Reader {
+  public interface Reader {
     void onOpen();
 
     void onText(byte[] bytes, int from, int to);
@@ -53,12 +53,12 @@ final class WebSocketFrames {
   private int heldBytes;
   private @Nullable ByteArrayOutputStream fragments;
 
-  WebSocketFrames(Reader reader) {
+  public WebSocketFrames(Reader reader) {
     this.reader = reader;
   }
 
   /** The HTTP request that opens the WebSocket. */
-  String upgrade(String authority, String path) {
+  public String upgrade(String authority, String path) {
     var nonce = new byte[16];
     ThreadLocalRandom.current().nextBytes(nonce);
     key = Base64.getEncoder().encodeToString(nonce);
@@ -68,7 +68,7 @@ final class WebSocketFrames {
   }
 
   /** Appends one frame, masking {@code payload} in place. */
-  static void write(ByteBuf out, int opcode, byte[] payload) {
+  public static void write(ByteBuf out, int opcode, byte[] payload) {
     out.writeByte(FINAL | opcode);
     if (payload.length < TWO_BYTE_LENGTH) {
       out.writeByte(MASKED | payload.length);
@@ -89,7 +89,7 @@ final class WebSocketFrames {
     out.writeInt(mask).writeBytes(payload);
   }
 
-  void onBytes(ByteBuf arrived) {
+  public void onBytes(ByteBuf arrived) {
     int end = heldBytes + arrived.readableBytes();
     byte[] bytes = end <= held.length ? held : Arrays.copyOf(held, Math.max(end, 2 * heldBytes));
     arrived.readBytes(bytes, heldBytes, end - heldBytes);
@@ -160,7 +160,7 @@ final class WebSocketFrames {
     }
   }
 
-  static String acceptance(String key) {
+  public static String acceptance(String key) {
     try {
       byte[] salted = (key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(ISO_8859_1);
       return Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-1").digest(salted));
