@@ -18,7 +18,6 @@ import tessera.bench.rig.Admin;
 import tessera.bench.rig.Gauges;
 import tessera.bench.rig.LocalCluster;
 import tessera.bench.rig.ProcessMeter;
-import tessera.client.Counters;
 
 /** Measures the resources that the servers and the generator use during the measured period. */
 final class ResourceMeasurement {
@@ -89,10 +88,10 @@ final class ResourceMeasurement {
         RunCounts.Count.GENERATOR_STARVED_MILLIS,
         ProcessMeter.starvedMillis(Load.THREAD_NAME),
         RunCounts.Count.EXTRA_CONNECTIONS,
-        load.count(Counters::connections),
+        load.attempts().connections(),
         RunCounts.Count.RESENDS,
-        load.count(Counters::resends),
+        load.attempts().resends(),
         RunCounts.Count.RETRIES,
-        load.count(Counters::retries));
+        load.attempts().retries());
   }
 }

@@ -42,7 +42,6 @@ import tessera.bench.workload.Layout;
 import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Surge;
 import tessera.bench.workload.Workload;
-import tessera.client.Counters;
 import tessera.client.TesseraClient;
 
 /** One load machine's run, from creating the boards to checking their final states. */
@@ -142,7 +141,7 @@ final class Run {
       load.bookFirstCalls();
       long bookedNanos = System.nanoTime();
       Usage idle = measureIdle();
-      load.connect();
+      load.connect(needsLibrary());
       List<Fault> faults = planFaults(load, layout);
       scraper.start();
       if (options.counterLog == null) {
@@ -184,6 +183,17 @@ final class Run {
     int usual = Math.min((int) Math.ceil(rate / each), most);
     int threads = options.threads != null ? options.threads : usual;
     return layout.split(Math.max(1, Math.min(threads, layout.ports() / 2)));
+  }
+
+  /**
+   * Only the library fails over and finds the nearest server. A cluster that was already running
+   * may be disturbed from outside.
+   */
+  private boolean needsLibrary() {
+    return cluster == null
+        || workload.count("rest") > 0
+        || workload.count("zoneRoundTripMs") > 0
+        || !Faults.plan(options, workload, List.copyOf(servers.keySet())).isEmpty();
   }
 
   private List<Layout> crowd() {
@@ -339,7 +349,7 @@ final class Run {
       throws InterruptedException {
     if (!load.progress().sawWrongAnswer()) {
       NANOSECONDS.sleep(zeroNanos + SECONDS.toNanos(second) - System.nanoTime());
-      log.onClientTotals(load.count(Counters::resends), load.count(Counters::connections));
+      log.onClientTotals(load.attempts().resends(), load.attempts().connections());
       long unixSecond = Math.round(System.currentTimeMillis() / 1e3);
       System.err.printf("%d %5d s %-7s %s%n", unixSecond, second, phase, load.progress().line());
     }

@@ -1,11 +1,11 @@
 package tessera.client;
 
-import tessera.client.wire.JsonReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import tessera.client.wire.JsonReader;
 
 /**
  * Validates the ids and JSON that are embedded in requests, because a server cannot say which

@@ -1,14 +1,12 @@
 package tessera.client;
 
-import tessera.client.wire.JsonReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import tessera.client.wire.JsonReader;
 
 /** A parsed answer or event from a server. Absent fields keep their defaults. */
 final class ServerMessage {
@@ -106,7 +104,7 @@ final class ServerMessage {
       case "try" -> sooner = in.string();
       case "time" -> timeMillis = in.integer();
       case "expiresAt" -> expiresAtMillis = in.integer();
-      case "seqs" -> seqs = numbers(in);
+      case "seqs" -> seqs = in.integers();
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();
       case "hash" -> hash = in.string();
@@ -155,21 +153,6 @@ final class ServerMessage {
       boards.add(board);
     }
     return boards;
-  }
-
-  private static Map<String, Long> numbers(JsonReader in) {
-    in.open('{');
-    Map<String, Long> numbers = Map.of();
-    for (String key = in.nextName(); key != null; key = in.nextName()) {
-      if (numbers.isEmpty()) {
-        numbers = Map.of(key, in.integer());
-      } else {
-        var more = new LinkedHashMap<>(numbers);
-        more.put(key, in.integer());
-        numbers = Collections.unmodifiableMap(more);
-      }
-    }
-    return numbers;
   }
 
   private static List<String> strings(JsonReader in) {

@@ -1,6 +1,5 @@
 package tessera.client;
 
-import tessera.client.wire.WebSocketFrames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.client.wire.WebSocketFrames;
 
 /** A WebSocket to one server, plus HTTP for the requests that the WebSocket API does not offer. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.

@@ -1,6 +1,5 @@
 package tessera.client;
 
-import tessera.client.wire.WebSocketFrames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.wire.WebSocketFrames;
 
 /** Tests the WebSocket framing against Netty's codec, which acts as the server. */
 final class WebSocketFramesTest implements WebSocketFrames.Reader {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import tessera.bench.workload.BoardPlan;
 import tessera.client.Event;
-import tessera.client.Session;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,7 +15,14 @@ final class Board {
   final BoardPlan plan;
   final BoardModel model;
   final OrderChecker orderChecker;
-  final List<Session> crew = new ArrayList<>();
+  final List<Planner> crew = new ArrayList<>();
+
+  private final String id;
+
+  /** Its roster, and the server to which lean planners send, as {@link LeanClient} numbers them. */
+  int[] members = {};
+
+  int route;
 
   /** Edits that are under way, or whose outcome will never be known. */
   int unsettled;
@@ -29,13 +35,14 @@ final class Board {
 
   Board(BoardPlan plan, Operations operations, OrderChecker.Listener judge) {
     this.plan = plan;
+    this.id = plan.id();
     this.busy = plan.busy();
     this.model = new BoardModel(plan.calls(), operations);
     this.orderChecker = new OrderChecker(plan.id(), judge);
   }
 
   String id() {
-    return plan.id();
+    return id;
   }
 
   /** Checks a default read, made when nothing was {@link #unsettled}. */

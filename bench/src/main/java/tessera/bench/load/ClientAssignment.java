@@ -14,66 +14,63 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tessera.bench.workload.Workload;
-import tessera.client.Session;
 
 /**
  * Assigns simulated users (planners) and watchers to a driver's boards.
  *
- * <p>A planner is one {@link Session}. With {@code groupBySequencer}, all of a planner's boards
- * have the same sequencer, so that it needs only one connection, and servers get planners in
- * proportion to their edit rates. Without it, planners are assigned with no regard to placement,
- * and the client library alone chooses their servers. A <em>stray</em> planner is pinned to one
- * server. With {@code groupBySequencer} it edits boards that have a replica there, and otherwise
- * any.
+ * <p>With {@code groupBySequencer}, all of a planner's boards have the same sequencer, so that it
+ * needs only one connection, and servers get planners in proportion to their edit rates. Without
+ * it, planners are assigned with no regard to placement, and the client library alone chooses their
+ * servers. A <em>stray</em> planner is pinned to one server. With {@code groupBySequencer} it edits
+ * boards that have a replica there, and otherwise any.
  */
 final class ClientAssignment {
-  /** One session, a board with which to test its connection, and the boards that it watches. */
-  record Planner(Session session, Board home, Set<Board> watched) {}
+  /** One planner, a board with which to test its connection, and the boards that it watches. */
+  record Seat(Planner planner, Board home, Set<Board> watched) {}
 
   private final Workload workload;
-  private final Supplier<Session> sessions;
+  private final Supplier<Planner> newPlanners;
   private final RandomGenerator random = new SplittableRandom();
 
-  ClientAssignment(Workload workload, Supplier<Session> sessions) {
+  ClientAssignment(Workload workload, Supplier<Planner> newPlanners) {
     this.workload = workload;
-    this.sessions = sessions;
+    this.newPlanners = newPlanners;
   }
 
   /** Creates and assigns the planners. Each roster must list the sequencer first. */
-  List<Planner> assign(
-      List<Board> boards, int connections, Function<Board, List<String>> rosterOf) {
+  List<Seat> assign(List<Board> boards, int connections, Function<Board, List<String>> rosterOf) {
     double strayShare = workload.number("strayPercent") / 100;
     if (workload.count("groupBySequencer") > 0) {
       return assign(boards, connections, strayShare, rosterOf);
     }
-    List<Planner> planners = assign(boards, connections, 0, board -> List.of(""));
-    for (Planner planner : sample(planners, (int) Math.round(strayShare * planners.size()))) {
-      planner.session().stayWith(any(rosterOf.apply(any(boards))));
+    List<Seat> planners = assign(boards, connections, 0, board -> List.of(""));
+    for (Seat seat : sample(planners, (int) Math.round(strayShare * planners.size()))) {
+      seat.planner().stayWith(any(rosterOf.apply(any(boards))));
     }
     return planners;
   }
 
-  private List<Planner> assign(
+  private List<Seat> assign(
       List<Board> boards,
       int connections,
       double strayShare,
       Function<Board, List<String>> rosterOf) {
     Function<Board, List<String>> groupOf = rosterOf.andThen(all -> all.subList(0, 1));
-    Map<String, List<Planner>> followers =
+    Map<String, List<Seat>> followers =
         createPlanners(boards, connections * (1 - strayShare), groupOf);
-    Map<String, List<Planner>> strays =
+    Map<String, List<Seat>> strays =
         strayShare > 0 ? createPlanners(boards, connections * strayShare, rosterOf) : Map.of();
-    strays.forEach((server, pool) -> pool.forEach(stray -> stray.session().stayWith(server)));
+    strays.forEach((server, pool) -> pool.forEach(stray -> stray.planner().stayWith(server)));
     for (Board board : boards) {
       List<String> roster = rosterOf.apply(board);
       int crew = workload.count(board.plan.busy() ? "busyCrew" : "crew");
       long strayCrew = random.doubles(crew).filter(draw -> draw < strayShare).count();
       for (int i = 0; i < strayCrew; i++) {
-        board.crew.add(any(requireNonNull(strays.get(any(roster)))).session());
+        board.crew.add(any(requireNonNull(strays.get(any(roster)))).planner());
       }
-      List<Planner> group = requireNonNull(followers.get(groupOf.apply(board).get(0)));
-      sample(group, crew - (int) strayCrew).forEach(planner -> board.crew.add(planner.session()));
-      sample(group, board.plan.watchers()).forEach(planner -> planner.watched().add(board));
+      List<Seat> group = requireNonNull(followers.get(groupOf.apply(board).get(0)));
+      sample(group, crew - (int) strayCrew).forEach(seat -> board.crew.add(seat.planner()));
+      sample(group, board.plan.watchers()).forEach(seat -> seat.watched().add(board));
     }
     return Stream.of(followers, strays)
         .flatMap(pools -> pools.values().stream())
@@ -82,7 +79,7 @@ final class ClientAssignment {
   }
 
   /** Each server's planners, given the servers among which each board's edits are shared. */
-  private Map<String, List<Planner>> createPlanners(
+  private Map<String, List<Seat>> createPlanners(
       List<Board> boards, double connections, Function<Board, List<String>> serversOf) {
     var boardsAt = new HashMap<String, List<Board>>();
     for (Board board : boards) {
@@ -91,23 +88,23 @@ final class ClientAssignment {
       }
     }
     double totalRate = boards.stream().mapToDouble(board -> board.plan.rate()).sum();
-    var pools = new HashMap<String, List<Planner>>();
+    var pools = new HashMap<String, List<Seat>>();
     boardsAt.forEach(
         (server, local) -> {
           double rate =
               local.stream()
                   .mapToDouble(board -> board.plan.rate() / serversOf.apply(board).size())
                   .sum();
-          // A session can watch a board only once, so each watcher needs a planner of its own.
+          // A planner can watch a board only once, so each watcher needs a planner of its own.
           int least = local.stream().mapToInt(board -> board.plan.watchers()).reduce(1, Math::max);
           long count = Math.max(least, Math.round(connections * rate / totalRate));
-          pools.put(server, Stream.generate(() -> newPlanner(local)).limit(count).toList());
+          pools.put(server, Stream.generate(() -> newSeat(local)).limit(count).toList());
         });
     return pools;
   }
 
-  private Planner newPlanner(List<Board> boards) {
-    return new Planner(sessions.get(), any(boards), new HashSet<>());
+  private Seat newSeat(List<Board> boards) {
+    return new Seat(newPlanners.get(), any(boards), new HashSet<>());
   }
 
   private <T> List<T> sample(List<T> from, int count) {

@@ -1,6 +1,5 @@
 package tessera.bench.load;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,9 +14,7 @@ import tessera.bench.report.Kind;
 import tessera.bench.workload.Layout;
 import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Workload;
-import tessera.client.Edit;
 import tessera.client.Outcome;
-import tessera.client.Session;
 
 /**
  * Generates one share of the load on one event loop. It is open-loop, and never waits for an answer
@@ -212,29 +209,25 @@ final class Driver {
     private final long due;
     private final List<OperationMix.Part> parts;
     private final long[] afterSeqs;
-    private final Session planner;
+    private final Planner planner;
 
     InFlightEdit(Kind kind, long due, List<OperationMix.Part> parts) {
       this.kind = kind;
       this.due = due;
       this.parts = parts;
       this.afterSeqs = new long[parts.size()];
-      List<Session> crew = parts.get(0).board().crew;
+      List<Planner> crew = parts.get(0).board().crew;
       this.planner = crew.get(random.nextInt(crew.size()));
     }
 
     void send() {
-      Edit edit = null;
       for (int i = 0; i < parts.size(); i++) {
         Board board = parts.get(i).board();
-        String ops = '[' + parts.get(i).change().op() + ']';
-        edit = edit == null ? Edit.on(board.id(), ops) : edit.and(board.id(), ops);
         afterSeqs[i] = board.orderChecker.onSent();
         board.unsettled++;
       }
       underWay++;
-      requireNonNull(edit);
-      (pipelined ? planner.editUnordered(edit) : planner.edit(edit)).thenAccept(this);
+      planner.edit(parts, !pipelined, this);
     }
 
     @Override

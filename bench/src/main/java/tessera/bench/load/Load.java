@@ -21,10 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.bench.report.CounterLog;
@@ -34,7 +34,6 @@ import tessera.bench.workload.Layout;
 import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Workload;
 import tessera.client.BoardSpec;
-import tessera.client.Counters;
 import tessera.client.Edit;
 import tessera.client.Outcome;
 import tessera.client.Placement;
@@ -64,11 +63,16 @@ public final class Load implements AutoCloseable {
   /** A board, its driver, and a session on that driver's loop for setting up and checking. */
   private record Site(Board board, Driver driver, Session adminSession) {}
 
-  private record AssignedPlanner(ClientAssignment.Planner planner, Driver driver) {}
+  private record AssignedPlanner(ClientAssignment.Seat seat, Driver driver) {
+    CompletableFuture<?> connect() {
+      return seat.planner().connect(seat.home(), seat.watched());
+    }
+  }
 
   private final Workload workload;
   private final EventLoopGroup loops;
   private final List<URI> urls;
+  private final String token;
   private final TesseraClient client;
   private final TesseraClient observer;
 
@@ -76,6 +80,7 @@ public final class Load implements AutoCloseable {
   private final Map<TesseraClient, Session> surveyors = new LinkedHashMap<>();
 
   private final List<TesseraClient> modest = new ArrayList<>();
+  private final List<LeanClient> leanClients = new ArrayList<>();
 
   /** The subjects among which each driver's planners are distributed. */
   private final Map<Driver, List<TesseraClient>> subjects = new HashMap<>();
@@ -97,6 +102,7 @@ public final class Load implements AutoCloseable {
             new DefaultThreadFactory(THREAD_NAME, true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.urls = urls;
+    this.token = token;
     this.log = log;
     // With the default of 30 s, edits would be given up during an outage and hide its backlog.
     this.client = open(TesseraClient.builder(urls, () -> token).patience(Duration.ofMinutes(4)));
@@ -148,8 +154,12 @@ public final class Load implements AutoCloseable {
     return progress;
   }
 
-  public long count(ToLongFunction<Counters> what) {
-    return surveyors.keySet().stream().map(TesseraClient::counters).mapToLong(what).sum();
+  public Attempts attempts() {
+    return Stream.concat(
+            surveyors.keySet().stream().map(TesseraClient::counters).map(Attempts::of),
+            leanClients.stream().map(LeanClient::attempts))
+        .reduce(Attempts::plus)
+        .orElseThrow();
   }
 
   /** One more subject to share the usual planners. */
@@ -240,10 +250,17 @@ public final class Load implements AutoCloseable {
             site.driver().loop);
   }
 
-  /** Opens every planner's connection and watches. */
-  public void connect() throws InterruptedException {
-    Map<String, List<String>> rosters = placement().rosters();
-    Function<Board, List<String>> rosterOf = board -> rosters.getOrDefault(board.id(), List.of(""));
+  /**
+   * Opens every planner's connection and watches.
+   *
+   * @param needsLibrary whether to use no {@link LeanPlanner}, whatever the workload says
+   */
+  public void connect(boolean needsLibrary) throws InterruptedException {
+    Placement placement = placement();
+    Function<Board, List<String>> rosterOf =
+        board -> placement.rosters().getOrDefault(board.id(), List.of(""));
+    double leanPercent =
+        needsLibrary || !LeanClient.canReach(placement) ? 0 : workload.number("leanPercent");
     int usual =
         workload.count("groupBySequencer") > 0 ? PLANNER_CONNECTIONS : UNGROUPED_CONNECTIONS;
     drivers.forEach(
@@ -251,35 +268,38 @@ public final class Load implements AutoCloseable {
           // The crowd's ordering tokens are expected to move, and its planners need connections to
           // follow them.
           int most = isCrowd(share.boards().get(0)) ? ADMIN_CONNECTIONS : usual;
-          Iterator<TesseraClient> inTurn =
-              Stream.generate(() -> subjects.get(driver)).flatMap(List::stream).iterator();
           var assignment =
-              new ClientAssignment(workload, () -> inTurn.next().openSession(driver.loop, most));
+              new ClientAssignment(workload, newPlanners(driver, placement, most, leanPercent));
           on(driver, () -> assignment.assign(driver.boards, share.connections(), rosterOf))
               .join()
-              .forEach(planner -> planners.add(new AssignedPlanner(planner, driver)));
+              .forEach(seat -> planners.add(new AssignedPlanner(seat, driver)));
         });
     Collections.shuffle(planners);
     Batch.run(
         "Connecting planners",
         planners,
         CONNECTIONS_AT_ONCE,
-        assigned ->
-            on(assigned.driver(), () -> connect(assigned.planner())).thenCompose(read -> read));
+        assigned -> on(assigned.driver(), assigned::connect).thenCompose(done -> done));
     // Refresh the routes, since a server that was slow during set-up may have been dropped from
     // some.
     placement();
   }
 
-  private static CompletableFuture<?> connect(ClientAssignment.Planner planner) {
-    for (Board board : planner.watched()) {
-      planner
-          .session()
-          .watch(
-              board.id(), OrderChecker.FIRST_SEQ, board.orderChecker.newWatcher(System::nanoTime));
+  private Supplier<Planner> newPlanners(
+      Driver driver, Placement placement, int maxConnections, double leanPercent) {
+    Iterator<TesseraClient> inTurn =
+        Stream.generate(() -> subjects.get(driver)).flatMap(List::stream).iterator();
+    Supplier<Planner> library =
+        () -> new LibraryPlanner(inTurn.next().openSession(driver.loop, maxConnections));
+    if (leanPercent == 0) {
+      return library;
     }
-    return Retry.of(
-        () -> planner.session().readAtLeast(planner.home().id(), OrderChecker.FIRST_SEQ));
+    var lean = new LeanClient(driver, placement, token);
+    leanClients.add(lean);
+    return () ->
+        ThreadLocalRandom.current().nextDouble(100) < leanPercent
+            ? new LeanPlanner(lean, maxConnections)
+            : library.get();
   }
 
   public int boards() {
@@ -291,7 +311,7 @@ public final class Load implements AutoCloseable {
   }
 
   public int watches() {
-    return planners.stream().mapToInt(assigned -> assigned.planner().watched().size()).sum();
+    return planners.stream().mapToInt(assigned -> assigned.seat().watched().size()).sum();
   }
 
   public void start(long startNanos) {
@@ -309,7 +329,7 @@ public final class Load implements AutoCloseable {
   /** Gives up on whatever is still unanswered. */
   public void stop() {
     drivers.keySet().forEach(driver -> driver.loop.execute(driver::stop));
-    planners.forEach(assigned -> assigned.planner().session().close());
+    planners.forEach(assigned -> assigned.driver().loop.execute(assigned.seat().planner()::close));
     sites.forEach(site -> site.driver().loop.execute(site.board().orderChecker::close));
   }
 

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +99,22 @@ public final class JsonReader {
     }
     require(at > from, "a number");
     return negative ? -value : value;
+  }
+
+  /** Reads an object whose values are all integers. */
+  public Map<String, Long> integers() {
+    open('{');
+    Map<String, Long> numbers = Map.of();
+    for (String key = nextName(); key != null; key = nextName()) {
+      if (numbers.isEmpty()) {
+        numbers = Map.of(key, integer());
+      } else {
+        var more = new LinkedHashMap<>(numbers);
+        more.put(key, integer());
+        numbers = Collections.unmodifiableMap(more);
+      }
+    }
+    return numbers;
   }
 
   /** The next value, as it was written. */
