@@ -31,6 +31,14 @@ public final class Author {
     return HASHER.hashBytesToInt(author);
   }
 
+  /** Returns the hash of the author that comes next, and passes it. */
+  public static int hashOfNext(Decoder in, byte[] bytes) {
+    int start = in.offset();
+    in.skipBytes();
+    in.skipBytes();
+    return HASHER.hashBytesToInt(bytes, start, in.offset() - start);
+  }
+
   public static String subjectOf(byte[] author) {
     return new Decoder(author).string();
   }

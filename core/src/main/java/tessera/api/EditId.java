@@ -79,6 +79,10 @@ public final class EditId implements Comparable<EditId> {
 
   @Override
   public int hashCode() {
+    return hashOf(authorHash, n);
+  }
+
+  public static int hashOf(int authorHash, long n) {
     return authorHash + (int) ((n * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
   }
 

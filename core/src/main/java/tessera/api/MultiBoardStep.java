@@ -34,6 +34,13 @@ public sealed interface MultiBoardStep extends Request {
 
   void write(Encoder out);
 
+  /** Moves to the edit's id in an encoded step, or returns false if its kind has none. */
+  static boolean seekId(Decoder in) {
+    int kind = in.int31();
+    in.skipBytes();
+    return kind != 2 && kind != 3 && kind != 13;
+  }
+
   static MultiBoardStep read(Decoder in) {
     int kind = in.int31();
     String board = in.string();

@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.group.api.Application;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
@@ -43,6 +44,8 @@ public final class BoardTable {
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
   private Consumer<Board> historyListener = board -> {};
   private BooleanSupplier isFenced = () -> false;
+
+  
 
   public BoardTable(
       ServerId self,
@@ -105,6 +108,11 @@ public final class BoardTable {
     statusCounts.note(group.id(), Group.Status.CATCHING_UP);
     openListeners.forEach(Runnable::run);
     return board;
+  }
+
+  /** See {@link tessera.group.api.ApplicationFactory#prefetch}. */
+  public int prefetch(Application[] boards, byte[][] messages, int count) {
+    return (int) Board.prefetch(boards, messages, count, resources.apps());
   }
 
   public @Nullable Board get(GroupId id) {

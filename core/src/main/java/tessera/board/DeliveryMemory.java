@@ -95,6 +95,10 @@ final class DeliveryMemory {
     reserveBytes = memory.reserveAboveCeiling();
   }
 
+  long reserveBytes() {
+    return reserveBytes;
+  }
+
   long usedBytes() {
     return account.countedBytes() + outcomeBytes();
   }

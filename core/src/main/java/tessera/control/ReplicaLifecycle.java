@@ -114,6 +114,11 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
   }
 
   @Override
+  public int prefetch(Application[] applications, byte[][] messages, int count) {
+    return boards.prefetch(applications, messages, count);
+  }
+
+  @Override
   public void onRetired(GroupId id) {
     boards.close(id);
   }

@@ -213,6 +213,7 @@ final class ScriptedReplica implements Group {
 
   void deliver(byte[] message, long ticket) {
     logged.put(++position, message);
+    boards.prefetch(new Application[] {board}, new byte[][] {message}, 1);
     board.onMessage(position, message, ticket);
   }
 

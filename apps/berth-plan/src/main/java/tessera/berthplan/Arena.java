@@ -42,12 +42,13 @@ abstract class Arena {
     return offsets[slot] + HEADER_BYTES;
   }
 
-  int prefetchOffsets() {
-    return Prefetch.of(offsets, slotCount);
+  /** Returns where the slot's block is, or for {@link #NONE} where the next block will be. */
+  int placeOf(int slot) {
+    return slot == NONE ? top : offsets[slot];
   }
 
-  int prefetchBlocks() {
-    return Prefetch.of(bytes, top);
+  int prefetch() {
+    return Prefetch.of(offsets, slotCount) + Prefetch.of(bytes, top);
   }
 
   /** Returns the slots in use, in memory order. */

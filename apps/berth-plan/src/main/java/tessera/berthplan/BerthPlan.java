@@ -172,9 +172,8 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
     return judge(EditFootprint.of(ops, draft, draft.written()), own);
   }
 
-  void prefetch(boolean withEquipment) {
-    prefetched =
-        calls.prefetchOffsets() + (withEquipment ? berths.prefetch() + cranes.prefetch() : 0);
+  void prefetchTimelines() {
+    prefetched = calls.prefetchWindows() + berths.prefetch() + cranes.prefetch();
   }
 
   /** A collision with a hold outranks the reason that the edit itself gives. */

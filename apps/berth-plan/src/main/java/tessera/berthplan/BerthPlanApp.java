@@ -5,13 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
-import tessera.app.App;
+import org.jspecify.annotations.Nullable;
+import tessera.app.PrefetchingApp;
 import tessera.app.BadInputException;
 import tessera.app.Rejection;
 import tessera.app.State;
 
 /** The app named {@code berth-plan}. */
-public final class BerthPlanApp implements App {
+public final class BerthPlanApp implements PrefetchingApp {
   @Override
   public String name() {
     return "berth-plan";
@@ -49,6 +50,11 @@ public final class BerthPlanApp implements App {
       latest = Math.max(latest, op.ifVersion().orElse(0));
     }
     return latest;
+  }
+
+  @Override
+  public int prefetch(@Nullable State[] states, byte[][] messages) {
+    return Prefetch.ofCalls(states, messages);
   }
 
   private static State fill(BerthPlan plan, Parser.Contents contents) {

@@ -36,6 +36,10 @@ final class Calls extends PackedHashTable {
     return visits;
   }
 
+  int prefetchWindows() {
+    return Prefetch.of(windows, 2 * size());
+  }
+
   long startOf(int slot) {
     return windows[2 * slot];
   }

@@ -23,8 +23,7 @@ final class Equipment extends PackedHashTable {
   private static final int TIMELINE = 6;
   private static final int ENTRY_BYTES = 2;
 
-  /** A search reads its last entries all at once, so that their cache misses overlap. */
-  private static final int SCANNED_ENTRIES = 16;
+  
 
   private final EquipmentKind kind;
   private final Calls calls;
@@ -205,8 +204,7 @@ final class Equipment extends PackedHashTable {
   private int countEndingBy(int timeline, int count, long time) {
     byte[] bytes = bytes();
     int low = 0;
-    int high = count;
-    while (high - low > SCANNED_ENTRIES) {
+    for (int high = count; low < high; ) {
       int middle = (low + high) >>> 1;
       if (calls.endOf(Bytes.getShort(bytes, timeline + middle * ENTRY_BYTES)) > time) {
         high = middle;
@@ -214,11 +212,7 @@ final class Equipment extends PackedHashTable {
         low = middle + 1;
       }
     }
-    int ended = low;
-    for (int i = low; i < high; i++) {
-      ended += calls.endOf(Bytes.getShort(bytes, timeline + i * ENTRY_BYTES)) > time ? 0 : 1;
-    }
-    return ended;
+    return low;
   }
 
   private void unlink(int piece) {

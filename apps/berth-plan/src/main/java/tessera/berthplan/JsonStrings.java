@@ -40,6 +40,21 @@ final class JsonStrings {
     return Math.min(to, at);
   }
 
+  /**
+   * Returns the index of the next quote, or at least {@code to}. The array must have eight bytes
+   * beyond that.
+   */
+  static int nextQuote(byte[] bytes, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long others = Bytes.getLong(bytes, at) ^ ('"' * ONES);
+      long marks = (others - ONES) & ~others & HIGH_BITS;
+      if (marks != 0) {
+        return at + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
+      }
+    }
+    return to;
+  }
+
   /** Returns the escaped length of a string, without its quotes. */
   static int bytesOf(Utf8Text text) {
     return bytesOf(text.bytes(), text.from(), text.end());

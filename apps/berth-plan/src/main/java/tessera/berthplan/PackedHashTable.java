@@ -16,6 +16,9 @@ class PackedHashTable extends Arena {
    */
   private int[] cells = new int[4];
 
+  /** The length of the cells is in their header, which would be a further cache miss. */
+  private int mask = cells.length - 1;
+
   private int size;
 
   int size() {
@@ -32,8 +35,22 @@ class PackedHashTable extends Arena {
     return at + 1 + bytes()[at];
   }
 
+  @Override
   int prefetch() {
-    return Prefetch.of(cells, cells.length) + prefetchOffsets() + prefetchBlocks();
+    return Prefetch.of(cells, mask) + super.prefetch();
+  }
+
+  int prefetchCell(int hash) {
+    return cells[wrap(tagOf(hash))] + bytes().length;
+  }
+
+  /** Returns the slot that a name with this hash probably has, without reading any name. */
+  int guessSlot(int hash) {
+    int i = wrap(tagOf(hash));
+    while (cells[i] != EMPTY && tagOf(cells[i]) != tagOf(hash)) {
+      i = wrap(i + 1);
+    }
+    return cells[i] == EMPTY ? NONE : slotOf(cells[i]);
   }
 
   /** Returns the name's slot, or {@link Arena#NONE}. */
@@ -103,6 +120,7 @@ class PackedHashTable extends Arena {
   private void grow() {
     int[] old = cells;
     cells = new int[2 * old.length];
+    mask = cells.length - 1;
     for (int cell : old) {
       if (cell != EMPTY) {
         insert(cell);
@@ -119,7 +137,7 @@ class PackedHashTable extends Arena {
   }
 
   private int wrap(int index) {
-    return index & (cells.length - 1);
+    return index & mask;
   }
 
   private static int cellOf(Utf8Text name, int slot) {

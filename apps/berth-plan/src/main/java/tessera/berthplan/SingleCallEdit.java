@@ -88,7 +88,9 @@ final class SingleCallEdit {
   boolean check(BerthPlan plan, long seq, boolean isHeld) {
     Calls calls = plan.calls();
     boolean needsPieces = isHeld || op.moves();
-    plan.prefetch(needsPieces);
+    if (needsPieces) {
+      plan.prefetchTimelines();
+    }
     slot = op.slotIn(calls);
     before.clear();
     after.clear();

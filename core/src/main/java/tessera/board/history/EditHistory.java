@@ -74,6 +74,11 @@ public final class EditHistory {
     owner.onMissingChanged();
   }
 
+  /** Reads the objects that {@link #onApplied} needs. */
+  public long prefetch() {
+    return stream.lineage() + jumps.lastEnd();
+  }
+
   public SeqJumps jumps() {
     return jumps;
   }

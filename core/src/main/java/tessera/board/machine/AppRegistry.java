@@ -1,5 +1,7 @@
 package tessera.board.machine;
 
+import tessera.app.State;
+import tessera.app.PrefetchingApp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +13,19 @@ import tessera.app.BadInputException;
 /** The apps that this server has loaded, by name. */
 public final class AppRegistry {
   private final Map<String, App> byName = new HashMap<>();
+  private final PrefetchingApp[] prefetching;
 
   public AppRegistry(List<App> apps) {
     apps.forEach(app -> byName.put(app.name(), app));
+    prefetching = apps.stream().filter(PrefetchingApp.class::isInstance).toArray(PrefetchingApp[]::new);
+  }
+
+  int prefetch(@Nullable State[] states, byte[][] messages) {
+    int sum = 0;
+    for (PrefetchingApp app : prefetching) {
+      sum += app.prefetch(states, messages);
+    }
+    return sum;
   }
 
   /**

@@ -92,6 +92,15 @@ public sealed interface BoardMessage {
     return Kind.formatIn(bytes.length > 0 && bytes[0] >= 0 ? bytes[0] : new Decoder(bytes).int31());
   }
 
+  /** Moves to the first edit's id in an encoded message, or returns false if it has none. */
+  static boolean seekId(Decoder in) {
+    Kind kind = Kind.in(in.int31());
+    if (kind == Kind.STEP || (kind == Kind.CARRIER && in.number() > 0)) {
+      return MultiBoardStep.seekId(in);
+    }
+    return kind == Kind.EDIT || kind == Kind.DECIDE;
+  }
+
   static BoardMessage read(byte[] bytes) {
     var in = new Decoder(bytes);
     int head = in.int31();

@@ -90,6 +90,10 @@ public final class DecisionTable {
     return own == null || own.isCommitted();
   }
 
+  int prefetchCell(int idHash) {
+    return open.prefetchCell(idHash);
+  }
+
   long digest() {
     return digest;
   }

@@ -66,6 +66,10 @@ public final class DedupTable {
   private long bytes;
   private ObjLongConsumer<String> observer = (subject, grownBytes) -> {};
 
+  ClientIndex clients() {
+    return clients;
+  }
+
   @Nullable EditOutcome find(EditId id) {
     return find(ClientName.of(id), id.n());
   }

@@ -37,6 +37,9 @@ abstract class OrderedTable<K extends Comparable<K>, V> extends AbstractCollecti
   /** The positions for which no cell was near, as when a client chooses names that collide. */
   private @Nullable TreeMap<K, Integer> crowded;
 
+  /** A bit for each hash that the cells have, which spares most look-ups in a small table a miss. */
+  private long filter;
+
   private int mask;
   private int first;
   private int end;
@@ -76,7 +79,31 @@ abstract class OrderedTable<K extends Comparable<K>, V> extends AbstractCollecti
 
   /** Returns a position that is valid until a value is inserted or deleted, or {@link #ABSENT}. */
   final int positionOf(K key) {
-    return size == 0 ? ABSENT : search(key, hashOf(key));
+    return size == 0 ? ABSENT : positionOf(key, hashOf(key));
+  }
+
+  final int positionOf(K key, int hash) {
+    return (filter & bitOf(hash)) == 0 ? ABSENT : search(key, hash);
+  }
+
+  private static long bitOf(int hash) {
+    return 1L << hash;
+  }
+
+  /** Reads the cell at which a look-up begins. */
+  final int prefetchCell(int hash) {
+    return (filter & bitOf(hash)) == 0 ? 0 : cells[hash & mask] + values.length;
+  }
+
+  /** Returns the position that a key with this hash probably has, without reading any value. */
+  final int guessPosition(int hash) {
+    for (int probe = 0; probe < MAX_PROBES && size > 0; probe++) {
+      int cell = cells[(hash + probe) & mask];
+      if (cell == 0 || ((cell ^ hash) & ~mask) == 0) {
+        return (cell & mask) - 1;
+      }
+    }
+    return ABSENT;
   }
 
   private int search(K key, int hash) {
@@ -137,6 +164,7 @@ abstract class OrderedTable<K extends Comparable<K>, V> extends AbstractCollecti
 
   private void index(V value, int position) {
     int hash = hashOfKeyIn(value);
+    filter |= bitOf(hash);
     for (int probe = 0; probe < MAX_PROBES; probe++) {
       if (cells[(hash + probe) & mask] == 0) {
         cells[(hash + probe) & mask] = (hash & ~mask) | (position + 1);
@@ -164,6 +192,7 @@ abstract class OrderedTable<K extends Comparable<K>, V> extends AbstractCollecti
       mask = cells.length - 1;
     }
     crowded = null;
+    filter = 0;
     first = 0;
     for (end = 0; end < size; end++) {
       index(requireNonNull(at(end)), end);

@@ -41,6 +41,11 @@ final class OutcomeRows {
     return end - start;
   }
 
+  /** Reads the last row, and the place of the next. */
+  int prefetchLast() {
+    return (int) (cells[Math.max(0, end - 1) * STRIDE] + cells[Math.min((end + 1) * STRIDE, cells.length) - 1]);
+  }
+
   long get(int row, int column) {
     return cells[(start + row) * STRIDE + column];
   }

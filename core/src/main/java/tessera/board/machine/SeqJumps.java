@@ -24,7 +24,7 @@ public final class SeqJumps {
   }
 
   /** Returns the {@code seq} at which the last gap ends, or 0. */
-  long lastEnd() {
+  public long lastEnd() {
     return jumps.isEmpty() ? 0 : jumps.get(jumps.size() - 1).nextSeq();
   }
 

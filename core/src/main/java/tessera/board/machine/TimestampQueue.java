@@ -77,6 +77,10 @@ public final class TimestampQueue {
     return clock;
   }
 
+  int prefetchCell(int idHash) {
+    return byId.prefetchCell(idHash);
+  }
+
   long digest() {
     return Digests.of(clock, isSealed ? 1 : 0, entriesDigest);
   }

@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.world.EventQueue.MICROS;
@@ -352,6 +353,13 @@ final class SimulatedLane {
       @Override
       public Application open(Group group) {
         return observe(group, applicationFactory);
+      }
+
+      @Override
+      public int prefetch(Application[] applications, byte[][] messages, int count) {
+        var boards = new Application[count];
+        Arrays.setAll(boards, i -> ((ObservedReplica) applications[i]).board());
+        return applicationFactory.prefetch(boards, messages, count);
       }
 
       @Override
