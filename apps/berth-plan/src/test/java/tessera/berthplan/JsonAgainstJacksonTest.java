@@ -73,12 +73,14 @@ class JsonAgainstJacksonTest {
             "[{'id':'c','ifVersion':0,'set':{'start':-25,'cranes':['C1','C2']},'op':'amend'}]",
             "[{'op':'amend','id':'c','set':{'note':'new','vessel':'V','berth':'B1','end':1}}]",
             " [ {'op' : 'cancel',\n\t'id':'c'}\r ] ");
+    State[] plans = {app.create(init), app.create(new byte[0])};
     var single = new SingleOp();
     seeds.forEach(seed -> assertThat(single.read(json(seed))).as(seed).isTrue());
     var random = new Random(1);
     int taken = 0;
     for (int i = 0; i < MUTANTS; i++) {
       byte[] ops = mutate(json(seeds.get(i % seeds.size())), random);
+      var unused = app.prefetch(plans, new byte[][] {ops, ops}); // It must take any bytes.
       if (single.readAgain(ops)) {
         taken++;
         // Only Jackson reads a byte order mark.

@@ -216,8 +216,7 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
 
   @Override
   int hashOfKeyIn(Object value) {
-    return value instanceof byte[] packed
-        ? PackedClient.nameHash(packed)
+    return value instanceof byte[] packed && isSound(packed) ? PackedClient.nameHash(packed)
         : super.hashOfKeyIn(value);
   }
 
