@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
@@ -71,7 +72,7 @@ final class BoardAccount {
   /** What a board that is being restored counts for, until it is opened. */
   private long uploadBytes;
 
-  private final Map<String, Long> outcomeBytesBySubject = new HashMap<>(0);
+  private final Map<String, MutableLong> outcomeBytesBySubject = new HashMap<>(0);
 
   /** What the edits in flight from here have reserved for their outcomes. */
   private long pendingOutcomeBytes;
@@ -116,12 +117,11 @@ final class BoardAccount {
   }
 
   private void addOutcomes(String subject, long bytes) {
-    long before = outcomeBytesBySubject.getOrDefault(subject, 0L);
-    if (bytes != 0) {
-      outcomeBytesBySubject.merge(
-          subject, bytes, (old, more) -> old + more == 0 ? null : old + more);
+    MutableLong here = outcomeBytesBySubject.computeIfAbsent(subject, unused -> new MutableLong());
+    memory.addOutcomes(subject, here.get(), bytes);
+    if (here.addAndGet(bytes) == 0) {
+      outcomeBytesBySubject.remove(subject);
     }
-    memory.addOutcomes(subject, before, bytes);
   }
 
   void onUploaded(long heapBytes) {
@@ -131,8 +131,10 @@ final class BoardAccount {
 
   void onChanged() {
     long tombstones = machine == null ? 0 : machine.dedupTable().tombstoneBytes();
-    memory.addTombstones(tombstones - tombstoneBytes);
-    tombstoneBytes = tombstones;
+    if (tombstones != tombstoneBytes) {
+      memory.addTombstones(tombstones - tombstoneBytes);
+      tombstoneBytes = tombstones;
+    }
     long bytes =
         machine == null
             ? uploadBytes
@@ -160,7 +162,7 @@ final class BoardAccount {
 
   /** Reserves room for a board's first state until {@link #release}, or returns false. */
   boolean reserveNew(long bytes) {
-    boolean fits = bytes <= memory.states().roomOn(group);
+    boolean fits = memory.states().hasRoomOn(group, bytes);
     memory.states().reserve(fits ? bytes : 0);
     return fits;
   }
@@ -214,12 +216,14 @@ final class BoardAccount {
   /** Returns a refusal if there is no room for the outcome of this edit, which settles so much. */
   @Nullable Answer refusalOfOutcome(BoardStateMachine current, EditId id, long settled) {
     DedupTable table = current.dedupTable();
-    long room = Math.min(memory.outcomes().roomOn(group), MAX_TABLE_BYTES - table.bytes());
-    long excess = memory.outcomeBytesOf(id.subject()) - room;
+    long used = memory.outcomeBytesOf(id.subject());
+    long room = Math.min(memory.outcomes().roomOn(group, used), MAX_TABLE_BYTES - table.bytes());
+    long excess = used - room;
     if (excess <= 0) {
       return null;
     }
-    long bytesHere = outcomeBytesBySubject.getOrDefault(id.subject(), 0L) + pendingOutcomeBytes;
+    MutableLong here = outcomeBytesBySubject.get(id.subject());
+    long bytesHere = (here == null ? 0 : here.get()) + pendingOutcomeBytes;
     if (memory.isWithinAllowance(id.subject(), bytesHere, room)
         || isDirectory(current)
         || excess <= 2 * table.bytesSettledBy(id, settled)
@@ -313,7 +317,9 @@ final class BoardAccount {
     // Saving, testing and rebuilding a user's app each take about as much again as its state.
     long leftFree = (own + needed) / (state instanceof GuardedState ? 1 : SIZE_PER_FREE_BYTE);
     if (needed > 0
-        && needed + leftFree + unseenGrowth(needed, multiplies) > memory.states().roomOn(group)) {
+        && !memory
+            .states()
+            .hasRoomOn(group, needed + leftFree + unseenGrowth(needed, multiplies))) {
       return false;
     }
     reserve(growth, hold, multiplies, 1);

@@ -1,6 +1,5 @@
 package tessera.board;
 
-import tessera.group.api.Application;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
@@ -26,6 +25,7 @@ import tessera.board.history.HistoryStore;
 import tessera.board.history.KeptHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
+import tessera.group.api.Application;
 import tessera.group.api.EraAware;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
@@ -44,8 +44,6 @@ public final class BoardTable {
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
   private Consumer<Board> historyListener = board -> {};
   private BooleanSupplier isFenced = () -> false;
-
-  
 
   public BoardTable(
       ServerId self,

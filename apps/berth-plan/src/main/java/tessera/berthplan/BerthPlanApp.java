@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tessera.app.PrefetchingApp;
 import tessera.app.BadInputException;
+import tessera.app.PrefetchingApp;
 import tessera.app.Rejection;
 import tessera.app.State;
 

@@ -23,8 +23,6 @@ final class Equipment extends PackedHashTable {
   private static final int TIMELINE = 6;
   private static final int ENTRY_BYTES = 2;
 
-  
-
   private final EquipmentKind kind;
   private final Calls calls;
   private final HashSum planHash;

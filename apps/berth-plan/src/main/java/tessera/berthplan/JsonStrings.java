@@ -21,17 +21,30 @@ final class JsonStrings {
 
   /** Returns the index of the first byte that is not plain, or else {@code to}. */
   static int endOfPlain(byte[] bytes, int from, int to) {
+    // Most strings are short, and the compiler's preparation of a loop takes longer than they do.
+    if (from <= bytes.length - Long.BYTES) {
+      int end = from + plainBytesIn(Bytes.getLong(bytes, from));
+      if (end < from + Long.BYTES || end >= to) {
+        return Math.min(to, end);
+      }
+    }
+    return endOfLongPlain(bytes, from, to);
+  }
+
+  /** A byte's high bit ends up set if it already was, or if a subtraction borrows. */
+  private static int plainBytesIn(long eight) {
+    long control = eight - ' ' * ONES;
+    long quote = (eight ^ ('"' * ONES)) - ONES;
+    long backslash = (eight ^ ('\\' * ONES)) - ONES;
+    return Long.numberOfTrailingZeros((eight | control | quote | backslash) & HIGH_BITS) >>> 3;
+  }
+
+  private static int endOfLongPlain(byte[] bytes, int from, int to) {
     int at = from;
     for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-      // Test eight bytes at once. A byte's high bit ends up set if it already was, or if a
-      // subtraction borrows.
-      long eight = Bytes.getLong(bytes, at);
-      long control = eight - ' ' * ONES;
-      long quote = (eight ^ ('"' * ONES)) - ONES;
-      long backslash = (eight ^ ('\\' * ONES)) - ONES;
-      long marks = (eight | control | quote | backslash) & HIGH_BITS;
-      if (marks != 0) {
-        return Math.min(to, at + Long.numberOfTrailingZeros(marks) / Byte.SIZE);
+      int plain = plainBytesIn(Bytes.getLong(bytes, at));
+      if (plain < Long.BYTES) {
+        return Math.min(to, at + plain);
       }
     }
     while (at < to && bytes[at] >= ' ' && bytes[at] != '"' && bytes[at] != '\\') {

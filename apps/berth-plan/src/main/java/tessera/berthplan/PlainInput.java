@@ -192,10 +192,10 @@ final class PlainInput implements JsonInput {
   public JsonKeyword word() {
     take('"');
     int from = at;
-    at = JsonStrings.endOfPlain(json, from, json.length);
-    require(at < json.length && json[at] == '"');
-    JsonKeyword word = JsonKeyword.find(json, from, at++ - from);
-    require(word != JsonKeyword.OTHER);
+    int end = JsonStrings.endOfPlain(json, from, json.length);
+    JsonKeyword word = JsonKeyword.find(json, from, end - from);
+    require(end < json.length && json[end] == '"' && word != JsonKeyword.OTHER);
+    at = end + 1;
     return word;
   }
 
@@ -254,6 +254,10 @@ final class PlainInput implements JsonInput {
 
   /** Skips white space, and returns the byte after it, or zero at the end. */
   private byte peek() {
+    return at < json.length && json[at] > ' ' ? json[at] : peekAfterSpace();
+  }
+
+  private byte peekAfterSpace() {
     for (; at < json.length; at++) {
       byte next = json[at];
       if (next > ' ' || (next != ' ' && next != '\n' && next != '\r' && next != '\t')) {

@@ -1,7 +1,8 @@
 package tessera.berthplan;
 
-import tessera.app.State;
 import org.jspecify.annotations.Nullable;
+import tessera.app.State;
+
 /**
  * Software prefetching, which reads one number from each cache line of a short array. An edit
  * follows a chain of dependent lookups, whose cache misses would occur one after another. These
@@ -55,7 +56,11 @@ final class Prefetch {
       byte[] bytes = tables[i].bytes();
       int at = Math.min(found[i], bytes.length - 3 * LINE_BYTES - 1);
       if (at >= 0) {
-        sum += bytes[at] + bytes[at + LINE_BYTES] + bytes[at + 2 * LINE_BYTES] + bytes[at + 3 * LINE_BYTES];
+        sum +=
+            bytes[at]
+                + bytes[at + LINE_BYTES]
+                + bytes[at + 2 * LINE_BYTES]
+                + bytes[at + 3 * LINE_BYTES];
       }
     }
     return sum;

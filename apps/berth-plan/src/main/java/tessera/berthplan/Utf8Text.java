@@ -40,14 +40,11 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
     return equal(bytes, from, other, at, length);
   }
 
-  /** Names are too short to benefit from a vectorised comparison. */
+  /** Most names are too short to benefit from a vectorised comparison. */
   static boolean equal(byte[] one, int from, byte[] other, int at, int length) {
-    for (int i = 0; i < length; i += Long.BYTES) {
-      if (Bytes.getHead(one, from + i, length - i) != Bytes.getHead(other, at + i, length - i)) {
-        return false;
-      }
-    }
-    return true;
+    return length <= Long.BYTES
+        ? Bytes.getHead(one, from, length) == Bytes.getHead(other, at, length)
+        : Arrays.equals(one, from, from + length, other, at, at + length);
   }
 
   @Override
@@ -62,12 +59,15 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
 
   /** Returns a hash whose high bits are the best mixed. */
   static int hash(long seed, byte[] bytes, int from, int length) {
-    long hash = seed * (2 * length + 1);
-    for (int i = 0; i < length; i += Long.BYTES) {
-      long mixed = hash ^ Bytes.getHead(bytes, from + i, length - i);
-      hash = Math.multiplyHigh(mixed, GOLDEN_RATIO) ^ (mixed * GOLDEN_RATIO);
+    long hash = mix((seed * (2 * length + 1)) ^ Bytes.getHead(bytes, from, length));
+    for (int i = Long.BYTES; i < length; i += Long.BYTES) {
+      hash = mix(hash ^ Bytes.getHead(bytes, from + i, length - i));
     }
     return (int) ((hash * GOLDEN_RATIO) >>> Integer.SIZE);
+  }
+
+  private static long mix(long bits) {
+    return Math.multiplyHigh(bits, GOLDEN_RATIO) ^ (bits * GOLDEN_RATIO);
   }
 
   @Override

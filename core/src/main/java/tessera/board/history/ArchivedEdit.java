@@ -23,7 +23,10 @@ final class ArchivedEdit {
   static Encoder write(StateHash hash, long view, EditPart part, Encoder out) {
     int head = out.fixed64(hash.high()).fixed64(hash.low()).size();
     part.id().write(out.number(0).number(view));
-    out.list(part.with(), (board, to) -> to.string(board));
+    out.number(part.with().size());
+    for (int i = 0; i < part.with().size(); i++) {
+      out.string(part.with().get(i));
+    }
     out.buffer()[head] = (byte) Math.min(out.size() - head, Byte.MAX_VALUE);
     return out.raw(part.opsJson(), 0, part.opsJson().length);
   }

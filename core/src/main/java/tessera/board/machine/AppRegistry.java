@@ -1,7 +1,5 @@
 package tessera.board.machine;
 
-import tessera.app.State;
-import tessera.app.PrefetchingApp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.app.PrefetchingApp;
+import tessera.app.State;
 
 /** The apps that this server has loaded, by name. */
 public final class AppRegistry {
@@ -17,7 +17,8 @@ public final class AppRegistry {
 
   public AppRegistry(List<App> apps) {
     apps.forEach(app -> byName.put(app.name(), app));
-    prefetching = apps.stream().filter(PrefetchingApp.class::isInstance).toArray(PrefetchingApp[]::new);
+    prefetching =
+        apps.stream().filter(PrefetchingApp.class::isInstance).toArray(PrefetchingApp[]::new);
   }
 
   int prefetch(@Nullable State[] states, byte[][] messages) {

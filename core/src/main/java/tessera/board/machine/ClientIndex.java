@@ -216,7 +216,8 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
 
   @Override
   int hashOfKeyIn(Object value) {
-    return value instanceof byte[] packed && isSound(packed) ? PackedClient.nameHash(packed)
+    return value instanceof byte[] packed && isSound(packed)
+        ? PackedClient.nameHash(packed)
         : super.hashOfKeyIn(value);
   }
 

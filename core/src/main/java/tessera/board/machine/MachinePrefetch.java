@@ -23,7 +23,8 @@ public final class MachinePrefetch {
     @Nullable State[] states = new State[machines.length];
     for (int i = 0; i < machines.length; i++) {
       BoardStateMachine machine = machines[i];
-      sum += machine.content().seq() + machine.dedupTable().tick() + machine.timestampQueue().clock();
+      sum +=
+          machine.content().seq() + machine.dedupTable().tick() + machine.timestampQueue().clock();
       sum += machine.decisions().digest() + machine.tally().digest();
     }
     for (int i = 0; i < machines.length; i++) {
@@ -55,7 +56,9 @@ public final class MachinePrefetch {
       sum += machines[i].dedupTable().clients().prefetchCell(found[i]);
     }
     for (int i = 0; i < count; i++) {
-      sum += machines[i].timestampQueue().prefetchCell(ids[i]) + machines[i].decisions().prefetchCell(ids[i]);
+      sum +=
+          machines[i].timestampQueue().prefetchCell(ids[i])
+              + machines[i].decisions().prefetchCell(ids[i]);
     }
     for (int i = 0; i < count; i++) {
       found[i] = machines[i].dedupTable().clients().guessPosition(found[i]);

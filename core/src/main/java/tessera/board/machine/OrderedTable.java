@@ -37,7 +37,9 @@ abstract class OrderedTable<K extends Comparable<K>, V> extends AbstractCollecti
   /** The positions for which no cell was near, as when a client chooses names that collide. */
   private @Nullable TreeMap<K, Integer> crowded;
 
-  /** A bit for each hash that the cells have, which spares most look-ups in a small table a miss. */
+  /**
+   * A bit for each hash that the cells have, which spares most look-ups in a small table a miss.
+   */
   private long filter;
 
   private int mask;

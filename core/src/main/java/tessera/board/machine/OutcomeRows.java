@@ -43,7 +43,9 @@ final class OutcomeRows {
 
   /** Reads the last row, and the place of the next. */
   int prefetchLast() {
-    return (int) (cells[Math.max(0, end - 1) * STRIDE] + cells[Math.min((end + 1) * STRIDE, cells.length) - 1]);
+    return (int)
+        (cells[Math.max(0, end - 1) * STRIDE]
+            + cells[Math.min((end + 1) * STRIDE, cells.length) - 1]);
   }
 
   long get(int row, int column) {

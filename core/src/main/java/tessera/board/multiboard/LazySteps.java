@@ -35,6 +35,9 @@ final class LazySteps {
   private final Consumer<Step> onOverdue;
   private final ArrayDeque<Step> queue = new ArrayDeque<>(1);
 
+  /** Every message asks for the first step's age, and the queue is not in the CPU cache. */
+  private long oldestNanos = Clock.NEVER;
+
   LazySteps(Clock clock, Consumer<Step> onOverdue) {
     this.clock = clock;
     this.timer = clock.timer(this::sendOverdue);
@@ -42,6 +45,7 @@ final class LazySteps {
   }
 
   void add(BoardMessage.Asked asked, Runnable onDelivered) {
+    oldestNanos = Math.min(oldestNanos, clock.nanos());
     queue.add(new Step(asked, clock.nanos(), onDelivered));
     timer.setWithin(LONGEST_WAIT_NANOS);
   }
@@ -53,26 +57,33 @@ final class LazySteps {
     }
     var taken = new ArrayList<Step>(1);
     while (taken.size() < MAX_PER_MESSAGE && hasWaited(SHORTEST_WAIT_NANOS)) {
-      taken.add(queue.remove());
+      taken.add(remove());
     }
     return taken;
   }
 
   void clear() {
     queue.clear();
+    oldestNanos = Clock.NEVER;
     timer.cancel();
   }
 
   private boolean hasWaited(long nanos) {
-    return !queue.isEmpty() && clock.nanos() - queue.element().sinceNanos() >= nanos;
+    return clock.nanos() - nanos >= oldestNanos;
+  }
+
+  private Step remove() {
+    Step step = queue.remove();
+    oldestNanos = queue.isEmpty() ? Clock.NEVER : queue.element().sinceNanos();
+    return step;
   }
 
   private void sendOverdue() {
     while (hasWaited(LONGEST_WAIT_NANOS)) {
-      onOverdue.accept(queue.remove());
+      onOverdue.accept(remove());
     }
     if (!queue.isEmpty()) {
-      timer.setAfter(queue.element().sinceNanos() + LONGEST_WAIT_NANOS - clock.nanos());
+      timer.setAfter(oldestNanos + LONGEST_WAIT_NANOS - clock.nanos());
     }
   }
 }

@@ -1,12 +1,12 @@
 package tessera.sim.world;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
