@@ -262,7 +262,7 @@ final class ConnectionPool implements ServerLink.Owner {
   public void onLeaving(ServerLink link) {
     open.remove(link.server(), link);
     leaving.add(link);
-    routes.onLeaving(link.server(), environment.nanos());
+    link.server().onLeaving(environment.nanos());
   }
 
   @Override

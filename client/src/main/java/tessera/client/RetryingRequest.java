@@ -115,6 +115,7 @@ abstract class RetryingRequest implements ServerLink.Call {
       followHint(answer);
       // A refused hello also ends here, and must not end the backoff of connections.
       if (link.wasGreeted()) {
+        link.server().onWorking(pool.environment.nanos());
         pool.onSuccess(wasResend);
       }
       onOutcome(link, answer);

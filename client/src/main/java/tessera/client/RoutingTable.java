@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.URI;
@@ -68,23 +69,6 @@ final class RoutingTable {
   List<ServerHealth> members(String board) {
     Route route = routes.get(board);
     return route == null ? List.of() : route.roster;
-  }
-
-  /**
-   * Routes boards away from a server that is stopping. They return only when an answer recommends
-   * it, which happens once it is healthy again.
-   */
-  void onLeaving(ServerHealth server, long nowNanos) {
-    boolean isNews = !server.isSuspected(nowNanos);
-    server.onLeaving(nowNanos);
-    if (isNews) {
-      routes.forEach(
-          (board, route) -> {
-            if (route.preferred.equals(server)) {
-              route.preferred = after(server, board, nowNanos);
-            }
-          });
-    }
   }
 
   @Nullable ServerHealth named(String name) {
@@ -171,10 +155,15 @@ final class RoutingTable {
 
   static @Nullable ServerHealth nextUnsuspected(
       ServerHealth from, List<ServerHealth> ring, long nowNanos) {
+    return next(from, ring, server -> !server.isSuspected(nowNanos));
+  }
+
+  static @Nullable ServerHealth next(
+      ServerHealth from, List<ServerHealth> ring, Predicate<ServerHealth> test) {
     int start = ring.indexOf(from);
     for (int step = 1; step <= ring.size(); step++) {
       ServerHealth server = ring.get((start + step) % ring.size());
-      if (!server.isSuspected(nowNanos)) {
+      if (test.test(server)) {
         return server;
       }
     }

@@ -30,6 +30,7 @@ final class ServerHealth {
   private volatile boolean mistaken;
   private volatile long mistakenAtNanos;
   private volatile boolean leaving;
+  private volatile boolean hasFailed;
   private volatile boolean inQuestion;
 
   ServerHealth(URI url) {
@@ -52,6 +53,7 @@ final class ServerHealth {
     suspectedAtNanos = nowNanos;
     suspected = true;
     leaving = false;
+    hasFailed = true;
   }
 
   /** Asks the other connections to ping now, since what they hear decides about a suspicion. */
@@ -67,6 +69,7 @@ final class ServerHealth {
   void onLeaving(long nowNanos) {
     distance.onFailure();
     leaving = true;
+    hasFailed = true;
     suspectedAtNanos = nowNanos;
     suspected = true;
   }
@@ -79,6 +82,7 @@ final class ServerHealth {
       if (nowNanos - suspectedSinceNanos < MISTAKE_NANOS) {
         mistakenAtNanos = nowNanos;
         mistaken = true;
+        hasFailed = false;
       }
     }
     if (inQuestion) {
@@ -93,6 +97,21 @@ final class ServerHealth {
   /** Whether any of the client's connections has heard from the server in the given time. */
   boolean wasHeardWithin(long millis, long nowNanos) {
     return heard && nowNanos - heardAtNanos < MILLISECONDS.toNanos(millis);
+  }
+
+  /**
+   * Whether the server was lost, and is not known to work again. A server accepts connections long
+   * before it has caught up, so boards stay away until an answer recommends it.
+   */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Notes that the server has served a request, or that another has recommended it. */
+  void onWorking(long nowNanos) {
+    if (hasFailed && !isSuspected(nowNanos)) {
+      hasFailed = false;
+    }
   }
 
   boolean wasLatelyMistakenForDead(long nowNanos) {

@@ -38,6 +38,9 @@ final class SessionRoutes {
     boolean wasRefused;
     long refusedAtNanos;
 
+    /** Whether the server had already failed when it was chosen, for want of a better one. */
+    boolean isLastResort;
+
     Route(ServerHealth server) {
       this.server = server;
     }
@@ -76,6 +79,10 @@ final class SessionRoutes {
         && (!route.wasRefused || nowNanos - route.refusedAtNanos > SETTLE_NANOS)) {
       route.server = nearest(route.server, table.members(board), nowNanos);
     }
+    if (route.server.hasFailed() && !route.isLastResort) {
+      ServerHealth next = RoutingTable.next(route.server, table.roster(board), it -> !it.hasFailed());
+      route.server = next != null ? next : route.server;
+    }
     return route.server;
   }
 
@@ -112,6 +119,7 @@ final class SessionRoutes {
     }
     if (route.server.equals(failed)) {
       route.server = table.after(failed, board, nowNanos);
+      route.isLastResort = route.server.hasFailed();
     } else if (route.server.isSuspected(nowNanos) && !board.equals(RoutingTable.ANY_BOARD)) {
       moveOn(RoutingTable.ANY_BOARD, failed, nowNanos);
     }
@@ -134,6 +142,7 @@ final class SessionRoutes {
       if (next != null) {
         route.server = next;
         route.lastOutsider = next;
+        route.isLastResort = next.hasFailed();
       }
     }
     table.markStale();
@@ -159,18 +168,9 @@ final class SessionRoutes {
       if (!server.equals(route.overloaded) || nowNanos - route.overloadedAtNanos > AVOID_NANOS) {
         route.server = server;
         table.recommend(board, server);
+        server.onWorking(nowNanos);
       }
     }
-  }
-
-  void onLeaving(ServerHealth server, long nowNanos) {
-    table.onLeaving(server, nowNanos);
-    routes.forEach(
-        (board, route) -> {
-          if (route.server.equals(server)) {
-            route.server = table.after(server, board, nowNanos);
-          }
-        });
   }
 
   private Route routeOf(String board) {

@@ -63,6 +63,25 @@ final class RetryPolicyTest {
   }
 
   @Test
+  void aServerThatWasLostGetsNoEditsUntilAnAnswerRecommendsIt() {
+    var unused = session.edit(EAST);
+    world.next();
+    world.server("s1").kill();
+    world.next().confirm("east", 1);
+    world.server("s1").down = false;
+    world.pass(5_000);
+
+    Session other = world.openSession();
+    unused = other.edit(EAST);
+    Request early = world.next();
+    early.answer("'status':'confirmed','seqs':{'east':2},'try':'s1'");
+    unused = other.edit(EAST);
+
+    assertThat(early.server()).isEqualTo("s2");
+    assertThat(world.next().server()).isEqualTo("s1");
+  }
+
+  @Test
   void aServerThatWasGivenUpTooSoonGetsMoreTimeAfterwards() {
     assertThat(millisUntilPausedServerIsLeft()).isLessThan(210);
     assertThat(millisUntilPausedServerIsLeft()).isGreaterThanOrEqualTo(250);
