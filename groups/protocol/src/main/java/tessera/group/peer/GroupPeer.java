@@ -257,6 +257,21 @@ public final class GroupPeer implements Links.Source {
     trigger.wakeWithMany();
   }
 
+  /** Works like {@link #onJudged}, for a suspicion that is the only one and will be repeated. */
+  void onSuspectedAlone() {
+    if (donation == null) {
+      trigger.wakeUnlessIdle();
+    } else {
+      onJudged();
+    }
+  }
+
+  void rouse() {
+    if (trigger.isDisturbed()) {
+      trigger.wakeWithMany();
+    }
+  }
+
   /**
    * Is called when the peer's steadiness or slowness changes, which does not affect a follower in a
    * stable view.

@@ -1,5 +1,7 @@
 package tessera.group.peer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import tessera.runtime.Clock;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -25,17 +27,29 @@ public final class NeighbourTable {
    */
   private static final int MAX_EVICTED_TOGETHER = 2;
 
+  /**
+   * If one host with so many groups is suspected, the idle ones <em>doze</em>: they learn of it
+   * when they are used, or after {@link #DOZE_NANOS}. Their work then competes with no backlog, and
+   * a pause that ends sooner costs them no view change.
+   */
+  private static final int MANY_GROUPS = 512;
+
+  private static final long DOZE_NANOS = SECONDS.toNanos(4);
+
   private static final long FIBONACCI_HASH = 0x9e3779b97f4a7c15L;
 
   private final Member self;
   private final Links links;
   private final Liveness liveness;
   private final Map<ServerId, Neighbour> byServer = new HashMap<>();
+  private final Set<Neighbour> dozedOver = new LinkedHashSet<>();
+  private final Clock.Timer alarm;
   private @Nullable Neighbour lastFound;
   private NameRegistry registry = NameRegistry.NONE;
   private @Nullable GroupId registryKeeper;
 
-  public NeighbourTable(Member self, Links links, Liveness liveness) {
+  public NeighbourTable(Member self, Links links, Liveness liveness, Clock clock) {
+    this.alarm = clock.timer(this::rouse);
     this.self = self;
     this.links = links;
     this.liveness = liveness;
@@ -98,8 +112,29 @@ public final class NeighbourTable {
           verdict == neighbour.verdict
               && hadRoom == neighbour.room
               && !server.equals(self.server());
-      neighbour.peers.forEach(isSpeedOnly ? GroupPeer::onSpeedChanged : GroupPeer::onJudged);
+      if (isSpeedOnly) {
+        neighbour.peers.forEach(GroupPeer::onSpeedChanged);
+      } else if (mayDozeOver(neighbour)) {
+        neighbour.peers.forEach(GroupPeer::onSuspectedAlone);
+        dozedOver.add(neighbour);
+        alarm.setWithin(DOZE_NANOS);
+      } else {
+        neighbour.peers.forEach(GroupPeer::onJudged);
+      }
     }
+  }
+
+  /** A second suspicion wakes all groups of that server, and so all that may lack a majority. */
+  private boolean mayDozeOver(Neighbour neighbour) {
+    return neighbour.verdict == Liveness.Verdict.SUSPECTED
+        && neighbour.peers.size() >= MANY_GROUPS
+        && !neighbour.server.equals(self.server())
+        && countAway() == 1;
+  }
+
+  private void rouse() {
+    dozedOver.forEach(neighbour -> neighbour.peers.forEach(GroupPeer::rouse));
+    dozedOver.clear();
   }
 
   private long countAway() {

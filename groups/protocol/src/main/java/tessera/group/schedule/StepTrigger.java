@@ -23,6 +23,7 @@ public abstract class StepTrigger {
   private boolean isSettled;
   private boolean isSequencer;
   private boolean wasHighPriority;
+  private boolean mayDoze;
 
   protected StepTrigger(Clock clock, StepScheduler scheduler) {
     this.clock = clock;
@@ -86,6 +87,20 @@ public abstract class StepTrigger {
    */
   public final void wakeWithMany() {
     wake(wasHighPriority);
+  }
+
+  /** Sets whether nobody here would notice that the replica has yet to learn of one failure. */
+  public final void setMayDoze(boolean mayDoze) {
+    this.mayDoze = mayDoze;
+  }
+
+  /** Works like {@link #wakeWithMany}, but an idle replica takes its step only when it is used. */
+  public final void wakeUnlessIdle() {
+    if (mayDoze && !wasHighPriority) {
+      isDisturbed = true;
+    } else {
+      wakeWithMany();
+    }
   }
 
   public final void noteHighPriority(boolean isHighPriority) {
