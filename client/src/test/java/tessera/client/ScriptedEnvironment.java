@@ -76,7 +76,7 @@ final class ScriptedEnvironment implements Environment {
       if (!path.equals("/v1/cluster") && !path.equals("/v1/placement")) {
         requests.add(new Request(this, "{\"type\":\"http\",\"ref\":" + ref + "} " + path));
       } else {
-        schedule(1, () -> answerUnlessPaused(ref, "'status':'invalid'"));
+        schedule(server.roundTripMillis, () -> answerUnlessPaused(ref, "'status':'invalid'"));
       }
     }
 
