@@ -52,6 +52,11 @@ public record GroupSettings(
     return new GroupSettings(2 << 10, MILLISECONDS.toNanos(20), 512, 24, 8 << 10, 3, 4, 2);
   }
 
+  /** So many groups need several turns to react to a failure, and the idle ones put that off. */
+  public int manyGroups() {
+    return workPerFlush / 2;
+  }
+
   /** The size of a batch of new messages. A link reassembles so much in a buffer that it reuses. */
   public int orderBytes() {
     return Math.min(batchBytes, 12 << 10);

@@ -28,12 +28,10 @@ public final class NeighbourTable {
   private static final int MAX_EVICTED_TOGETHER = 2;
 
   /**
-   * If one host with so many groups is suspected, the idle ones <em>doze</em>: they learn of it
-   * when they are used, or after {@link #DOZE_NANOS}. Their work then competes with no backlog, and
+   * If one host with many groups is suspected, the idle ones <em>doze</em>: they learn of it
+   * when they are used, or after this time. Their work then competes with no backlog, and
    * a pause that ends sooner costs them no view change.
    */
-  private static final int MANY_GROUPS = 512;
-
   private static final long DOZE_NANOS = SECONDS.toNanos(4);
 
   private static final long FIBONACCI_HASH = 0x9e3779b97f4a7c15L;
@@ -44,11 +42,13 @@ public final class NeighbourTable {
   private final Map<ServerId, Neighbour> byServer = new HashMap<>();
   private final Set<Neighbour> dozedOver = new LinkedHashSet<>();
   private final Clock.Timer alarm;
+  private final int manyGroups;
   private @Nullable Neighbour lastFound;
   private NameRegistry registry = NameRegistry.NONE;
   private @Nullable GroupId registryKeeper;
 
-  public NeighbourTable(Member self, Links links, Liveness liveness, Clock clock) {
+  public NeighbourTable(Member self, Links links, Liveness liveness, int manyGroups, Clock clock) {
+    this.manyGroups = manyGroups;
     this.alarm = clock.timer(this::rouse);
     this.self = self;
     this.links = links;
@@ -127,7 +127,7 @@ public final class NeighbourTable {
   /** A second suspicion wakes all groups of that server, and so all that may lack a majority. */
   private boolean mayDozeOver(Neighbour neighbour) {
     return neighbour.verdict == Liveness.Verdict.SUSPECTED
-        && neighbour.peers.size() >= MANY_GROUPS
+        && neighbour.peers.size() >= manyGroups
         && !neighbour.server.equals(self.server())
         && countAway() == 1;
   }
