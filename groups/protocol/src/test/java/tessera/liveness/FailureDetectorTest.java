@@ -358,6 +358,19 @@ final class FailureDetectorTest {
     assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 226)).isGreaterThan(150);
   }
 
+  @Test
+  void aBusyServerStaysPunctualThroughAHiccupThatCostsOneHeartbeat() {
+    monitorEachOther();
+    converse(1_000);
+    network.blocked = datagram -> datagram.isFrom(b.server);
+    converse(50);
+    network.blocked = datagram -> false;
+    converse(100);
+    network.kill(b.server);
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 226)).isGreaterThan(150);
+  }
+
   /** The number of probes that fit depends on when in a tick the traffic stops. */
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90})
