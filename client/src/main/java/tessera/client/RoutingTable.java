@@ -1,6 +1,5 @@
 package tessera.client;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.URI;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -80,7 +80,8 @@ final class SessionRoutes {
       route.server = nearest(route.server, table.members(board), nowNanos);
     }
     if (route.server.hasFailed() && !route.isLastResort) {
-      ServerHealth next = RoutingTable.next(route.server, table.roster(board), it -> !it.hasFailed());
+      ServerHealth next =
+          RoutingTable.next(route.server, table.roster(board), it -> !it.hasFailed());
       route.server = next != null ? next : route.server;
     }
     return route.server;

@@ -68,14 +68,18 @@ public enum QuorumRule {
 
   /** Returns the first rule that these members satisfy. Each must be a different roster server. */
   public static Optional<QuorumRule> metBy(List<Voter> voters, Roster roster, boolean founding) {
-    long proven = voters.stream().filter(each -> each.trust() == LogTrust.PROVEN).count();
-    long intact = voters.stream().filter(each -> each.trust() != LogTrust.NONE).count();
+    int proven = 0;
+    int intact = 0;
+    boolean knowsAdmissions = false;
+    for (Voter voter : voters) {
+      proven += voter.trust() == LogTrust.PROVEN ? 1 : 0;
+      intact += voter.trust() != LogTrust.NONE ? 1 : 0;
+      knowsAdmissions |= voter.standing().flushedEpoch() >= roster.epoch();
+    }
     boolean everyone = voters.size() == roster.size();
     if (roster.isDecreed()) {
       return everyone ? Optional.of(FORCED_RECONFIGURATION) : Optional.empty();
     }
-    boolean knowsAdmissions =
-        voters.stream().anyMatch(each -> each.standing().flushedEpoch() >= roster.epoch());
     if (knowsAdmissions && proven >= roster.majority()) {
       return Optional.of(PROVEN_MAJORITY);
     }

@@ -1,7 +1,7 @@
 package tessera.group.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import tessera.runtime.Clock;
+
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,6 +13,7 @@ import tessera.group.api.GroupId;
 import tessera.link.Links;
 import tessera.link.NameRegistry;
 import tessera.liveness.Liveness;
+import tessera.runtime.Clock;
 
 /**
  * The servers that share a group with this one. The failure detector monitors each server once, on
@@ -28,9 +29,9 @@ public final class NeighbourTable {
   private static final int MAX_EVICTED_TOGETHER = 2;
 
   /**
-   * If one host with many groups is suspected, the idle ones <em>doze</em>: they learn of it
-   * when they are used, or after this time. Their work then competes with no backlog, and
-   * a pause that ends sooner costs them no view change.
+   * If one host with many groups is suspected, the idle ones <em>doze</em>: they learn of it when
+   * they are used, or after this time. Their work then competes with no backlog, and a pause that
+   * ends sooner costs them no view change.
    */
   private static final long DOZE_NANOS = SECONDS.toNanos(4);
 
