@@ -305,7 +305,7 @@ final class LinkSession {
    */
   private long gapNanos() {
     long askedNanos = Math.max(endpoint.gapNanos, peersGapNanos);
-    long stretchedNanos = askedNanos * lossDetector.roundTripNanos() / STRETCHING_ROUND_TRIP_NANOS;
+    long stretchedNanos = askedNanos * lossDetector.queueingNanos() / STRETCHING_ROUND_TRIP_NANOS;
     return Math.max(askedNanos, stretchedNanos);
   }
 

@@ -85,8 +85,8 @@ final class LossDetector {
     return rtt.distance();
   }
 
-  long roundTripNanos() {
-    return rtt.smoothedNanos();
+  long queueingNanos() {
+    return rtt.queueingNanos();
   }
 
   long highestAcked() {

@@ -38,8 +38,9 @@ final class RttEstimator {
     return sampled ? Distance.of(leastNanos) : Distance.UNKNOWN;
   }
 
-  long smoothedNanos() {
-    return smoothedNanos;
+  /** Returns the smoothed round trip, less the part that a long distance explains. */
+  long queueingNanos() {
+    return distance() == Distance.FAR ? smoothedNanos - leastNanos : smoothedNanos;
   }
 
   /** Returns the age at which a datagram counts as lost if a later one has been acknowledged. */

@@ -198,7 +198,7 @@ final class ThriftyQuorum {
   }
 
   /** Makes nothing lazy for any member: neither the entries nor the notice that they are safe. */
-  private void broadcast() {
+  void broadcast() {
     askAll();
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       if (memberIndex != viewMembers.own()) {

@@ -71,11 +71,13 @@ public final class SequencerBalancer {
       return (int) entries;
     }
 
-    /** Notes that a message came from another member. */
-    public void onMessageOf(ServerId sender, long position) {
-      if (isFar(sender)) {
+    /** Notes that a message came from another member, and returns whether that is far away. */
+    public boolean onMessageOf(ServerId sender, long position) {
+      boolean isFar = isFar(sender);
+      if (isFar) {
         tokenLoad.onFarMessage(sender, position);
       }
+      return isFar;
     }
 
     public void add(long ordered) {
