@@ -234,6 +234,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessera_board_state_bytes{job="tessera", instance="s1"}', values: '70x10 80x30'}
+      - {series: 'tessera_board_state_limit_bytes{job="tessera", instance="s1"}', values: '100x40'}
+    alert_rule_test:
+      - alertname: TesseraBoardsFillHeap
+        eval_time: 10m
+      - alertname: TesseraBoardsFillHeap
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "The boards on s1 take three quarters of their memory"}
+
+  - interval: 1m
+    input_series:
       - {series: 'tessera_archive_failing{job="tessera", instance="s1"}', values: '0 1x30'}
       - {series: 'tessera_archive_failing{job="tessera", instance="s2"}', values: '0 1 0x30'}
     alert_rule_test:

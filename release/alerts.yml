@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "Under a tenth of the disk of {{ $labels.instance }} is free"
 
+      - alert: TesseraBoardsFillHeap
+        expr: tessera_board_state_bytes / tessera_board_state_limit_bytes > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The boards on {{ $labels.instance }} take three quarters of their memory"
+
       - alert: TesseraHistoryNearlyFull
         expr: tessera_archive_full_percent > 75
         for: 5m

@@ -393,6 +393,18 @@ class BoardMemoryTest {
   }
 
   @Test
+  void newBoardsLeaveRoomForAnOlderOneToGrow() {
+    ScriptedReplica older = neighbour(MEGABYTE);
+    for (String size : List.of(MEGABYTE, "0")) {
+      for (int made = 0; neighbour(size).board.isCreated(); made++) {
+        assertThat(made).isLessThan(1_000);
+      }
+    }
+
+    assertThat(older.ask(edit("s", "c", 1, 0, MEGABYTE))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
   void aRestoreStopsAtHalfOfTheHeap() {
     ScriptedReplica restored = neighbour(RestoreUpload.initFor(1));
     var answers = new ArrayList<Answer>();
