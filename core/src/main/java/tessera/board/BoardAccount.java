@@ -160,7 +160,10 @@ final class BoardAccount {
     return bytesOfNew(state) + table.tombstoneBytes();
   }
 
-  /** Reserves room for a board's first state until {@link #release}, or returns false. It must leave room for the existing boards to grow. */
+  /**
+   * Reserves room for a board's first state until {@link #release}, or returns false. It must leave
+   * room for the existing boards to grow.
+   */
   boolean reserveNew(long bytes) {
     long leftFree = Math.min(memory.states().used() / 4, LARGEST_STATE_BYTES);
     boolean fits = memory.states().hasRoomOn(group, bytes + leftFree);

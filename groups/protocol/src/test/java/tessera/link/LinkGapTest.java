@@ -47,6 +47,7 @@ class LinkGapTest {
   @Test
   void theGapGrowsWithTheRoundTripAndShrinksWithIt() {
     hub.links.setGap(GAP_NANOS);
+    chatterForASecond();
     network.delayNanos = datagram -> 40_000_000;
     chatterForASecond();
 
@@ -56,7 +57,18 @@ class LinkGapTest {
 
     network.delayNanos = datagram -> TestNetwork.ONE_WAY_NANOS;
     chatterForASecond();
-    network.runUntil(() -> hub.received.size() == 3 * 8 * 1_000, 5);
+    network.runUntil(() -> hub.received.size() == 4 * 8 * 1_000, 5);
+  }
+
+  @Test
+  void aRoundTripThatWasAlwaysLongStretchesNoGap() {
+    hub.links.setGap(GAP_NANOS);
+    network.delayNanos = datagram -> 40_000_000;
+    chatterForASecond();
+
+    chatterForASecond();
+
+    assertThat(network.sent).filteredOn(it -> it.isFrom(hub)).hasSizeGreaterThan(BUDGET * 8 / 10);
   }
 
   @Test

@@ -194,7 +194,8 @@ final class Sequencer {
     // The few messages of a hash comparison do not count as load.
     if (message.audience() == Multicast.Audience.APPLICATION) {
       tally.add(1);
-      if (sender != viewMembers.own() && tally.onMessageOf(viewMembers.peer(sender).server(), entry.position())) {
+      if (sender != viewMembers.own()
+          && tally.onMessageOf(viewMembers.peer(sender).server(), entry.position())) {
         quorum.broadcast(); // Only the sender knows which majority is nearest to it.
       }
     }
