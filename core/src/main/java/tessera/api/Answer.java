@@ -50,7 +50,9 @@ public sealed interface Answer
       NO_MAJORITY,
       OVERLOADED,
       CATCHING_UP,
-      IN_DOUBT
+      IN_DOUBT,
+      /** The board's own order had no place for the edit, so every replica would say the same. */
+      OUT_OF_ORDER
     }
   }
 

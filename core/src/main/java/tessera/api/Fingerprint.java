@@ -37,7 +37,7 @@ public final class Fingerprint {
   }
 
   /** Hashes one board's part in one pass. Bytes that are not JSON get some hash too. */
-  static long ofPart(String board, byte[] opsJson) {
+  public static long ofPart(String board, byte[] opsJson) {
     long hash = 0;
     for (int i = 0; i < board.length(); i++) {
       hash = mix(hash, board.charAt(i));

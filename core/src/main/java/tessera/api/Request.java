@@ -37,6 +37,8 @@ public sealed interface Request
    * @param atMillis when it was first sent; a {@link StallDetector} supplies this if the client
    *     omits it
    * @param settled the client will never resend an {@code n} up to this one; 0 if omitted
+   * @param follows the {@code n} of this client's edit that the board must have judged first, or 0.
+   *     It belongs to the attempt, so a resend may name another. A multi-board edit has none
    * @param isStampedHere whether this server chose {@code atMillis}; the flag is not sent to peers
    */
   record Edit(
@@ -46,11 +48,12 @@ public sealed interface Request
       long atMillis,
       long settled,
       List<Part> parts,
+      long follows,
       boolean isStampedHere)
       implements Request {
     public Edit(
         String subject, String client, long n, long atMillis, long settled, List<Part> parts) {
-      this(subject, client, n, atMillis, settled, parts, false);
+      this(subject, client, n, atMillis, settled, parts, 0, false);
     }
 
     /** Returns the {@link Fingerprint} of all parts, in whatever order they are. */

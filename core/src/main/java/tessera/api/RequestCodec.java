@@ -24,14 +24,20 @@ public final class RequestCodec {
     REFERRAL,
     BATCH,
     HISTORY_COPY,
-    RETENTION
+    RETENTION,
+    FOLLOWING_EDIT
   }
 
   private RequestCodec() {}
 
   public static void write(Request request, Encoder out) {
     if (request instanceof Request.Edit edit) {
-      out.choice(Kind.EDIT).string(edit.subject()).string(edit.client());
+      if (edit.follows() == 0) {
+        out.choice(Kind.EDIT);
+      } else {
+        out.choice(Kind.FOLLOWING_EDIT).number(edit.follows());
+      }
+      out.string(edit.subject()).string(edit.client());
       out.number(edit.n()).number(edit.atMillis()).number(edit.settled());
       out.list(
           edit.parts(),
@@ -76,14 +82,8 @@ public final class RequestCodec {
 
   private static Request read(Kind kind, Decoder in) {
     return switch (kind) {
-      case EDIT ->
-          new Request.Edit(
-              in.string(),
-              in.string(),
-              in.number(),
-              in.number(),
-              in.number(),
-              in.list(from -> new Request.Part(from.string(), from.bytes(), from.fixed64())));
+      case EDIT -> readEdit(0, in);
+      case FOLLOWING_EDIT -> readEdit(in.number(), in);
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);
@@ -106,6 +106,18 @@ public final class RequestCodec {
       case REFERRAL -> readReferral(in);
       case BATCH -> new Request.Batch(in.list(RequestCodec::readBatched));
     };
+  }
+
+  private static Request.Edit readEdit(long follows, Decoder in) {
+    return new Request.Edit(
+        in.string(),
+        in.string(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.list(from -> new Request.Part(from.string(), from.bytes(), from.fixed64())),
+        follows,
+        /* isStampedHere= */ false);
   }
 
   private static void writeHistory(Request.History history, Encoder out) {

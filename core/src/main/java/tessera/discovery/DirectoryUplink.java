@@ -189,6 +189,7 @@ public final class DirectoryUplink {
             clock.wallMillis(),
             edit.settled(),
             edit.parts(),
+            /* follows= */ 0,
             true)
         : request;
   }

@@ -58,6 +58,7 @@ final class MultiBoardRequestHandler {
             edit.atMillis(),
             edit.settled(),
             parts,
+            edit.follows(),
             edit.isStampedHere());
     vet(sorted, parts.size() - 1, deadlineNanos, reply);
   }

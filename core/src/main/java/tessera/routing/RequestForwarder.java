@@ -367,8 +367,10 @@ final class RequestForwarder {
               && monitoredServers.hasFullDisk(from))) {
         failure = refused;
       }
-      // A local refusal may be about this server alone, such as a shortage of memory.
-      if (!isRetriedByClient() || from.equals(self) || isExcused(from)) {
+      if (refused.reason() == Answer.Refused.Reason.OUT_OF_ORDER) {
+        fail(refused);
+      } else if (!isRetriedByClient() || from.equals(self) || isExcused(from)) {
+        // A local refusal may be about this server alone, such as a shortage of memory.
         run();
       } else if (refused.reason() == Answer.Refused.Reason.OVERLOADED
           || refused.reason() == Answer.Refused.Reason.IN_DOUBT) {

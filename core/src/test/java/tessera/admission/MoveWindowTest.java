@@ -79,7 +79,7 @@ final class MoveWindowTest {
         Stream.of(boards).map(board -> new Request.Part(board, new byte[2])).toList();
     for (int n = 1; n <= count; n++) {
       queue.submit(
-          new Request.Edit(subject, "client", n, 0, 0, parts, false),
+          new Request.Edit(subject, "client", n, 0, 0, parts),
           clock.nanos() + SECONDS.toNanos(5),
           unused -> {});
     }

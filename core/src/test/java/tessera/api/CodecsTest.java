@@ -94,6 +94,8 @@ class CodecsTest {
                 1_799_000_000_000L,
                 10,
                 List.of(new Request.Part("north", JSON))),
+            new Request.Edit(
+                "ines", "9f2c", 13, 1, 10, List.of(new Request.Part("north", JSON)), 12, false),
             new Request.Read("north", OptionalLong.of(0)),
             new Request.Read("north", OptionalLong.empty()),
             new Request.Barrier("north"),

@@ -30,7 +30,8 @@ public sealed interface BoardMessage {
     FORGET,
     REBASE,
     CARRIER,
-    RETAIN;
+    RETAIN,
+    FOLLOWING_EDIT;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -121,7 +122,7 @@ public sealed interface BoardMessage {
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
       case IMPORT -> Imported.read(in);
-      case EDIT -> Edit.read(in);
+      case EDIT, FOLLOWING_EDIT -> Edit.read(Kind.in(head), in);
       case DECIDE -> Decide.read(in);
       case STEP -> Asked.read(in);
     };
@@ -187,6 +188,7 @@ public sealed interface BoardMessage {
    * @param mayNotGrow whether the edit is refused, and has no effect, if it makes the JSON of a
    *     user's app longer. Logs of disk format 7 and earlier lack this flag
    * @param fingerprint that of the whole edit. Logs of disk format 10 and earlier lack it
+   * @param follows as in {@link tessera.api.Request.Edit}. It is written only if it is not 0
    */
   record Edit(
       EditId id,
@@ -196,10 +198,11 @@ public sealed interface BoardMessage {
       byte[] opsJson,
       boolean isTentative,
       boolean mayNotGrow,
-      long fingerprint)
+      long fingerprint,
+      long follows)
       implements BoardMessage {
     public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
-      this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE);
+      this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE, 0);
     }
 
     /** Reads the fields that a {@link Decide} begins with too. */
@@ -207,7 +210,7 @@ public sealed interface BoardMessage {
       return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
     }
 
-    private static Edit read(Decoder in) {
+    private static Edit read(Kind kind, Decoder in) {
       return new Edit(
           EditId.read(in),
           in.number(),
@@ -216,7 +219,8 @@ public sealed interface BoardMessage {
           in.bytes(),
           in.flag(),
           in.flag(),
-          in.fixed64());
+          in.fixed64(),
+          kind == Kind.FOLLOWING_EDIT ? in.number() : 0);
     }
 
     @Override
@@ -225,7 +229,13 @@ public sealed interface BoardMessage {
     }
 
     Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
-      return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit);
+      return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit, follows);
+    }
+
+    /** Returns the attempt as if its client had sent these operations to that board. */
+    Edit withOps(String board, byte[] ops) {
+      long ofOps = Fingerprint.ofPart(board, ops);
+      return new Edit(id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows);
     }
 
     public Edit withoutGrowth() {
@@ -239,10 +249,13 @@ public sealed interface BoardMessage {
 
     @Override
     public void write(Encoder out, int format) {
-      writeStart(Kind.EDIT.begin(out, format))
+      writeStart((follows == 0 ? Kind.EDIT : Kind.FOLLOWING_EDIT).begin(out, format))
           .flag(isTentative)
           .flag(mayNotGrow)
           .fixed64(fingerprint);
+      if (follows != 0) {
+        out.number(follows);
+      }
     }
 
     private Encoder writeStart(Encoder out) {

@@ -21,6 +21,20 @@ public final class BoardRefusals {
       new Answer.Rejected(
           "", MultiBoardStep.NO_SEQ, AppliedParts.APPLIED, "a different edit has its name");
 
+  static final Answer NO_PREDECESSOR =
+      new Refused(
+          Refused.Reason.OUT_OF_ORDER,
+          "the edit that it follows has not been judged on this board, was held, or is settled;"
+              + " resend it after that one, or without \"follows\" once that one has ended",
+          0);
+
+  static final Answer NO_SUCH_VERSION =
+      new Refused(
+          Refused.Reason.OUT_OF_ORDER,
+          "a negative \"ifVersion\" names an edit that has not been applied to this board alone,"
+              + " or is settled; put in that edit's seq once it is confirmed",
+          0);
+
   private static final int SOON_MILLIS = 20;
   private static final int LATER_MILLIS = 100;
 

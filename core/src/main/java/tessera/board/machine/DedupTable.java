@@ -80,6 +80,22 @@ public final class DedupTable {
   }
 
   /**
+   * Returns whether edit {@code n} of the same client is known to need no further try. A settled
+   * edit is not: it may have been held, and its next try may still be on its way.
+   */
+  boolean hasEnded(EditId sibling, long n) {
+    EditOutcome outcome = find(ClientName.of(sibling), n);
+    return outcome != null
+        && !(outcome.other() instanceof Answer.Rejected rejected && rejected.isWorthRetrying());
+  }
+
+  /** Returns the {@code seq} of the same client's single-board edit {@code n}, or else 0. */
+  long seqOf(EditId sibling, long n) {
+    EditOutcome outcome = find(ClientName.of(sibling), n);
+    return outcome == null ? 0 : outcome.seq();
+  }
+
+  /**
    * Returns the answer to an attempt that must not be evaluated, or null. Any duplicate with the
    * same {@code at} is then blocked permanently, whatever the clocks do. A voter relies on that
    * when it releases its hold, and so does a client that treats an expired edit as failed because

@@ -97,6 +97,12 @@ public record RequestValidator(Rights rights) {
         throw forbidden("edit " + board, "--write");
       }
     }
+    if (message.follows != ABSENT) {
+      require(
+          message.follows >= 1 && message.follows != message.n,
+          "\"follows\" must be the \"n\" of another edit of this client");
+      require(parts.size() == 1, "only an edit of one board may have \"follows\"");
+    }
     long atMillis =
         message.at == ABSENT
             ? stamper
@@ -110,6 +116,7 @@ public record RequestValidator(Rights rights) {
         atMillis,
         Math.max(0, message.settled),
         parts,
+        Math.max(0, message.follows),
         message.at == ABSENT);
   }
 

@@ -29,6 +29,7 @@ public final class ClientRequest {
   public long n = ABSENT;
   public long at = ABSENT;
   public long settled = ABSENT;
+  public long follows = ABSENT;
   public List<Request.Part> parts = List.of();
 
   public @Nullable String board;

@@ -92,6 +92,10 @@ public final class JsonWriter {
     return name(name).string(value);
   }
 
+  public JsonWriter field(String name, boolean value) {
+    return name(name).literal(Boolean.toString(value));
+  }
+
   public JsonWriter field(String name, long value) {
     if (value < 0) {
       return name(name).literal(Long.toString(value));

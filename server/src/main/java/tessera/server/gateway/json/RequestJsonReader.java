@@ -100,6 +100,7 @@ public final class RequestJsonReader {
       case "n" -> message.n = count(name);
       case "at" -> message.at = count(name);
       case "settled" -> message.settled = count(name);
+      case "follows" -> message.follows = count(name);
       case "timeoutMs" -> message.timeoutMillis = count(name);
       case "board" -> message.board = string(name);
       case "atLeast" -> message.atLeast = count(name);

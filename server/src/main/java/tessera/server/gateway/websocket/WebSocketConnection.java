@@ -202,6 +202,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
         json ->
             json.field("time", nowMillis)
                 .field("subject", rights.subject())
+                .field("follows", true)
                 .field("expiresAt", rights.expiresAtMillis()));
   }
 

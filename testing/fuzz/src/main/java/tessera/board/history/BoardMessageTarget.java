@@ -60,12 +60,22 @@ public final class BoardMessageTarget implements Target {
         new BoardMessage.Carrier(
             List.of(new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras))),
             edit(6, "h")),
+        new BoardMessage.Edit(
+            new EditId("s", "c", 7),
+            9,
+            0,
+            new Timestamps(3, 2, 1, 30),
+            "[{\"op\":\"cancel\",\"id\":\"a\",\"ifVersion\":-6}]".getBytes(UTF_8),
+            true,
+            false,
+            7,
+            6),
         new BoardMessage.Seal());
   }
 
   private static BoardMessage.Edit edit(long n, String berth) {
     return new BoardMessage.Edit(
-        new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1, 30), equip(berth), true, false, n);
+        new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1, 30), equip(berth), true, false, n, 0);
   }
 
   private static byte[] equip(String berth) {

@@ -156,6 +156,9 @@ public interface Observer {
   /** A client has named and stamped an edit, though its first attempt may reach no server. */
   default void onEditMade(Request.Edit edit) {}
 
+  /** The edit just made is a try at the one with this index, among a feed's ordered edits. */
+  default void onEditOfFeed(Tag edit, String feed, int index) {}
+
   /** The server has read an edit that was sent without {@code at}, and given it this one. */
   default void onStamped(Call call, long atMillis) {}
 

@@ -29,6 +29,7 @@ public final class Promises {
         new MinorityRefuses(reference, nanos, errors::mayBeStale),
         new ExactlyOnce(reference),
         new OneEditPerName(reference, errors),
+        new ClientOrder(reference),
         new AllOrNone(reference),
         new NoCycle(reference),
         new RealTimeOrder(reference),

@@ -1,5 +1,6 @@
 package tessera.sim.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.check.Violation.require;
 
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -95,6 +97,8 @@ public final class ReferenceHistory implements Observer {
 
   private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
   private static final String FRESH = "no seq is given twice";
+
+  private static final Pattern RELATIVE_VERSION = Pattern.compile("(?<=\"ifVersion\":)-(\\d+)");
 
   private final Map<Tag, Request.Edit> sent = new HashMap<>();
   private final Map<ReplicaId, List<Tag>> holds = new HashMap<>();
@@ -254,7 +258,7 @@ public final class ReferenceHistory implements Observer {
       throw new Violation(PROMISE, copy + " applied " + tag + ", which nobody sent to " + board);
     }
     require(seq == past.seq() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
-    NaivePlan.Outcome outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq);
+    NaivePlan.Outcome outcome = plan(board, seq - 1).apply(resolvedOpsOn(board, edit), seq);
     NaivePlan whenHeld = past.planBeforeRenewal.get(tag);
     if (whenHeld != null && outcome.objections().contains("changed")) {
       outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq, whenHeld);
@@ -453,6 +457,27 @@ public final class ReferenceHistory implements Observer {
         .findFirst()
         .orElseThrow()
         .opsJson();
+  }
+
+  /** Returns the operations with each relative version replaced by the {@code seq} that it means. */
+  byte[] resolvedOpsOn(String board, Request.Edit edit) {
+    if (edit.follows() == 0) {
+      return opsOn(board, edit);
+    }
+    return RELATIVE_VERSION
+        .matcher(new String(opsOn(board, edit), UTF_8))
+        .replaceAll(n -> Long.toString(seqOf(board, edit.client(), Long.parseLong(n.group(1)))))
+        .getBytes(UTF_8);
+  }
+
+  private long seqOf(String board, String client, long n) {
+    for (Map.Entry<Long, Step> step : past(board).steps.descendingMap().entrySet()) {
+      Request.Edit edit = step.getValue().edit();
+      if (edit.n() == n && edit.client().equals(client)) {
+        return step.getKey();
+      }
+    }
+    throw new Violation(PROMISE, "an edit was judged without edit " + n + " of " + client);
   }
 
   private Past past(String board) {

@@ -53,7 +53,7 @@ final class TrueAnswers implements Observer {
       Set<String> objections =
           reference
               .plan(rejected.board(), rejected.seq())
-              .apply(ReferenceHistory.opsOn(rejected.board(), edit), rejected.seq() + 1)
+              .apply(reference.resolvedOpsOn(rejected.board(), edit), rejected.seq() + 1)
               .objections();
       require(
           objections.contains(rejected.reason()),
@@ -139,7 +139,7 @@ final class TrueAnswers implements Observer {
             && shown.client().equals(edit.client())
             && shown.n() == edit.n()
             && shown.view() == step.view()
-            && Arrays.equals(shown.opsJson(), ReferenceHistory.opsOn(board, edit)),
+            && Arrays.equals(shown.opsJson(), reference.resolvedOpsOn(board, edit)),
         PROMISE,
         "%s was shown %s, but that was %s of %s in view %d",
         client,

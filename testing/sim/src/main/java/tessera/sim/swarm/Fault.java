@@ -86,6 +86,9 @@ enum Fault {
           REAL_LOSS,
           MISTAKEN_LOSS);
 
+  /** The faults after which a board may have lost or renumbered edits. */
+  static final List<Fault> LOSSES = List.of(MAJORITY_LOSS, REAL_LOSS, MISTAKEN_LOSS);
+
   /** The faults that combine well, weighted towards those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(

@@ -4,6 +4,7 @@ import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,19 +14,22 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
+import tessera.sim.fleet.SimulatedFeed;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedWatch;
 import tessera.sim.fleet.Submission;
 
 /**
  * The random client workload: edits that often conflict, retries and late duplicates through any
- * server, reused names, both kinds of read, history requests and watches. It is open loop, so a
+ * server, reused names, ordered edits in flight together, both kinds of read, history requests and watches. It is open loop, so a
  * broken fleet receives as much load as a healthy one.
  */
 final class Workload {
   private static final int PLANNERS = 5;
+  private static final int MAX_FEEDS = 2;
 
   /** Beyond this many requests that are still being retried, new ones are tried only once. */
   private static final int MAX_PERSISTENT = 24;
@@ -36,6 +40,7 @@ final class Workload {
   private final Set<Submission> unfinished = new LinkedHashSet<>();
   private final List<Submission> edits = new ArrayList<>();
   private final List<SimulatedWatch> watches = new ArrayList<>();
+  private final List<SimulatedFeed> feeds = new ArrayList<>();
   private final ClientKnowledge knowledge;
   private final Moves moves;
   private boolean stopped;
@@ -124,8 +129,11 @@ final class Workload {
 
   /** Describes what some client is still waiting for, if anything. */
   Optional<String> complaint() {
-    return Stream.<Object>concat(
-            unfinished.stream(), watches.stream().filter(watch -> !watch.isUpToDate()))
+    return Stream.<Stream<?>>of(
+            unfinished.stream(),
+            feeds.stream().filter(feed -> !feed.isOver()),
+            watches.stream().filter(watch -> !watch.isUpToDate()))
+        .flatMap(waiting -> waiting)
         .findFirst()
         .map(waiting -> "a client still waits: " + waiting);
   }
@@ -142,7 +150,9 @@ final class Workload {
     SimulatedBoard board = random.oneIn(2) ? fleet.boards().get(0) : random.pick(fleet.boards());
     long seq = Math.max(0, board.seq() - random.scaled(1, 40) + 1);
     int kind = random.between(0, 99);
-    if (kind < 62) {
+    if (kind < 3) {
+      feed(server, board);
+    } else if (kind < 62) {
       edit(server, board);
     } else if (kind < 80) {
       submit(server, planner -> planner.read(board));
@@ -175,6 +185,29 @@ final class Workload {
       fleet.world().after(random.scaled(1, 2_000_000) * 1_000, () -> reuseNameOf(edit));
     }
     return edit;
+  }
+
+  /** Sends several ordered edits at once, nearly all through one server. */
+  private void feed(ServerId server, SimulatedBoard board) {
+    feeds.removeIf(SimulatedFeed::isOver);
+    if (feeds.size() == MAX_FEEDS) {
+      return;
+    }
+    var feed = new SimulatedFeed(fleet, "feed-" + fleet.world().newId(), board);
+    feeds.add(feed);
+    // A loss changes the seq that a relative version means, and the checkers know only one.
+    boolean mayDrag = Collections.disjoint(swarm.faults(), Fault.LOSSES);
+    String call = knowledge.anyCall();
+    SimulatedFeed.Item last = feed.submit(server, knowledge.op(board, call));
+    for (int left = random.between(1, 4); left > 0; left--) {
+      ServerId via = random.oneIn(6) ? random.pick(fleet.serverIds()) : server;
+      if (mayDrag && random.oneIn(2)) {
+        last = feed.submitIfWrittenBy(last, via, Ops.annotate(call, left));
+      } else {
+        call = knowledge.anyCall();
+        last = feed.submit(via, Ops.annotate(call, left));
+      }
+    }
   }
 
   /** Sends an edit of any boards under the name of one that is in flight, or over. */
