@@ -1,12 +1,14 @@
 package tessera.client;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Operations on 1 to 8 boards, which are applied on all of them or on none. Immutable. */
 public final class Edit {
   private static final int MAX_BOARDS = 8;
   private static final int MAX_CHARS = 256 << 10;
+  private static final Pattern NEGATIVE_VERSION = Pattern.compile("\"ifVersion\"\\s*:\\s*-");
 
   private final List<String> boards;
   private final String members;
@@ -48,6 +50,14 @@ public final class Edit {
   /** The members of the edit's {@code boards}, as JSON without the braces. */
   String members() {
     return members;
+  }
+
+  /**
+   * Whether the edit may name a predecessor. A multi-board edit may not, and a negative version
+   * would then mean another edit's {@code seq}.
+   */
+  boolean mayFollow() {
+    return boards.size() == 1 && !NEGATIVE_VERSION.matcher(members).find();
   }
 
   private static String member(String board, String opsJson) {

@@ -14,11 +14,9 @@ import tessera.client.retry.SendWindow;
 /**
  * Numbers one user's edits, and keeps those that share a board in order.
  *
- * <p>An edit is sent only when every earlier edit to any of its boards has an outcome. Sending them
- * in order on one connection would not be enough. The first may be refused or {@code held} while
- * the second succeeds, and after a failover a copy of the first may still be in flight through the
- * old server. An edit joins the queues of all its boards at once, so multi-board edits cannot
- * deadlock.
+ * <p>Each board has a {@link Pipeline}. A multi-board edit is sent only when every earlier edit to
+ * any of its boards has an outcome, and later ones wait for its own. It joins the pipelines of all
+ * its boards at once, so such edits cannot deadlock.
  *
  * <p>Unordered edits wait for a slot in a {@link SendWindow} instead. Each list of boards has its
  * own window, so that a move to a board that is down does not hold up edits to its other board.
@@ -29,7 +27,8 @@ final class EditQueue {
   final Queries queries;
   final SeenSeqs seen;
 
-  private final Map<String, ArrayDeque<EditSubmission>> queues = new HashMap<>();
+  private final Map<String, Pipeline> pipelines = new HashMap<>();
+  private final Map<String, EditSubmission> latest = new HashMap<>();
   private final Map<List<String>, SendWindow<EditSubmission>> windows = new HashMap<>();
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private boolean starting;
@@ -38,6 +37,7 @@ final class EditQueue {
   private final Set<Long> unsettled = new LinkedHashSet<>();
 
   private long lastN;
+  private long lastTicket;
 
   EditQueue(String client, ConnectionPool pool, Queries queries, SeenSeqs seen) {
     this.client = client;
@@ -47,13 +47,59 @@ final class EditQueue {
   }
 
   void submit(Edit edit, Consumer<Outcome> done) {
+    enqueue(new EditSubmission(this, edit, edit.boards(), done));
+  }
+
+  void submitLatest(String key, Edit edit, Consumer<Outcome> done) {
+    EditSubmission stale = latest.get(key);
+    boolean replaces = stale != null && withdraw(stale);
     var submission = new EditSubmission(this, edit, edit.boards(), done);
-    for (String board : edit.boards()) {
-      queues.computeIfAbsent(board, unused -> new ArrayDeque<>(2)).add(submission);
+    submission.key = key;
+    latest.put(key, submission);
+    enqueue(submission);
+    if (replaces) {
+      requireNonNull(stale).onReplaced();
     }
-    if (isFirstInItsQueues(submission)) {
-      submission.send();
+  }
+
+  private void enqueue(EditSubmission submission) {
+    boolean isFirst = true;
+    for (String board : submission.boards()) {
+      Pipeline pipeline = pipelines.get(board);
+      if (pipeline == null) {
+        pipelines.put(board, new Pipeline(pool, board, submission));
+      } else {
+        isFirst = false;
+        pipeline.add(submission);
+      }
     }
+    if (isFirst) {
+      submission.onTurn();
+    }
+  }
+
+  /** Takes an edit out of its pipelines, unless it has been sent or is about to be. */
+  private boolean withdraw(EditSubmission submission) {
+    List<Pipeline> own = submission.boards().stream().map(this::pipelineOf).toList();
+    if (submission.n() != 0 || own.stream().anyMatch(it -> it.beginsWith(submission))) {
+      return false;
+    }
+    own.forEach(pipeline -> pipeline.withdraw(submission));
+    return true;
+  }
+
+  void onFirstAttempt(EditSubmission submission, ServerLink link) {
+    if (submission.orderedBoards().size() == 1) {
+      pipelineOf(submission.board).onFirstSent(link);
+    }
+  }
+
+  void rewindTo(EditSubmission submission) {
+    submission.orderedBoards().forEach(board -> pipelineOf(board).rewind());
+  }
+
+  private Pipeline pipelineOf(String board) {
+    return requireNonNull(pipelines.get(board));
   }
 
   void submitUnordered(Edit edit, Consumer<Outcome> done) {
@@ -84,6 +130,10 @@ final class EditQueue {
     return windows.computeIfAbsent(boards, unused -> new SendWindow<>());
   }
 
+  long nextTicket() {
+    return ++lastTicket;
+  }
+
   long nextN() {
     unsettled.add(++lastN);
     return lastN;
@@ -99,13 +149,17 @@ final class EditQueue {
 
   /** The edit's successors wait for {@link #startReady}, so that its outcome is reported first. */
   void leaveQueues(EditSubmission submission) {
+    if (submission.key != null) {
+      latest.remove(submission.key, submission);
+    }
     for (String board : submission.orderedBoards()) {
-      ArrayDeque<EditSubmission> queue = requireNonNull(queues.get(board));
-      queue.removeFirst();
-      if (queue.isEmpty()) {
-        queues.remove(board);
-      } else if (isFirstInItsQueues(queue.getFirst())) {
-        ready.add(queue.getFirst()::send);
+      Pipeline pipeline = pipelineOf(board);
+      EditSubmission next = pipeline.advance();
+      if (next == null) {
+        pipelines.remove(board);
+      } else if (isFirstInItsQueues(next)) {
+        ready.add(next::onTurn);
+        ready.add(pipeline::sendEarly);
       }
     }
   }
@@ -127,7 +181,7 @@ final class EditQueue {
 
   private boolean isFirstInItsQueues(EditSubmission submission) {
     for (String board : submission.orderedBoards()) {
-      if (!requireNonNull(queues.get(board)).getFirst().equals(submission)) {
+      if (!pipelineOf(board).beginsWith(submission)) {
         return false;
       }
     }

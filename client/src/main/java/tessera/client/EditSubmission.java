@@ -20,6 +20,10 @@ final class EditSubmission extends RetryingRequest {
   private final Edit edit;
   private final List<String> orderedBoards;
   private final Consumer<Outcome> done;
+  private final long ticket;
+
+  /** See {@link Session#editLatest}. */
+  @Nullable String key;
 
   /**
    * The edit's number. It is zero until the edit is first sent, and again after a rejection that
@@ -28,7 +32,12 @@ final class EditSubmission extends RetryingRequest {
   private long n;
 
   private long atMillis;
-  private boolean inDoubt;
+  private boolean wasUnanswered;
+
+  /** How many early attempts under this number may have had an effect. */
+  private int earlyDoubts;
+
+  private @Nullable EarlyAttempt early;
 
   /** The window in which this edit holds a slot. An ordered edit needs none. */
   private @Nullable SendWindow<EditSubmission> window;
@@ -44,6 +53,7 @@ final class EditSubmission extends RetryingRequest {
     this.edit = edit;
     this.orderedBoards = orderedBoards;
     this.done = done;
+    this.ticket = edits.nextTicket();
     this.seqsBefore = new long[edit.boards().size()];
   }
 
@@ -54,6 +64,71 @@ final class EditSubmission extends RetryingRequest {
 
   List<String> boards() {
     return edit.boards();
+  }
+
+  /** Numbers a session's edits in the order in which they were made. */
+  long ticket() {
+    return ticket;
+  }
+
+  long n() {
+    return n;
+  }
+
+  int chars() {
+    return edit.members().length();
+  }
+
+  boolean mayFollow() {
+    return edit.mayFollow();
+  }
+
+  /** Called once, when every earlier edit of its boards has an outcome. */
+  void onTurn() {
+    if (early == null) {
+      send();
+    } else {
+      early.onTurn();
+    }
+  }
+
+  void sendEarly(ServerLink link, long follows) {
+    earlyDoubts++;
+    early = new EarlyAttempt(this, link, follows);
+    link.send(early);
+  }
+
+  /** The edit keeps its number, so it is applied only once even if that attempt succeeds. */
+  void abandonEarlyAttempt() {
+    early = null;
+  }
+
+  void onEarlyAttemptWithoutEffect(long attemptsN) {
+    if (attemptsN == n) {
+      earlyDoubts--;
+    }
+  }
+
+  void onEarlyAnswer(ServerLink link, ServerMessage answer) {
+    // Without "follows" an invalid edit may be valid, if only because it is shorter.
+    if (answer.reason.equals("out_of_order") || answer.status.equals("invalid")) {
+      edits.rewindTo(this);
+      send();
+    } else {
+      onAnswer(link, answer);
+    }
+  }
+
+  @Override
+  void sendOn(ServerLink link) {
+    super.sendOn(link);
+    if (setbacks() == 0) {
+      edits.onFirstAttempt(this, link);
+    }
+  }
+
+  private boolean isInDoubt() {
+    return wasUnanswered || earlyDoubts > 0;
   }
 
   void onSlotGranted(SendWindow<EditSubmission> granting) {
@@ -67,6 +142,7 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   void onRetrying(ServerMessage setback) {
+    edits.rewindTo(this);
     if (window != null && !isFailover(setback) && !window.onFailure()) {
       window = null;
     }
@@ -97,6 +173,11 @@ final class EditSubmission extends RetryingRequest {
   @Override
   public void transmit(Environment.Connection connection, long ref, long serverMillis) {
     sentNanos = pool.environment.nanos();
+    connection.send(toRequest(ref, serverMillis, 0));
+  }
+
+  /** Numbers and stamps the edit, unless an earlier attempt has. */
+  String toRequest(long ref, long serverMillis, long follows) {
     if (n == 0) {
       n = edits.nextN();
       atMillis = serverMillis;
@@ -104,8 +185,7 @@ final class EditSubmission extends RetryingRequest {
         seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
       }
     }
-    connection.send(
-        "{\"type\":\"edit\",\"ref\":"
+    return "{\"type\":\"edit\",\"ref\":"
             + ref
             + ",\"client\":\""
             + edits.client
@@ -115,18 +195,19 @@ final class EditSubmission extends RetryingRequest {
             + atMillis
             + ",\"settled\":"
             + edits.settled()
+            + (follows == 0 ? "" : ",\"follows\":" + follows)
             + ",\"timeoutMs\":"
             + ATTEMPT_MILLIS
             + ",\"boards\":{"
             + edit.members()
-            + "}}");
+            + "}}";
   }
 
   @Override
   boolean shouldRetry(ServerMessage setback) {
     // A refusal says nothing about earlier attempts, so it never clears the doubt.
-    inDoubt |= setback.status.equals("unknown");
-    return inDoubt || hasPatience();
+    wasUnanswered |= setback.status.equals("unknown");
+    return isInDoubt() || hasPatience();
   }
 
   @Override
@@ -155,10 +236,14 @@ final class EditSubmission extends RetryingRequest {
   }
 
   private void onRejected(ServerMessage answer) {
-    inDoubt = false;
+    wasUnanswered = false;
+    earlyDoubts = 0;
     if (!answer.reason.equals("held") && !answer.reason.equals("aborted")) {
       finish(new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message));
-    } else if (hasPatience()) {
+      return;
+    }
+    edits.rewindTo(this);
+    if (hasPatience()) {
       retryAsNewEdit(answer);
     } else {
       giveUp(answer.reason, answer.message);
@@ -174,11 +259,12 @@ final class EditSubmission extends RetryingRequest {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void onInvalid(ServerLink link, ServerMessage answer) {
-    if (inDoubt && answer.reason.equals("expired")) {
+    edits.rewindTo(this);
+    if (isInDoubt() && answer.reason.equals("expired")) {
       new HistorySearch(edits.queries, link.subject(), edits.client, n)
           .outcome(boards(), seqsBefore)
           .thenAccept(this::finish);
-    } else if (inDoubt && hasPatience()) {
+    } else if (isInDoubt() && hasPatience()) {
       // An earlier attempt may have been valid, since the fault may lie with this server's clock
       // or the token.
       pool.routes.moveOn(board, link.server(), pool.environment.nanos());
@@ -203,9 +289,13 @@ final class EditSubmission extends RetryingRequest {
   @Override
   void giveUp(String reason, String message) {
     finish(
-        inDoubt
+        isInDoubt()
             ? new Outcome.Unknown(reason + ": " + message)
             : new Outcome.Failed(reason, message));
+  }
+
+  void onReplaced() {
+    done.accept(new Outcome.Failed("replaced", "a newer edit with the same key took its place"));
   }
 
   private void finish(Outcome outcome) {

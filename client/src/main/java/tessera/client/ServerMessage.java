@@ -19,6 +19,7 @@ final class ServerMessage {
   String sooner = "";
   long timeMillis;
   long expiresAtMillis;
+  boolean knowsFollows;
   Map<String, Long> seqs = Map.of();
 
   String board = "";
@@ -105,6 +106,7 @@ final class ServerMessage {
       case "time" -> timeMillis = in.integer();
       case "expiresAt" -> expiresAtMillis = in.integer();
       case "seqs" -> seqs = in.integers();
+      case "follows" -> knowsFollows = in.verbatim().equals("true");
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();
       case "hash" -> hash = in.string();

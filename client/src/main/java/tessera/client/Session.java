@@ -58,29 +58,41 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Applies an edit at most once, after this session's earlier edits to any of its boards. The
-   * future never fails, and cancelling it does not take the edit back.
+   * Applies an edit at most once, after this session's earlier edits to any of its boards. Many
+   * edits of one board can be in flight, so there is no need to await an outcome before the next
+   * call. The future never fails, and cancelling it does not take the edit back.
    */
   public CompletableFuture<Outcome> edit(Edit edit) {
-    return submit(edit, true);
+    return submit(edit, EditQueue::submit);
   }
 
   /**
-   * Like {@link #edit}, but many can be in flight on one board, within a window that adapts to the
-   * board's answers. It may be applied before or after any of the session's edits that have no
-   * outcome yet.
-   *
-   * <p>This lifts the limit of one edit for each round trip on a board. It is not the default,
-   * because a user's edits could overtake each other. Use it where their order does not matter. The
-   * gain was not measured: by reasoning, about 6% of the busiest planners' ordered edits queue
-   * behind another. See journal/client-and-bench.md.
+   * Like {@link #edit}, but if the last edit with this key has not been sent yet, it fails as {@code
+   * replaced}. Use it where only the latest value matters, such as a ship's position: an outage or
+   * a slow link then leaves one edit for each key to be sent, instead of a backlog.
    */
-  public CompletableFuture<Outcome> editUnordered(Edit edit) {
-    return submit(edit, false);
+  public CompletableFuture<Outcome> editLatest(String key, Edit edit) {
+    return submit(edit, (queue, same, done) -> queue.submitLatest(key, same, done));
   }
 
-  private CompletableFuture<Outcome> submit(Edit edit, boolean ordered) {
-    var call = new EditCall(edit, ordered);
+  /**
+   * Like {@link #edit}, but it may be applied before or after any of the session's edits that have
+   * no outcome yet.
+   *
+   * <p>Multi-board edits can then be in flight together too, and an edit that is {@code held} delays
+   * no other. It is not the default, because a user's edits could overtake each other. Use it for
+   * many moves whose order does not matter. See journal/pipelined-edits.md.
+   */
+  public CompletableFuture<Outcome> editUnordered(Edit edit) {
+    return submit(edit, EditQueue::submitUnordered);
+  }
+
+  private interface Queuing {
+    void submit(EditQueue queue, Edit edit, Consumer<Outcome> done);
+  }
+
+  private CompletableFuture<Outcome> submit(Edit edit, Queuing queuing) {
+    var call = new EditCall(edit, queuing);
     Outcome.Failed refusal = admit(call);
     if (refusal != null) {
       call.result.complete(refusal);
@@ -92,20 +104,16 @@ public final class Session implements AutoCloseable {
   private final class EditCall implements Runnable, Consumer<Outcome> {
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
     private final Edit edit;
-    private final boolean ordered;
+    private final Queuing queuing;
 
-    EditCall(Edit edit, boolean ordered) {
+    EditCall(Edit edit, Queuing queuing) {
       this.edit = edit;
-      this.ordered = ordered;
+      this.queuing = queuing;
     }
 
     @Override
     public void run() {
-      if (ordered) {
-        edits.submit(edit, this);
-      } else {
-        edits.submitUnordered(edit, this);
-      }
+      queuing.submit(edits, edit, this);
       surveyIfDue();
     }
 

@@ -50,7 +50,9 @@ final class ApiJson {
         message.get("boards").properties().stream()
             .map(part -> new Request.Part(part.getKey(), JSON.writeValueAsBytes(part.getValue())))
             .sorted(Comparator.comparing(Request.Part::board))
-            .toList());
+            .toList(),
+        message.path("follows").asLong(0),
+        /* isStampedHere= */ false);
   }
 
   static Request toRead(JsonNode message) {
@@ -68,7 +70,7 @@ final class ApiJson {
   }
 
   static String ofPong(long ref, long nanos) {
-    return answer(ref).put("time", HonestErrors.EPOCH_MILLIS + nanos / MILLIS).toString();
+    return answer(ref).put("time", HonestErrors.EPOCH_MILLIS + nanos / MILLIS).put("follows", true).toString();
   }
 
   static String ofServers(long ref, List<Service.ServerInfo> servers) {
