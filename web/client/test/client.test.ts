@@ -106,7 +106,7 @@ describe("an optimistic edit", () => {
     ]);
   });
 
-  test("is rejected unsent if the one that it builds on was", async () => {
+  test("is rejected, and not resent, if the one that it builds on was", async () => {
     const omar = await open(await world.connect("omar"));
     cluster.watchLagMillis = 1_000;
     await outcomeOf(omar.edit(book({ ...AURORA, vessel: "Omar's" })));
@@ -114,7 +114,9 @@ describe("an optimistic edit", () => {
     const follower = north.edit(cancel(shown(north)));
 
     expect(await outcomeOf(follower)).toMatchObject({ status: "rejected", reason: "changed" });
-    expect(cluster.requests("edit")).toHaveLength(2);
+    await world.run(1_000);
+    expect(cluster.requests("edit").map((it) => it.follows)).toEqual([undefined, undefined, 1]);
+    expect(cluster.board("north").seq).toBe(1);
   });
 
   test("that is malformed is left out, and harms no other", async () => {
@@ -157,14 +159,24 @@ describe("resending", () => {
     ]);
   });
 
-  test("gives up on an edit that was only refused, but never on one in doubt", async () => {
-    cluster.fate = ({ n }) =>
-      n === 2 && cluster.requests("edit").at(-2)?.n === 1 ? "lost" : "refused";
-    const refused = north.edit(book(AURORA));
-    const doubtful = north.edit(book(BOREAS));
-    await world.run(200_000);
-    expect([refused.state.status, doubtful.state.status]).toEqual(["failed", "pending"]);
-  });
+  // The lost connection must carry only the second edit, or the first would be in doubt too.
+  test.each([
+    ["lost", 100],
+    ["late", 0],
+  ] as const)(
+    "gives up on an edit that was only refused, but never on one that was %s",
+    async (fate, gapMillis) => {
+      cluster.fate = ({ n }) =>
+        n === 2 && cluster.requests("edit").filter((it) => it.n === 2).length === 1
+          ? fate
+          : "refused";
+      const refused = north.edit(book(AURORA));
+      await world.run(gapMillis);
+      const doubtful = north.edit(book(BOREAS));
+      await world.run(200_000);
+      expect([refused.state.status, doubtful.state.status]).toEqual(["failed", "pending"]);
+    },
+  );
 
   test.each([
     ["unanswered", { status: "confirmed", seqs: { south: 4 } }],

@@ -32,6 +32,15 @@ export interface Client {
   edit(...parts: readonly Part[]): Edit;
 
   /**
+   * Like `edit`, but the last edit with this key fails as `replaced`, unless it has been sent or
+   * another edit builds on it. Use it where only the latest value matters, such as a ship's position:
+   * a slow link then leaves one edit for each key to be sent, instead of a backlog.
+   *
+   * @param make is called at once, when the boards' states no longer show the replaced edit
+   */
+  editLatest(key: string, make: () => Part | readonly Part[]): Edit;
+
+  /**
    * Submits a new edit that reverts this one; undoing the new edit redoes the original. It is
    * rejected as `changed` if someone has changed the same things since. The edit's boards must
    * still be open.
@@ -196,7 +205,7 @@ export type Outcome =
   | { readonly status: "confirmed"; readonly seqs: Readonly<Record<string, number>> }
   /** The edit was not applied anywhere, because of a conflict on `board`. */
   | ({ readonly status: "rejected"; readonly board: string } & Conflict)
-  /** The edit will never be applied: it was invalid, `read_only`, or refused for `patienceMs`. */
+  /** The edit will never be applied: invalid, `read_only`, `replaced`, or refused for `patienceMs`. */
   | { readonly status: "failed"; readonly reason: string; readonly message: string }
   /**
    * The outcome was still unknown when the client was closed, lost its permissions, or found that

@@ -336,5 +336,5 @@ export class Fleet implements LinkOwner {
 
 /** Whether the problem may be the board's own, so that other servers could only add load. */
 function isBoardProblem(denial: Denial): boolean {
-  return denial.reason === "overloaded" || denial.reason === "in_doubt";
+  return ["overloaded", "in_doubt", "out_of_order"].includes(denial.reason);
 }

@@ -52,6 +52,8 @@ export class Link {
   readonly dialledAt: number;
   /** A `leaving` link takes no new requests, and closes when the pending ones are answered. */
   health: "greeting" | "ready" | "silent" | "leaving" | "closed" = "greeting";
+  /** A server of an earlier release would ignore an edit's `follows`, and so break the order. */
+  knowsFollows = false;
 
   readonly #environment: Environment;
   readonly #owner: LinkOwner;
@@ -226,6 +228,7 @@ export class Link {
       this.close(answer.reason, answer.message);
     } else if (!this.#greeted) {
       this.#greeted = true;
+      this.knowsFollows = "follows" in answer && answer.follows === true;
       this.health = "ready";
       for (const [ref, call] of this.#calls) this.#send(ref, call.request);
       this.#owner.onHealth(this);

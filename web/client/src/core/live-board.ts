@@ -182,6 +182,8 @@ export class LiveBoard<State, Op> implements FeedOwner {
     const { agreed, seq, mismatches } = this.replica;
     const { shown, pending } = this.replica.rebased();
     const status = this.status();
+    const { length } = pending;
+    let ownCopy: typeof pending | undefined;
     return {
       status,
       readOnly: status !== LIVE,
@@ -193,7 +195,11 @@ export class LiveBoard<State, Op> implements FeedOwner {
       view: this.#view,
       members: this.#members,
       server: this.#feed.link && this.#fleet.serverOf(this.#feed.link),
-      pending,
+      // Copying the list for every view would make a loop of edits quadratic.
+      get pending() {
+        ownCopy ??= pending.slice(0, length);
+        return ownCopy;
+      },
       held: this.#held,
       recent: this.#recent.slice(-MAX_RECENT),
     };

@@ -2,6 +2,7 @@ import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
 import { Standing } from "./replacements.ts";
 import type { Name, StoredEdit } from "./store.ts";
+import type { Answer, Verdict } from "./wire.ts";
 
 /** How to undo an edit on one board. */
 export interface Undoing {
@@ -16,7 +17,7 @@ export interface Undoing {
  * If a user drags a ship twice, the second edit must be conditional on the version that the first
  * one writes, which is not known yet. A pending edit therefore writes the *provisional* version
  * `-id`. An `ifVersion` with that value is replaced by the real version as soon as the first edit
- * has its `seq`.
+ * has its `seq`. Until then, the board is told which edit it means.
  */
 export class LocalEdit implements Edit {
   readonly id: number;
@@ -24,7 +25,21 @@ export class LocalEdit implements Edit {
   state: Edit["state"] = { status: "pending" };
   readonly outcome: Promise<Outcome>;
 
+  /** The length of its JSON when it was made. */
+  readonly chars: number;
+  /** See `Client.editLatest`. */
+  key: string | undefined;
   name: Name | undefined;
+  /** Resolves once the name is stored, or with the edit's outcome if that has failed. */
+  naming: Promise<Outcome | undefined> = Promise.resolve(undefined);
+  /** The attempts under this name that may have had an effect. */
+  readonly doubts = new Set<object>();
+  /** The answer to an attempt that was made before the edit's turn. See `Pipeline`. */
+  early: Promise<Answer<Verdict> | undefined> | undefined;
+  /** Whether every earlier edit of its boards has an outcome. */
+  hasTurn = false;
+  /** Whether a newer edit has taken its place. Its outcome waits for the store. */
+  isReplaced = false;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   undoes: number | undefined;
   /** See `StoredEdit.guesses`. The edit is not sent while it has any. */
@@ -48,7 +63,10 @@ export class LocalEdit implements Edit {
     this.id = id;
     this.standing = new Standing(id);
     this.parts = parts;
+    this.chars = JSON.stringify(parts).length;
     this.name = name;
+    // A stored edit that already has a name may have been sent by the previous client.
+    if (name) this.doubts.add(name);
     this.undoes = undoes;
     this.guesses = new Map(Object.entries(guesses));
     this.outcome = new Promise((resolve) => {
@@ -68,7 +86,7 @@ export class LocalEdit implements Edit {
     return this.parts.find((part) => part.board === board)?.ops ?? [];
   }
 
-  /** Returns the ids of the edits that must be applied before this edit may be sent. */
+  /** Returns the ids of the edits that must be applied before this one, and may not be yet. */
   awaited(): number[] {
     const ids = this.parts.flatMap((part) => part.ops.flatMap((op) => awaitedBy(op) ?? []));
     return this.undoes === undefined ? ids : [...ids, this.undoes];

@@ -30,6 +30,8 @@ export class Replica<State, Op> {
   /** Copies with an edit on them whose result depends on edits that the watch has yet to bring. */
   readonly #guessed = new WeakSet<Copy<State, Op>>();
   #rebased: { shown: Copy<State, Op>; pending: PendingPart<Op>[] } | undefined;
+  /** The edits that were made since the rebase. They go on top of it, so that a loop is linear. */
+  #added: LocalEdit[] = [];
 
   constructor(board: string, model: Model<State, Op>) {
     this.#board = board;
@@ -75,9 +77,11 @@ export class Replica<State, Op> {
   }
 
   onLocalChange(edit: LocalEdit): void {
+    const isNew = !this.#overlay.has(edit) && !this.#isOver(edit) && edit.seqs.size === 0;
     this.#overlay.add(edit);
     if (this.#isOver(edit)) this.#overlay.delete(edit);
-    this.#rebased = undefined;
+    if (isNew && this.#rebased?.pending.length) this.#added.push(edit);
+    else this.#rebased = undefined;
   }
 
   /**
@@ -107,17 +111,20 @@ export class Replica<State, Op> {
     return misfit === undefined;
   }
 
+  /** A later call may add to both of these. */
   rebased(): { readonly shown: Copy<State, Op>; readonly pending: readonly PendingPart<Op>[] } {
-    if (this.#rebased) return this.#rebased;
-    this.showConfirmed();
-    const ahead = this.#ahead;
-    const shown = this.#overlay.size === 0 ? this.#agreed : (ahead?.copy ?? this.#agreed).fork();
-    if (ahead && this.#guessed.has(ahead.copy)) this.#guessed.add(shown);
-    const pending = [...this.#overlay].map((edit) => {
-      const conflict = ahead?.edits.has(edit) ? undefined : this.#put(edit, shown);
-      return { edit, ops: edit.opsOn(this.#board) as readonly Op[], conflict };
-    });
-    this.#rebased = { shown, pending };
+    if (this.#rebased === undefined) {
+      this.showConfirmed();
+      const base = this.#ahead?.copy ?? this.#agreed;
+      this.#rebased = { shown: this.#overlay.size === 0 ? this.#agreed : base.fork(), pending: [] };
+      if (this.#guessed.has(base)) this.#guessed.add(this.#rebased.shown);
+      this.#added = [...this.#overlay];
+    }
+    const { shown, pending } = this.#rebased;
+    for (const edit of this.#added.splice(0)) {
+      const conflict = this.#ahead?.edits.has(edit) ? undefined : this.#put(edit, shown);
+      pending.push({ edit, ops: edit.opsOn(this.#board) as readonly Op[], conflict });
+    }
     return this.#rebased;
   }
 
@@ -181,7 +188,7 @@ export class Replica<State, Op> {
    */
   #isOver(edit: LocalEdit): boolean {
     const seq = edit.seqs.get(this.#board);
-    return seq === undefined ? !edit.isPending() : seq <= this.seq;
+    return seq === undefined ? !edit.isPending() || edit.isReplaced : seq <= this.seq;
   }
 
   #confirmedAt(seq: number): LocalEdit | undefined {

@@ -5,7 +5,7 @@ import { CLOSED, Fleet } from "./fleet.ts";
 import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Model } from "./model.ts";
-import { Outbox } from "./outbox.ts";
+import { isReadOnly, Outbox } from "./outbox.ts";
 import { tellEach } from "./signal.ts";
 import { NO_STORE, type Store } from "./store.ts";
 import { TesseraError } from "./wire.ts";
@@ -120,17 +120,19 @@ export class Session implements Client {
     return this.#edit(parts);
   }
 
-  #edit(parts: readonly Part[], undone?: LocalEdit): Edit {
+  editLatest(key: string, make: () => Part | readonly Part[]): Edit {
+    this.#outbox.replace(key);
+    return this.#edit([make()].flat(), undefined, key);
+  }
+
+  #edit(parts: readonly Part[], undone?: LocalEdit, key?: string): Edit {
     if (new Set(parts.map((part) => part.board)).size < parts.length) {
       throw new Error("an edit names each board once; put its operations in one part");
     }
-    const shut = parts.find(({ board }) => {
-      const kind = this.#live(board)?.status().kind;
-      return kind === "stalled" || kind === "failed";
-    });
+    const shut = parts.find(({ board }) => isReadOnly(this.#live(board)?.status()));
     const message = `${shut?.board} is read-only, since no server within reach can edit it`;
     const refusal: Outcome | undefined = shut && { status: "failed", reason: "read_only", message };
-    const edit = this.#outbox.add(parts, refusal, undone);
+    const edit = this.#outbox.add(parts, refusal, undone, key);
     for (const { board } of parts) {
       const live = this.#live(board);
       if (live) tellEach(this.#fleet.environment, live.ownEditListeners);

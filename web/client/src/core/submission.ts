@@ -1,9 +1,17 @@
-import type { Applied, Outcome } from "./api.ts";
+import type { Applied, Outcome, Part } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
+import type { Retries } from "./retry.ts";
 import type { Name } from "./store.ts";
-import { type Denial, isRetryable, type Ok, type Snapshot, type Verdict } from "./wire.ts";
+import {
+  type Answer,
+  type Denial,
+  isRetryable,
+  type Ok,
+  type Snapshot,
+  type Verdict,
+} from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
@@ -15,12 +23,42 @@ export interface Names {
   readonly subject: string;
   /** The id for new edits. It changes if the user is renamed. */
   readonly client: string;
-  /** Gives the edit a new, unique name and stores it. Rejects if the store fails. */
-  rename(edit: LocalEdit, at: number): Promise<Name>;
+  /** Gives the edit a new, unique name and begins to store it: see `LocalEdit.naming`. */
+  rename(edit: LocalEdit, at: number): Name;
+  /** Returns this client's unanswered edit that the event reports, if there is one. */
+  find(event: Applied<unknown>): LocalEdit | undefined;
+  /** Returns the parts with which the edit can be sent before its turn, if it can. */
+  earlyPartsOf(edit: LocalEdit): readonly Part[] | undefined;
   /** Returns the `settled` value to send with a request under this name. */
   settledFor(name: Name): number | undefined;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
+}
+
+/** Is told whether other edits may be sent behind the one that is being submitted. */
+export interface Successors {
+  onFirstSent(): void;
+  rewind(): void;
+}
+
+/** Sends an edit once. */
+export async function attempt(
+  fleet: Fleet,
+  names: Names,
+  edit: LocalEdit,
+  sent: { name: Name; parts: readonly Part[]; follows?: number },
+  retries: Retries,
+): Promise<Answer<Verdict>> {
+  const { name, parts, follows } = sent;
+  const { client, n, at } = name;
+  const settled = names.settledFor(name);
+  const boards = Object.fromEntries(parts.map((part) => [part.board, part.ops]));
+  const request = { client, n, at, settled, follows, timeoutMs: ATTEMPT_MILLIS, boards };
+  edit.doubts.add(sent);
+  const answer = await fleet.ask<Verdict>(deciderOf(edit), { type: "edit", ...request }, retries);
+  // A refusal says nothing about the other attempts.
+  if (answer.status === "refused" || answer.status === "invalid") edit.doubts.delete(sent);
+  return answer;
 }
 
 /**
@@ -35,6 +73,7 @@ export async function submit(
   fleet: Fleet,
   names: Names,
   edit: LocalEdit,
+  successors: () => Successors | undefined,
 ): Promise<Outcome | undefined> {
   const { environment } = fleet;
   let deadline = environment.now() + fleet.settings.patienceMs;
@@ -46,12 +85,8 @@ export async function submit(
     return environment.now() < deadline;
   };
   const retries = fleet.retries(deadline);
-  const decider = edit.boards.toSorted()[0] ?? "";
-  const boards = Object.fromEntries(edit.parts.map((part) => [part.board, part.ops]));
-
-  // A stored edit that already has a name may have been sent by the previous client.
+  const decider = deciderOf(edit);
   let name = edit.name;
-  let inDoubt = name !== undefined;
 
   while (edit.isPending()) {
     if (name === undefined) {
@@ -63,17 +98,16 @@ export async function submit(
         await retries.pause();
         continue;
       }
-      try {
-        name = await names.rename(edit, at);
-      } catch (error) {
-        return { status: "unknown", reason: "store", message: String(error) };
-      }
+      name = names.rename(edit, at);
     }
+    const failure = await edit.naming;
+    if (failure) return failure;
 
-    const { client, n, at } = name;
-    const settled = names.settledFor(name);
-    const request = { client, n, at, settled, timeoutMs: ATTEMPT_MILLIS, boards };
-    const answer = await fleet.ask<Verdict>(decider, { type: "edit", ...request }, retries);
+    const early = edit.early && (await edit.early);
+    edit.early = undefined;
+    const sent = early ?? attempt(fleet, names, edit, { name, parts: edit.parts }, retries);
+    if (early === undefined && retries.failures === 0) successors()?.onFirstSent();
+    const answer = await sent;
 
     if (answer.status === "confirmed") return { status: "confirmed", seqs: answer.seqs };
     if (answer.status === "rejected") {
@@ -81,14 +115,19 @@ export async function submit(
       if (reason !== "held" && reason !== "aborted") {
         return { status: "rejected", board, reason, message, hit: [] };
       }
+    }
+
+    successors()?.rewind();
+    const { client, at } = name;
+    const inDoubt = edit.doubts.size > 0;
+    if (answer.status === "rejected") {
       // This outcome is final for this name, so it is safe to retry under a new one.
       if (!hasPatience(answer)) return ended("failed", answer);
       name = undefined;
-      inDoubt = false;
       await retries.pause(answer.retryAfterMs);
+    } else if (early && (answer.reason === "out_of_order" || answer.status === "invalid")) {
+      // It is sent again at once. Without `follows` it may be valid, if only because it is shorter.
     } else if (isRetryable(answer)) {
-      // A refusal says nothing about earlier attempts, so it never clears `inDoubt`.
-      inDoubt ||= answer.status === "unknown";
       // An outage renews the patience of an edit in doubt too, which may yet be held or aborted.
       if (!hasPatience(answer) && !inDoubt) return ended("failed", answer);
       await retries.pause(answer.retryAfterMs);
@@ -105,20 +144,19 @@ export async function submit(
       name = undefined;
       await retries.pause();
     } else if (answer.reason === "expired") {
-      const outcome = await searchHistory(fleet, names.subject, edit, name, answer);
+      const outcome = await searchHistory(fleet, names, edit, name, answer);
       if (outcome?.status === "failed" && edit.isKept) {
         // The edit expired in an outage, or while no client was running. Its old name can never be
         // applied.
         deadline = environment.now() + fleet.settings.patienceMs;
         name = undefined;
-        inDoubt = false;
       } else if (outcome !== undefined) {
         return outcome;
       }
       await retries.pause();
     } else if (hasFormerName(client, names.client) && !hasPatience(answer)) {
       // It cannot be resent, so no server says that it has expired, and its absence proves nothing.
-      const outcome = await searchHistory(fleet, names.subject, edit, name, answer);
+      const outcome = await searchHistory(fleet, names, edit, name, answer);
       if (outcome) return outcome.status === "confirmed" ? outcome : ended("unknown", answer);
       await retries.pause();
     } else {
@@ -141,13 +179,14 @@ export async function submit(
  */
 async function searchHistory(
   fleet: Fleet,
-  subject: string,
+  names: Names,
   edit: LocalEdit,
   name: Name,
   why: Denial,
 ): Promise<Outcome | undefined> {
   const cannotTell = (no: Denial) => (isRetryable(no) ? undefined : ended("unknown", no));
   const seqs: Record<string, number> = {};
+  let isOvertaken = false;
   for (const [index, board] of edit.boards.entries()) {
     const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
     if (head.status !== "ok") return cannotTell(head);
@@ -166,8 +205,10 @@ async function searchHistory(
       if (last === undefined) return ended("unknown", why);
       hasJumped ||= page.events[0]?.seq !== after + 1;
       found = page.events.find(
-        (event) => event.subject === subject && event.client === name.client && event.n === name.n,
+        (event) =>
+          event.subject === names.subject && event.client === name.client && event.n === name.n,
       );
+      isOvertaken ||= page.events.some((it) => it.client === name.client && names.find(it));
       after = last.seq;
     }
     if (found !== undefined) seqs[board] = found.seq;
@@ -177,7 +218,16 @@ async function searchHistory(
   const count = Object.keys(seqs).length;
   if (count === edit.boards.length) return { status: "confirmed", seqs };
   if (count > 0) return ended("unknown", why);
+  if (isOvertaken) {
+    // An edit that follows this one was applied, so this one must not be tried again.
+    const message = "it was rejected, for a reason that the board has forgotten";
+    return { status: "rejected", board: deciderOf(edit), reason: "expired", message, hit: [] };
+  }
   return ended("failed", { reason: "expired", message: "history shows it was not applied" });
+}
+
+function deciderOf(edit: LocalEdit): string {
+  return edit.boards.toSorted()[0] ?? "";
 }
 
 function ended(status: "failed" | "unknown", why: { reason: string; message: string }): Outcome {

@@ -23,6 +23,7 @@ export interface Received {
   n: number;
   at: number;
   settled?: number;
+  follows?: number;
   boards: Record<string, unknown[]>;
   data: unknown;
 }
@@ -64,6 +65,10 @@ export class ModelCluster {
   /** May alter what a client is sent. */
   tamper: (message: Record<string, unknown>) => object = (message) => message;
   sequencer: ServerName | undefined;
+  /** False for the servers of an earlier release. */
+  knowsFollows = true;
+  /** How long an edit takes until it is ordered. By default, edits often pass each other. */
+  orderMillis = () => 5 * this.#world.random();
   /** Where new connections to `http://balancer` go. */
   balancedTo: ServerName = "s1";
   /** How far behind the answers a watch may be. */
@@ -193,7 +198,7 @@ export class ModelCluster {
       );
       connection.subject = claims.sub;
       connection.name = [...(claims.name ?? "")].slice(0, 34).join("");
-      if (claims.exp * 1_000 > this.time()) ok({ time: this.time() });
+      if (claims.exp * 1_000 > this.time()) ok({ time: this.time(), follows: this.knowsFollows });
       else answer(denial("invalid", "unauthorized"));
     } else if (type === "ping") {
       ok({ time: this.time() });
@@ -255,12 +260,15 @@ export class ModelCluster {
     else if (fate === "lost" || fate === "unanswered") this.#break(connection);
     else {
       const sooner = this.sequencer === connection.server ? undefined : this.sequencer;
-      this.#world.after(5 * this.#world.random(), () => answer({ ...order(), try: sooner }));
+      this.#world.after(this.orderMillis(), () => answer({ ...order(), try: sooner }));
     }
   }
 
-  #order(subject: string, { client, n, at, settled, boards }: Received, held: boolean): object {
+  #order(subject: string, request: Received, held: boolean): object {
+    const { client, n, at, settled, follows } = request;
     const sender = `${subject} ${client}`;
+    const boards = follows === undefined ? request.boards : this.#resolve(sender, request.boards);
+    if (boards === undefined) return denial("refused", "out_of_order");
     const name = `${sender} ${n}`;
     const content = JSON.stringify([at, boards]);
     if ((this.#contents.get(name) ?? content) !== content) throw new Error(`${name} was reused`);
@@ -270,6 +278,10 @@ export class ModelCluster {
     // Outcomes are forgotten as early as the contract allows.
     if (at < this.time() - REMEMBER_MILLIS) return denial("invalid", "expired");
     if (n <= (this.#settled.get(sender) ?? 0)) return denial("invalid", "settled");
+    if (follows !== undefined && !this.#outcomes.has(name)) {
+      const before = this.#remembered(sender, follows);
+      if (!before || before.reason === "held") return denial("refused", "out_of_order");
+    }
     this.#settled.set(sender, Math.max(settled ?? 0, this.#settled.get(sender) ?? 0));
     const outcome =
       this.#outcomes.get(name) ??
@@ -278,6 +290,27 @@ export class ModelCluster {
         : this.#apply({ subject, client, n }, boards));
     this.#outcomes.set(name, outcome);
     return outcome;
+  }
+
+  #remembered(
+    sender: string,
+    n: number,
+  ): { reason?: string; seqs?: Record<string, number> } | undefined {
+    return n > (this.#settled.get(sender) ?? 0) ? this.#outcomes.get(`${sender} ${n}`) : undefined;
+  }
+
+  /** Puts in the `seq`s that negative versions stand for, or gives undefined if one is not known. */
+  #resolve(sender: string, boards: Received["boards"]): Received["boards"] | undefined {
+    const resolved = structuredClone(boards) as Record<string, { ifVersion?: number }[]>;
+    if (Object.keys(boards).length > 1) throw new Error("a multi-board edit follows another");
+    for (const [board, ops] of Object.entries(resolved)) {
+      for (const op of ops) {
+        if (op.ifVersion === undefined || op.ifVersion >= 0) continue;
+        op.ifVersion = this.#remembered(sender, -op.ifVersion)?.seqs?.[board];
+        if (op.ifVersion === undefined) return undefined;
+      }
+    }
+    return resolved;
   }
 
   #apply(name: { subject: string; client: string; n: number }, boards: Received["boards"]): object {

@@ -1,0 +1,127 @@
+import type { Fleet } from "./fleet.ts";
+import type { Link } from "./link.ts";
+import type { LocalEdit } from "./local-edit.ts";
+import { attempt, type Names } from "./submission.ts";
+
+const MAX_WINDOW = 1_024;
+/** The early edits together delay a ping on a slow link about as much as the largest edit does. */
+const MAX_EARLY_CHARS = 250_000;
+/**
+ * No edit follows one that is older than this. By the time that a board forgets an outcome, the
+ * edits behind it have therefore expired too, and its history is conclusive about all of them.
+ */
+const MAX_AGE_MILLIS = 60_000;
+
+/**
+ * One client's edits of one board, from the first that has no outcome.
+ *
+ * While that one's first attempt is under way, the next ones are sent early, on the same
+ * connection. Each names its predecessor in `follows`, and the board refuses it unless it has
+ * judged that one. The order thus holds whatever becomes of any attempt. An early answer waits for
+ * its edit's turn, so only the first edit ever retries or gives up.
+ *
+ * When it must be resent, the others are sent again after it, as in go-back-N. Each of those narrows
+ * the window by one, and each outcome widens it by one, so a board that keeps holding or refusing
+ * edits gets about one such resend for each outcome.
+ */
+export class Pipeline {
+  first: LocalEdit;
+
+  readonly #fleet: Fleet;
+  readonly #names: Names;
+  readonly #board: string;
+  /** The edits that have been sent early. Only the first `#underWay` attempts still count. */
+  readonly #sent: LocalEdit[] = [];
+  readonly #waiting = new Set<LocalEdit>();
+  #underWay = 0;
+  #chars = 0;
+  #window = MAX_WINDOW;
+  /** The link on which more edits may follow those that are under way, if there is one. */
+  #link: Link | undefined;
+
+  constructor(fleet: Fleet, names: Names, board: string, first: LocalEdit) {
+    this.#fleet = fleet;
+    this.#names = names;
+    this.#board = board;
+    this.first = first;
+  }
+
+  add(edit: LocalEdit): void {
+    this.#waiting.add(edit);
+    this.#fill();
+  }
+
+  /** Removes the first edit or one that was never sent. Returns false if none is left. */
+  remove(edit: LocalEdit): boolean {
+    if (this.#waiting.delete(edit)) return true;
+    const next = this.#sent.shift() ?? this.#waiting.values().next().value;
+    if (next === undefined) return false;
+    this.#waiting.delete(next);
+    this.first = next;
+    if (this.#underWay > 0) {
+      this.#underWay--;
+      this.#chars -= next.chars;
+    } else {
+      this.#link = undefined;
+    }
+    this.#window = Math.min(MAX_WINDOW, this.#window + 1);
+    this.#fill();
+    return true;
+  }
+
+  onFirstSent(): void {
+    this.rewind();
+    this.#link = this.#fleet.closed ? undefined : this.#fleet.linkFor(this.#board);
+    this.#fill();
+  }
+
+  /**
+   * Gives up the early attempts, because the first edit needs another. Their edits keep their names,
+   * and so are applied only once even if those attempts succeed.
+   */
+  rewind(): void {
+    for (const edit of this.#sent.slice(0, this.#underWay)) edit.early = undefined;
+    this.#window = Math.max(1, this.#window - this.#underWay);
+    this.#underWay = 0;
+    this.#chars = 0;
+    this.#link = undefined;
+  }
+
+  #fill(): void {
+    while (this.#link && this.#underWay < this.#window) {
+      const next = this.#sent[this.#underWay] ?? this.#waiting.values().next().value;
+      if (next === undefined || this.#chars + next.chars > MAX_EARLY_CHARS) return;
+      const previous = (this.#sent[this.#underWay - 1] ?? this.first).name;
+      const now = this.#fleet.time() ?? 0;
+      const mayFollow =
+        previous?.client === (next.name?.client ?? this.#names.client) &&
+        now - previous.at < MAX_AGE_MILLIS &&
+        this.#isUsable(this.#link) &&
+        this.#names.earlyPartsOf(next) !== undefined;
+      if (!mayFollow) return;
+      if (this.#waiting.delete(next)) this.#sent.push(next);
+      this.#underWay++;
+      this.#chars += next.chars;
+      if (next.name === undefined) this.#names.rename(next, now);
+      this.#sendEarly(next, this.#link, previous.n);
+    }
+  }
+
+  /** If the edit cannot be sent after all, its turn will find that out again. */
+  #sendEarly(edit: LocalEdit, link: Link, follows: number): void {
+    const early: LocalEdit["early"] = edit.naming.then((failure) => {
+      const parts = this.#names.earlyPartsOf(edit);
+      if (failure || edit.early !== early || !edit.name || !parts || !this.#isUsable(link)) return;
+      const sent = { name: edit.name, parts, follows };
+      return attempt(this.#fleet, this.#names, edit, sent, this.#fleet.retries());
+    });
+    edit.early = early;
+  }
+
+  /** Once the route has changed, the edits that are under way end first, or later ones would pass. */
+  #isUsable(link: Link): boolean {
+    return (
+      link.health === "ready" && link.knowsFollows && this.#fleet.linkFor(this.#board) === link
+    );
+  }
+}
