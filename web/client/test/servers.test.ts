@@ -5,7 +5,7 @@ import fc from "fast-check";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { tutorial } from "../examples/tutorial.ts";
 import { type Client, connect, type Edit, type Model, type Options } from "../src/index.ts";
-import { berthPlan } from "../src/models/berth-plan/index.ts";
+import { amend, berthPlan, book, type Call } from "../src/models/berth-plan/index.ts";
 import { json, type PatchOp } from "../src/models/json/index.ts";
 import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
 import { Cluster, eventually } from "./support/cluster.ts";
@@ -178,6 +178,45 @@ test("servers that die or freeze in mid-edit lose and double nothing", async () 
     );
     expect(board.current().mismatches).toBe(0);
   }
+});
+
+test("a drag through a forwarder keeps every step while its sequencer dies and freezes", async () => {
+  await cluster.create("dragged", "berth-plan", { berths: ["B1"] });
+  const client = await user("ines", "s4", { discover: false });
+  const board = client.open("dragged", berthPlan);
+  await board.ready();
+  const steps = [board.edit(book({ id: "c", berth: "B1", start: 0, end: 1e9 }))];
+  const dragging = setInterval(() => {
+    for (
+      let i = 0;
+      i < 5 && !board.current().readOnly && board.current().pending.length < 200;
+      i++
+    ) {
+      const ship = board.current().state.calls.get("c") as Call;
+      steps.push(board.edit(amend(ship, { start: steps.length })));
+    }
+  }, 1);
+  onTestFinished(() => clearInterval(dragging));
+  const progress = () => {
+    const goal = steps.length + 500;
+    return eventually(() => expect(board.current().seq).toBeGreaterThan(goal));
+  };
+
+  await progress();
+  await cluster.kill("s1");
+  await progress();
+  await cluster.start("s1");
+  cluster.signal("s2", "SIGSTOP");
+  await progress();
+  cluster.signal("s2", "SIGCONT");
+  await progress();
+  clearInterval(dragging);
+
+  expect(await Promise.all(steps.map((step) => step.outcome))).toEqual(
+    steps.map((_, i) => ({ status: "confirmed", seqs: { dragged: i + 1 } })),
+  );
+  const { seq, hash } = await read(client, "dragged");
+  await eventually(() => expect(board.current()).toMatchObject({ seq, hash, mismatches: 0 }));
 });
 
 test("a board without a majority is read-only, until it has one again", async () => {

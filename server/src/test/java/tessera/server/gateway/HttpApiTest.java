@@ -85,6 +85,10 @@ final class HttpApiTest {
           {'client':'c','n':1.5,'boards':{'north':[]}}                   | "n" must be a whole
           {'client':'c','n':99999999999999999999,'boards':{'north':[]}}  | "n" must be a whole
           {'client':'c','n':1,'at':9000000000000,'boards':{'north':[]}}  | a minute ahead
+          {'client':'c','n':2,'follows':2,'boards':{'north':[]}}         | another edit
+          {'client':'c','n':2,'follows':0,'boards':{'north':[]}}         | another edit
+          {'client':'c','n':2,'follows':'1','boards':{'north':[]}}       | whole number
+          {'client':'c','n':2,'follows':1,'boards':{'north':[],'n2':[]}} | of one board
           {'client':'c','n':1,'timeoutMs':0,'boards':{'north':[]}}       | "timeoutMs"
           {'client':'c','n':1,'boards':{}}                               | 1 to 8 boards
           {'client':'c','n':1,'boards':['north']}                        | 1 to 8 boards

@@ -3,6 +3,7 @@ package tessera.torture.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,9 @@ final class AppendHistory {
   /** By its {@code n}, the client library that reported an edit as confirmed. */
   private final Map<Long, String> libraries = new HashMap<>();
 
+  /** By its {@code n}, the edit that each attempt at an edit has named in {@code follows}. */
+  private final Map<Long, Long> predecessors = new HashMap<>();
+
   /** By board, when the {@code accept-loss} that erased it was sent. */
   private final Map<String, Long> erasureOrdered = new HashMap<>();
 
@@ -69,6 +73,10 @@ final class AppendHistory {
                 Json.number(step.request(), "n"), n -> new Edit(n, boards, new ArrayList<>()))
             .attempts
             .add(step.exchange());
+        if (step.request().has("follows")) {
+          history.predecessors.put(
+              Json.number(step.request(), "n"), Json.number(step.request(), "follows"));
+        }
         if (step.request().has("library") && step.exchange().is("confirmed")) {
           history.libraries.put(Json.number(step.request(), "n"), step.exchange().server());
         }
@@ -88,6 +96,7 @@ final class AppendHistory {
         var itsLosses = losses.stream().filter(loss -> loss.board().equals(board)).toList();
         history.checkSurvival(board, lastRead, itsLosses);
         history.checkLibraryOrder(board, listOf(lastRead));
+        history.checkPredecessors(board, listOf(lastRead));
         steps.stream()
             .filter(step -> step.action() == Action.SHOWN && step.board().equals(board))
             .forEach(step -> history.checkShown(step, listOf(lastRead), !itsLosses.isEmpty()));
@@ -165,6 +174,24 @@ final class AppendHistory {
         read);
     findings.require(
         promise, Json.number(read.answer(), "mismatches") <= 0, "a copy had diverged: %s", read);
+  }
+
+  /** Only a hold rejects an append, so an edit that is applied has its predecessor before it. */
+  private void checkPredecessors(String board, List<Long> list) {
+    var earlier = new HashSet<Long>();
+    for (long n : list) {
+      Long predecessor = predecessors.get(n);
+      if (predecessor != null) {
+        findings.require(
+            promise,
+            earlier.contains(predecessor),
+            "on %s, edit %s does not follow edit %s",
+            board,
+            n,
+            predecessor);
+      }
+      earlier.add(n);
+    }
   }
 
   /** A library applies its edits in the order of their submission, which is that of {@code n}. */

@@ -22,6 +22,8 @@ import tessera.torture.record.Recorder;
 final class LoadedCluster implements AutoCloseable {
   private static final int EDIT_PERIOD_MS = 25;
   private static final int LIBRARY_PERIOD_MS = 100;
+  private static final int BURST_PERIOD_MS = 500;
+  private static final int BURST_EDITS = 8;
   private static final int READ_PERIOD_MS = 500;
 
   final SideCluster side;
@@ -67,9 +69,18 @@ final class LoadedCluster implements AutoCloseable {
     var client = side.client;
     client.start(EDIT_PERIOD_MS, lossless);
     every(LIBRARY_PERIOD_MS, () -> users.forEach(user -> user.submit(client.draft(lossless))));
+    every(BURST_PERIOD_MS, () -> users.forEach(this::submitBurst));
     every(READ_PERIOD_MS, client::readAny);
     every(READ_PERIOD_MS, () -> users.forEach(user -> user.show(client.anyBoard())));
     choices.sleep(2_000, 3_000);
+  }
+
+  /** Makes the library keep many edits of one board in flight. */
+  private void submitBurst(LibraryUser user) {
+    var board = List.of(side.client.anyBoard());
+    for (int i = 0; i < BURST_EDITS; i++) {
+      user.submit(side.client.append(board));
+    }
   }
 
   private void startUser(String name, String... program) throws IOException {

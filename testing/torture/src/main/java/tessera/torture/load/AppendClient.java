@@ -29,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class AppendClient implements AutoCloseable {
   private static final int MAX_ATTEMPTS = 4;
+  private static final int CHAIN_EDITS = 4;
   private static final int RESEND_MS = 200;
   private static final int LATE_COPY_MS = 20_000;
 
@@ -171,6 +172,21 @@ public final class AppendClient implements AutoCloseable {
   public void start(int periodMs, boolean lossless) {
     var unused =
         timer.scheduleWithFixedDelay(() -> submit(lossless), 0, periodMs, TimeUnit.MILLISECONDS);
+    if (lossless) {
+      unused =
+          timer.scheduleWithFixedDelay(this::submitChain, 0, 20L * periodMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Sends edits that follow each other all at once, each through any server. */
+  private void submitChain() {
+    var board = List.of(anyBoard());
+    long previous = 0;
+    for (int i = 0; i < CHAIN_EDITS; i++) {
+      var edit = append(board);
+      attempt(previous == 0 ? edit : edit.put("follows", previous), 1);
+      previous = Json.number(edit, "n");
+    }
   }
 
   public String anyBoard() {

@@ -347,6 +347,17 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
     caught(REPLACED, "edit 1 of java was overtaken");
   }
 
+  @Test
+  void anEditBeforeTheOneThatItFollows() {
+    begin(REPLACED);
+    confirm(1, 2);
+    var edit = json("{'n':2,'follows':1,'boards':{'a':[]}}");
+    var outcome = json("{'status':'confirmed','seqs':{'a':1}}");
+    s.run.add(new Entry.Step(experiment, Action.EDIT, "", edit, s.exchange("s1", 0, outcome)));
+    readBack("a", "a", "[2,1]");
+    caught(REPLACED, "edit 2 does not follow edit 1");
+  }
+
   private void showAmidTwoEdits(String demands, String shown) {
     begin(REPLACED);
     confirm(1, 1);
