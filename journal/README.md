@@ -253,6 +253,7 @@ system as it is now, and explains its terms.
 
 - [The Java client and the load generator](client-and-bench.md). Keeping one user's edits in order, and offering the
   peak load.
+- [Pipelined edits](pipelined-edits.md). Many ordered edits in flight, with no new replicated state.
 - [A budget for clients' retries](retry-budget.md). Backoff, a window and a token bucket that do not slow a failover.
 - [Optimistic edits in the browser client](optimistic-rebase.md). Showing an edit at once, in a copy that can still be
   verified.

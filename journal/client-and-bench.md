@@ -1,5 +1,7 @@
 # The Java client and the load generator
 
+[Pipelined edits](pipelined-edits.md) have replaced the rule of one edit at a time.
+
 **Decision:** A client session sends one edit at a time on each board, which keeps one user's edits in order through
 failovers. The load generator uses this real client, so its figures include retries and failover. **Commit:** `d26457c`.
 **Status:** partly superseded by [generator-speed](generator-speed.md): the client no longer creates a Jackson parser

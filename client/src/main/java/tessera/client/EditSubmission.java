@@ -186,21 +186,21 @@ final class EditSubmission extends RetryingRequest {
       }
     }
     return "{\"type\":\"edit\",\"ref\":"
-            + ref
-            + ",\"client\":\""
-            + edits.client
-            + "\",\"n\":"
-            + n
-            + ",\"at\":"
-            + atMillis
-            + ",\"settled\":"
-            + edits.settled()
-            + (follows == 0 ? "" : ",\"follows\":" + follows)
-            + ",\"timeoutMs\":"
-            + ATTEMPT_MILLIS
-            + ",\"boards\":{"
-            + edit.members()
-            + "}}";
+        + ref
+        + ",\"client\":\""
+        + edits.client
+        + "\",\"n\":"
+        + n
+        + ",\"at\":"
+        + atMillis
+        + ",\"settled\":"
+        + edits.settled()
+        + (follows == 0 ? "" : ",\"follows\":" + follows)
+        + ",\"timeoutMs\":"
+        + ATTEMPT_MILLIS
+        + ",\"boards\":{"
+        + edit.members()
+        + "}}";
   }
 
   @Override

@@ -27,7 +27,8 @@ public sealed interface Outcome {
   /**
    * The edit was not applied, and never will be. For an invalid edit the reason is the server's. If
    * the client's patience ran out, it is the last error, such as {@code no_majority}, {@code held}
-   * or {@code unreachable}. Otherwise it is {@code expired}, {@code backlog}, {@code replaced} or {@code closed}.
+   * or {@code unreachable}. Otherwise it is {@code expired}, {@code backlog}, {@code replaced} or
+   * {@code closed}.
    */
   record Failed(String reason, String message) implements Outcome {}
 

@@ -113,7 +113,9 @@ final class Pipeline {
   }
 
   private boolean hasRoomFor(EditSubmission edit) {
-    return early.size() < window && earlyChars + edit.chars() <= MAX_EARLY_CHARS && edit.mayFollow();
+    return early.size() < window
+        && earlyChars + edit.chars() <= MAX_EARLY_CHARS
+        && edit.mayFollow();
   }
 
   /** Asking for the route also opens its connection, which the next check finds ready. */

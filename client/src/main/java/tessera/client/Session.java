@@ -67,9 +67,9 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Like {@link #edit}, but if the last edit with this key has not been sent yet, it fails as {@code
-   * replaced}. Use it where only the latest value matters, such as a ship's position: an outage or
-   * a slow link then leaves one edit for each key to be sent, instead of a backlog.
+   * Like {@link #edit}, but if the last edit with this key has not been sent yet, it fails as
+   * {@code replaced}. Use it where only the latest value matters, such as a ship's position: an
+   * outage or a slow link then leaves one edit for each key to be sent, instead of a backlog.
    */
   public CompletableFuture<Outcome> editLatest(String key, Edit edit) {
     return submit(edit, (queue, same, done) -> queue.submitLatest(key, same, done));
@@ -79,9 +79,9 @@ public final class Session implements AutoCloseable {
    * Like {@link #edit}, but it may be applied before or after any of the session's edits that have
    * no outcome yet.
    *
-   * <p>Multi-board edits can then be in flight together too, and an edit that is {@code held} delays
-   * no other. It is not the default, because a user's edits could overtake each other. Use it for
-   * many moves whose order does not matter. See journal/pipelined-edits.md.
+   * <p>Multi-board edits can then be in flight together too, and an edit that is {@code held}
+   * delays no other. It is not the default, because a user's edits could overtake each other. Use
+   * it for many moves whose order does not matter. See journal/pipelined-edits.md.
    */
   public CompletableFuture<Outcome> editUnordered(Edit edit) {
     return submit(edit, EditQueue::submitUnordered);

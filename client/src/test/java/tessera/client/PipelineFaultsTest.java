@@ -32,7 +32,9 @@ final class PipelineFaultsTest {
       while (outcomes.size() < EDITS && random.nextBoolean()) {
         Edit edit = ModelBoard.edit(outcomes.size());
         outcomes.add(
-            random.nextInt(8) == 0 ? world.session.editLatest("k", edit) : world.session.edit(edit));
+            random.nextInt(8) == 0
+                ? world.session.editLatest("k", edit)
+                : world.session.edit(edit));
       }
       while (!world.requests.isEmpty()) {
         Request attempt = world.requests.remove();
@@ -56,7 +58,10 @@ final class PipelineFaultsTest {
         assertThat(yes.seq("east")).as("seed %d", seed).isEqualTo(confirmed.size());
       }
     }
-    assertThat(board.applied).as("seed %d", seed).isEqualTo(confirmed).hasSizeGreaterThan(EDITS / 2);
+    assertThat(board.applied)
+        .as("seed %d", seed)
+        .isEqualTo(confirmed)
+        .hasSizeGreaterThan(EDITS / 2);
   }
 
   private static void serve(Request attempt, int fate, ModelBoard board) {

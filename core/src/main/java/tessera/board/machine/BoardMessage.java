@@ -229,13 +229,15 @@ public sealed interface BoardMessage {
     }
 
     Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
-      return new Edit(id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit, follows);
+      return new Edit(
+          id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit, follows);
     }
 
     /** Returns the attempt as if its client had sent these operations to that board. */
     Edit withOps(String board, byte[] ops) {
       long ofOps = Fingerprint.ofPart(board, ops);
-      return new Edit(id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows);
+      return new Edit(
+          id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows);
     }
 
     public Edit withoutGrowth() {

@@ -75,7 +75,15 @@ public final class BoardMessageTarget implements Target {
 
   private static BoardMessage.Edit edit(long n, String berth) {
     return new BoardMessage.Edit(
-        new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1, 30), equip(berth), true, false, n, 0);
+        new EditId("s", "c", n),
+        9,
+        0,
+        new Timestamps(3, 2, 1, 30),
+        equip(berth),
+        true,
+        false,
+        n,
+        0);
   }
 
   private static byte[] equip(String berth) {

@@ -459,7 +459,9 @@ public final class ReferenceHistory implements Observer {
         .opsJson();
   }
 
-  /** Returns the operations with each relative version replaced by the {@code seq} that it means. */
+  /**
+   * Returns the operations with each relative version replaced by the {@code seq} that it means.
+   */
   byte[] resolvedOpsOn(String board, Request.Edit edit) {
     if (edit.follows() == 0) {
       return opsOn(board, edit);

@@ -70,7 +70,10 @@ final class ApiJson {
   }
 
   static String ofPong(long ref, long nanos) {
-    return answer(ref).put("time", HonestErrors.EPOCH_MILLIS + nanos / MILLIS).put("follows", true).toString();
+    return answer(ref)
+        .put("time", HonestErrors.EPOCH_MILLIS + nanos / MILLIS)
+        .put("follows", true)
+        .toString();
   }
 
   static String ofServers(long ref, List<Service.ServerInfo> servers) {

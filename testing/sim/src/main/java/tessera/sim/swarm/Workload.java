@@ -24,8 +24,8 @@ import tessera.sim.fleet.Submission;
 
 /**
  * The random client workload: edits that often conflict, retries and late duplicates through any
- * server, reused names, ordered edits in flight together, both kinds of read, history requests and watches. It is open loop, so a
- * broken fleet receives as much load as a healthy one.
+ * server, reused names, ordered edits in flight together, both kinds of read, history requests and
+ * watches. It is open loop, so a broken fleet receives as much load as a healthy one.
  */
 final class Workload {
   private static final int PLANNERS = 5;
