@@ -2,6 +2,7 @@ package tessera.bench.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import java.net.URI;
@@ -31,13 +32,13 @@ final class LeanClient {
   private int sweepStep;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The sweep ends with the loop.
-  LeanClient(Driver driver, Placement placement, String token) {
-    this.loop = (IoEventLoop) driver.loop;
+  LeanClient(EventLoop loop, List<Board> boards, Placement placement, String token) {
+    this.loop = (IoEventLoop) loop;
     this.token = token;
     this.placement = placement;
     this.names = List.copyOf(placement.servers().keySet());
     this.urls = List.copyOf(placement.servers().values());
-    driver.boards.forEach(this::locate);
+    boards.forEach(this::locate);
     loop.scheduleAtFixedRate(this::sweep, SWEEP_STEP_MILLIS, SWEEP_STEP_MILLIS, MILLISECONDS);
   }
 

@@ -294,7 +294,7 @@ public final class Load implements AutoCloseable {
     if (leanPercent == 0) {
       return library;
     }
-    var lean = new LeanClient(driver, placement, token);
+    var lean = new LeanClient(driver.loop, driver.boards, placement, token);
     leanClients.add(lean);
     return () ->
         ThreadLocalRandom.current().nextDouble(100) < leanPercent
