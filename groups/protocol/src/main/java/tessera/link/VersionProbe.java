@@ -1,5 +1,6 @@
 package tessera.link;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import tessera.base.Address;
@@ -9,8 +10,10 @@ import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
-/** Finds servers of a release that shares no wire version with this one, without any session. */
+/** Finds servers of the releases before format 11, which drop today's hellos for their size. */
 public final class VersionProbe {
+  private static final int HELLO_BYTES = 448;
+
   private final Keyring keys;
 
   public VersionProbe(List<byte[]> secrets) {
@@ -18,7 +21,7 @@ public final class VersionProbe {
     keys.hold(secrets);
   }
 
-  /** Returns a hello, which a server of any release answers with its own. */
+  /** Returns a hello, which a server of such a release answers with its own. */
   public byte[] greeting(ServerId self, Address advertised) {
     var hello =
         new Hello(
@@ -35,12 +38,12 @@ public final class VersionProbe {
             NameRegistry.Holder.UNKNOWN,
             Claim.NONE,
             ClusterFacts.NONE);
-    return keys.sign(hello.toDatagram());
+    return keys.sign(Arrays.copyOf(hello.toDatagram(), HELLO_BYTES));
   }
 
   /** Returns the sender of an untrusted datagram, if that is the hello of such a release. */
   public Optional<ServerId> outdatedSenderOf(byte[] datagram) {
-    if (datagram.length != Hello.DATAGRAM_BYTES
+    if (datagram.length != HELLO_BYTES
         || datagram[1] != DatagramHeader.HELLO
         || !keys.isSigned(datagram)) {
       return Optional.empty();

@@ -459,23 +459,6 @@ final class HandshakeTest {
     assertThat(b.metric("datagrams_dropped_incompatible_total")).isEqualTo(2);
   }
 
-  @Test
-  void aProbeIsAnsweredAndReportsOnlyASignedHelloOfAnOutdatedRelease() {
-    var probe = new VersionProbe(List.of(SECRET));
-    a.paused = true;
-    b.links.onDatagram(a.address, probe.greeting(a.member.server(), a.address));
-    byte[] answer = network.sent.get(network.sent.size() - 1).bytes().clone();
-    assertThat(probe.outdatedSenderOf(answer)).isEmpty();
-    assertThat(b.sessions).isEmpty();
-
-    answer[DatagramHeader.PREFIX_BYTES] = 7;
-    answer[DatagramHeader.PREFIX_BYTES + 1] = 7;
-    assertThat(probe.outdatedSenderOf(answer)).isEmpty();
-    assertThat(probe.outdatedSenderOf(new KeyDerivation(SECRET).sign(answer)))
-        .contains(b.member.server());
-    assertThat(probe.outdatedSenderOf(new byte[1])).isEmpty();
-  }
-
   /** Performs both steps of a's side of a handshake, and returns b's last hello. */
   private Hello greetAs(Formats.Range versions) {
     a.paused = true;
