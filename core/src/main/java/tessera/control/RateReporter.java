@@ -33,6 +33,12 @@ public final class RateReporter {
    */
   private static final int RESOLUTION = BoardEntry.BUSY_RATE / 2;
 
+  /**
+   * Placement sees only the busy boards. Where the quiet ones together have over this many times a
+   * board's rate, it would take a server for hot that is not, so that rate is reported as 0.
+   */
+  private static final int DWARFING_FACTOR = 4;
+
   private static final int WINDOWS_PER_CALM = 4;
   private static final long MIN_WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_RATES = 512;
@@ -54,6 +60,9 @@ public final class RateReporter {
     /** Negative at first, so that no rate is steady until two whole windows have been measured. */
     int rate = -1;
 
+    /** The rate if it is below the resolution, and otherwise 0. */
+    double quietRate;
+
     Meter(Board board) {
       this.board = board;
     }
@@ -62,8 +71,9 @@ public final class RateReporter {
       if (sampledNanos >= 0) {
         double seconds = (double) (nowNanos - sampledNanos) / SECONDS.toNanos(1);
         previousRate = rate;
-        rate = (int) ((deliveriesNow - deliveries) / seconds);
-        rate = rate < RESOLUTION ? 0 : rate;
+        double measured = (deliveriesNow - deliveries) / seconds;
+        rate = measured < RESOLUTION ? 0 : (int) measured;
+        quietRate = rate == 0 ? measured : 0;
       }
       sampledNanos = nowNanos;
       deliveries = deliveriesNow;
@@ -87,6 +97,11 @@ public final class RateReporter {
   private final ArrayDeque<Meter> rotation = new ArrayDeque<>();
 
   private final List<ReportRates.Rate> news = new ArrayList<>();
+  
+  // The sum of all quiet rates in the last window, and so far in this one.
+  private double quietRates;
+  private double nextQuietRates;
+
   private int leftInWindow;
   private boolean isReporting;
 
@@ -129,6 +144,8 @@ public final class RateReporter {
   private void sampleSlice() {
     if (leftInWindow == 0) {
       leftInWindow = rotation.size();
+ quietRates = nextQuietRates;
+ nextQuietRates = 0;
     }
     for (int i = 0; i < REPLICAS_PER_SLICE && leftInWindow > 0; i++, leftInWindow--) {
       Meter meter = rotation.remove();
@@ -151,12 +168,14 @@ public final class RateReporter {
 
   private void sample(Meter meter, Board board) {
     meter.sample(board.deliveries(), clock.nanos());
-    Group group = board.group();
-    if (meter.isSteady()
+    nextQuietRates += meter.quietRate;
+ int rate = quietRates > (double) DWARFING_FACTOR * meter.rate ? 0 : meter.rate;
+ Group group = board.group();
+ if (meter.isSteady()
         && group.isSequencer()
         && news.size() < MAX_RATES
-        && isNews(group.id(), meter.rate)) {
-      news.add(new ReportRates.Rate(group.id(), meter.rate));
+        && isNews(group.id(), rate)) {
+      news.add(new ReportRates.Rate(group.id(), rate));
     }
   }
 

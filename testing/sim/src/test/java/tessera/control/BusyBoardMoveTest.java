@@ -63,6 +63,22 @@ class BusyBoardMoveTest extends FleetScenario {
     fleet.settle();
   }
 
+  @Test
+  void aBoardIsNotPlacedByLoadWhileManyQuietOnesDwarfIt() {
+    begin(3, 3);
+    List<SimulatedBoard> boards = makeBoards(8);
+    SimulatedBoard busy = boards.get(0);
+    load(busy, 300);
+    await(() -> recordedRate(busy) > 0);
+
+    boards.subList(1, 8).forEach(quiet -> load(quiet, 210));
+
+    await(() -> recordedRate(busy) == 0);
+    isLoaded = false;
+    assertNoEditFailed();
+    fleet.settle();
+  }
+
   private List<SimulatedBoard> twoBoardsOnTheSameServers() {
     begin(1, 9);
     List<SimulatedBoard> boards = makeBoards(12);
