@@ -1,5 +1,8 @@
 package tessera.io;
 
+import tessera.link.LaneTag;
+import java.util.Objects;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -33,9 +36,17 @@ final class DatagramSender {
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   /** A reusable buffer that the kernel reads directly. There are at most {@link #MAX_WAITING}. */
-  private static final class OutgoingDatagram {
+  static final class OutgoingDatagram {
     final ByteBuffer bytes = ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES);
     @Nullable InetSocketAddress to;
+
+    /** A train stays with one lane, because the kernel picks the socket by its first datagram. */
+    boolean mayPull(OutgoingDatagram next) {
+      return bytes.limit() == Network.TRAIN_DATAGRAM_BYTES
+          && next.bytes.limit() <= bytes.limit()
+          && Objects.equals(to, next.to)
+          && bytes.get(LaneTag.RECIPIENT_OFFSET) == next.bytes.get(LaneTag.RECIPIENT_OFFSET);
+    }
   }
 
   private final DatagramChannel channel;
@@ -53,9 +64,12 @@ final class DatagramSender {
   /** The event loop uses this as a stack, so that it keeps to a few buffers even after a burst. */
   private final ArrayDeque<OutgoingDatagram> free = new ArrayDeque<>();
 
+  /** The datagrams that have left the queue and are to be sent together. The lock guards it. */
+  private final ArrayDeque<OutgoingDatagram> train = new ArrayDeque<>();
+
   private int buffers;
   private volatile boolean closed;
-  private volatile @Nullable SocketErrors errors;
+  private volatile @Nullable LinuxSocket linux;
 
   DatagramSender(DatagramChannel channel) {
     this.channel = channel;
@@ -63,8 +77,8 @@ final class DatagramSender {
     helper.start();
   }
 
-  void sendThrough(SocketErrors errors) {
-    this.errors = errors;
+  void sendThrough(LinuxSocket linux) {
+ this.linux = linux;
   }
 
   long unsent() {
@@ -107,7 +121,7 @@ final class DatagramSender {
   void close() {
     sending.lock();
     try {
-      errors = null;
+      linux = null;
       closed = true;
     } finally {
       sending.unlock();
@@ -130,11 +144,15 @@ final class DatagramSender {
       return false;
     }
     try {
-      for (OutgoingDatagram next = waiting.peek(); next != null; next = waiting.peek()) {
-        if (!trySend(next)) {
-          return false;
+      LinuxSocket first = linux;
+      while (!train.isEmpty() || takeTrain(first)) {
+        boolean isSent = train.size() > 1 && first != null && first.trySend(train);
+        while (!train.isEmpty()) {
+          if (!isSent && !trySend(train.element(), first)) {
+            return false;
+          }
+          sent.add(train.remove());
         }
-        sent.add(waiting.remove());
       }
       return true;
     } finally {
@@ -142,10 +160,18 @@ final class DatagramSender {
     }
   }
 
-  private boolean trySend(OutgoingDatagram outgoing) {
-    SocketErrors first = errors;
+  private boolean takeTrain(@Nullable LinuxSocket socket) {
+    int most = socket != null && socket.hasTrains() ? LinuxSocket.MAX_TRAIN_DATAGRAMS : 1;
+    OutgoingDatagram next;
+    while (train.size() < most && (next = waiting.peek()) != null && (train.isEmpty() || train.getLast().mayPull(next))) {
+      train.add(waiting.remove());
+    }
+    return !train.isEmpty();
+  }
+
+  private boolean trySend(OutgoingDatagram outgoing, @Nullable LinuxSocket first) {
     try {
-      return (first != null && first.trySend(outgoing.bytes, requireNonNull(outgoing.to)))
+      return (first != null && first.trySend(List.of(outgoing)))
           || channel.send(outgoing.bytes, outgoing.to) > 0;
     } catch (IOException | UnsupportedAddressTypeException noRoute) {
       unsent.increment();

@@ -26,7 +26,7 @@ final class Libc {
   /** Linking is slow, so it waits for the first use of this class. */
   private static final class Functions {
     static final MethodHandle SETSOCKOPT = link("setsockopt");
-    static final MethodHandle SENDTO = link("sendto");
+    static final MethodHandle SENDMSG = link("sendmsg");
     static final MethodHandle RECVMSG = link("recvmsg");
   }
 
@@ -51,8 +51,8 @@ final class Libc {
     return (int) result == 0;
   }
 
-  static long sendto(int socket, long bytes, int length, long address, int addressLength) {
-    return call(Functions.SENDTO, socket, bytes, length, 0, address, addressLength);
+  static long sendmsg(int socket, long message) {
+ return call(Functions.SENDMSG, socket, message, 0, 0, 0, 0);
   }
 
   static long recvmsg(int socket, long message, int flags) {

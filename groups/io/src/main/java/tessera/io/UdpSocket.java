@@ -1,5 +1,6 @@
 package tessera.io;
 
+import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,13 +38,7 @@ final class UdpSocket implements Network, Closeable {
     void onDatagram(Supplier<Address> from, byte[] buffer, int length);
   }
 
-  /** Formats a source address on demand, because a datagram within a session does not need it. */
-  private record Source(InetSocketAddress socket) implements Supplier<Address> {
-    @Override
-    public Address get() {
-      return AddressResolver.addressOf(socket);
-    }
-  }
+  
 
   private record HandedOver(Supplier<Address> from, byte[] datagram) {}
 
@@ -65,10 +60,15 @@ final class UdpSocket implements Network, Closeable {
   private final SharedPort port;
   private final int lane;
   private final Supplier<Address> ownAddress;
+
+  /** Formats the latest source on demand, because a datagram within a session does not need it. */
+  private final Supplier<Address> latestSource = () -> AddressResolver.addressOf(source());
+
   private final Queue<HandedOver> inbox = new MpscArrayQueue<>(MAX_HANDED_OVER);
   private final Set<UdpSocket> siblingsToWake = new HashSet<>();
   private volatile boolean isWaiting;
-  private @Nullable SocketErrors errors;
+  private @Nullable LinuxSocket linux;
+ private @Nullable InetSocketAddress source;
   private boolean isBacklogged;
   private long misdirected;
   private long notHandedOver;
@@ -92,17 +92,16 @@ final class UdpSocket implements Network, Closeable {
     sender = new DatagramSender(channel);
   }
 
-  /** Starts to collect bounces. It needs a successful {@link Libc#load}. */
-  void collectBounces() {
-    errors = new SocketErrors(channel);
-    sender.sendThrough(errors);
-    errors.enable();
+  /** Starts to use the features of a {@link LinuxSocket}. It needs a successful {@link Libc#load}. */
+  void useLinux() {
+    linux = new LinuxSocket(channel);
+    sender.sendThrough(linux);
   }
 
   /** Passes on the quotes in the bounces that have come, which may be for any lane of the port. */
   void takeBounces(Consumer<byte[]> receiver) {
-    if (errors != null) {
-      errors.takeBounces(receiver);
+    if (linux != null) {
+ linux.takeBounces(receiver);
     }
   }
 
@@ -207,30 +206,29 @@ final class UdpSocket implements Network, Closeable {
   }
 
   private boolean receiveFromKernel(Receiver receiver) throws IOException {
-    if (!(receiveNext() instanceof InetSocketAddress from)) {
+    int length = linux != null ? linux.receive(arrived) : receiveThroughJava();
+    if (length < 0) {
       return false;
     }
-    int length = arriving.position();
-    arriving.get(0, arrived, 0, length);
     UdpSocket sibling = port.sibling(lane, LaneTag.recipientOf(arrived, length));
     if (sibling == null) {
-      receiver.onDatagram(new Source(from), arrived, length);
+      receiver.onDatagram(latestSource, arrived, length);
     } else {
       misdirected++;
-      handOver(sibling, new Source(from), arrived, length);
+      InetSocketAddress from = source();
+ handOver(sibling, () -> AddressResolver.addressOf(from), arrived, length);
     }
     return true;
   }
 
-  private @Nullable SocketAddress receiveNext() throws IOException {
-    try {
-      return channel.receive(arriving.clear());
-    } catch (SocketException | ProtocolException ofEarlierDatagram) {
-      if (errors == null) {
-        throw ofEarlierDatagram;
-      }
-      return null;
-    }
+  private int receiveThroughJava() throws IOException {
+    source = (InetSocketAddress) channel.receive(arriving.clear());
+    arriving.get(0, arrived, 0, arriving.position());
+    return source == null ? -1 : arriving.position();
+  }
+
+  private InetSocketAddress source() {
+    return linux != null ? linux.source() : requireNonNull(source);
   }
 
   private boolean receiveFromSibling(Receiver receiver) {
@@ -253,7 +251,7 @@ final class UdpSocket implements Network, Closeable {
   void await(long nanos) {
     isWaiting = true;
     try {
-      if (inbox.isEmpty()) {
+      if (inbox.isEmpty() && (linux == null || !linux.hasUnreadDatagram())) {
         selector.select(ready -> {}, TimeUnit.NANOSECONDS.toMillis(nanos - 1) + 1);
       }
     } catch (IOException e) {

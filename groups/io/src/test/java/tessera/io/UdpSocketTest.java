@@ -1,5 +1,11 @@
 package tessera.io;
 
+import tessera.runtime.Network;
+import tessera.link.LaneTag;
+import java.util.Random;
+import java.util.Collections;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +75,37 @@ class UdpSocketTest {
     assertThat(socket.receive(256, 0, (from, datagram, length) -> {})).isOne();
     assertThat(socket.isBacklogged()).isTrue();
     assertThat(receive(1)).containsExactly(2);
+  }
+
+  @Test
+  void trainsArriveAsTheDatagramsThatWereSent() {
+    if (Libc.load()) {
+      socket.useLinux();
+    }
+    int full = Network.TRAIN_DATAGRAM_BYTES;
+    var lengths = new ArrayList<>(List.of(full, full, 40, full, full + 1, 1, full));
+    lengths.addAll(Collections.nCopies(2 * LinuxSocket.MAX_TRAIN_DATAGRAMS, full));
+    var random = new Random(1);
+    var sent = new ArrayList<ByteBuffer>();
+    for (int length : lengths) {
+      byte[] datagram = new byte[length];
+      random.nextBytes(datagram);
+      datagram[Math.min(LaneTag.RECIPIENT_OFFSET, length - 1)] = 0;
+      sent.add(ByteBuffer.wrap(datagram));
+      socket.send(address, datagram.clone());
+    }
+    socket.flush(false);
+
+    var arrived = new ArrayList<ByteBuffer>();
+    while (arrived.size() < sent.size() && !Thread.currentThread().isInterrupted()) {
+      socket.await(HOURS.toNanos(1));
+      socket.receive(1, Long.MAX_VALUE, (from, datagram, length) -> {
+            assertThat(from.get()).isEqualTo(address);
+            arrived.add(ByteBuffer.wrap(Arrays.copyOf(datagram, length)));
+          });
+    }
+
+    assertThat(arrived).isEqualTo(sent);
   }
 
   private List<Integer> receive(int count) {
