@@ -140,6 +140,11 @@ public abstract class StepTrigger {
     return clock.timer(this::nudge);
   }
 
+  /** Works like {@link #newNudgeTimer}, for a deadline that needs a full step. */
+  public final Clock.Timer newWakeTimer() {
+    return clock.timer(this::wake);
+  }
+
   void stepAtHighPriority() {
     isQueued = false;
     step();

@@ -1,5 +1,6 @@
 package tessera.group.state;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -70,6 +71,10 @@ public final class DivergenceDetector {
   private long retryNanos;
   private long retryView;
   private long uncomparedSinceNanos = Clock.NEVER;
+  
+  /** Ends that wait. A comparable hash usually comes first, and spares the replica a full step. */
+  private Clock.@Nullable Timer uncomparedTimer;
+
   private long mismatchPosition;
   private boolean doubtsCheckpoint;
   private long changedPosition;
@@ -183,7 +188,8 @@ public final class DivergenceDetector {
         && !peers.identity().server().equals(groupLog.sequencerServer())) {
       // The sequencer is nearly always ahead, and leaves the comparing to its followers.
       uncomparedSinceNanos = trigger.nowNanos();
-      step();
+      uncomparedTimer = trigger.newWakeTimer();
+      uncomparedTimer.setAfter(UNCOMPARED_NANOS);
     }
   }
 
@@ -317,6 +323,10 @@ public final class DivergenceDetector {
 
   private void onConfirmed(long position, long digest) {
     if (position >= confirmedPosition) {
+      if (uncomparedTimer != null) {
+        uncomparedTimer.cancel();
+        uncomparedTimer = null;
+      }
       uncomparedSinceNanos = Clock.NEVER;
       confirmedPosition = position;
       confirmedDigest = digest;
