@@ -259,7 +259,10 @@ public final class OrderedMulticast {
     if (isObserved) {
       stability.want(groupLog.last() + OBSERVED_ENTRIES);
     }
-    stability.announce(); if (sequencer != null) { sequencer.wakeLinks(); }
+    if (sequencer != null) {
+      sequencer.wakeLinks(stability.hold(sequencer.holdsLazyRound()));
+    }
+    stability.announce();
     if (isReading || isSending()) {
       for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
         if (viewMembers.isListening(memberIndex)
@@ -322,6 +325,8 @@ public final class OrderedMulticast {
           stable =
               Math.min(stable, Math.max(sequencer.announcedTo(memberIndex), syncedBy(memberIndex)));
         }
+      } else if (holdsToken()) {
+        stable = Math.min(stable, stability.syncedBy(memberIndex));
       } else if (sequencer.hasPendingFor(memberIndex)) {
         stable = Math.min(stable, sequencer.announcedTo(memberIndex));
       }
