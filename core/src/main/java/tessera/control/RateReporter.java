@@ -97,7 +97,7 @@ public final class RateReporter {
   private final ArrayDeque<Meter> rotation = new ArrayDeque<>();
 
   private final List<ReportRates.Rate> news = new ArrayList<>();
-  
+
   // The sum of all quiet rates in the last window, and so far in this one.
   private double quietRates;
   private double nextQuietRates;
@@ -144,8 +144,8 @@ public final class RateReporter {
   private void sampleSlice() {
     if (leftInWindow == 0) {
       leftInWindow = rotation.size();
- quietRates = nextQuietRates;
- nextQuietRates = 0;
+      quietRates = nextQuietRates;
+      nextQuietRates = 0;
     }
     for (int i = 0; i < REPLICAS_PER_SLICE && leftInWindow > 0; i++, leftInWindow--) {
       Meter meter = rotation.remove();
@@ -169,9 +169,9 @@ public final class RateReporter {
   private void sample(Meter meter, Board board) {
     meter.sample(board.deliveries(), clock.nanos());
     nextQuietRates += meter.quietRate;
- int rate = quietRates > (double) DWARFING_FACTOR * meter.rate ? 0 : meter.rate;
- Group group = board.group();
- if (meter.isSteady()
+    int rate = quietRates > (double) DWARFING_FACTOR * meter.rate ? 0 : meter.rate;
+    Group group = board.group();
+    if (meter.isSteady()
         && group.isSequencer()
         && news.size() < MAX_RATES
         && isNews(group.id(), rate)) {

@@ -1,16 +1,13 @@
 package tessera.io;
 
-import tessera.link.LaneTag;
-import java.util.Objects;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jctools.queues.SpscArrayQueue;
 import org.jspecify.annotations.Nullable;
+import tessera.link.LaneTag;
 import tessera.runtime.Network;
 
 /**
@@ -78,7 +76,7 @@ final class DatagramSender {
   }
 
   void sendThrough(LinuxSocket linux) {
- this.linux = linux;
+    this.linux = linux;
   }
 
   long unsent() {
@@ -163,7 +161,9 @@ final class DatagramSender {
   private boolean takeTrain(@Nullable LinuxSocket socket) {
     int most = socket != null && socket.hasTrains() ? LinuxSocket.MAX_TRAIN_DATAGRAMS : 1;
     OutgoingDatagram next;
-    while (train.size() < most && (next = waiting.peek()) != null && (train.isEmpty() || train.getLast().mayPull(next))) {
+    while (train.size() < most
+        && (next = waiting.peek()) != null
+        && (train.isEmpty() || train.getLast().mayPull(next))) {
       train.add(waiting.remove());
     }
     return !train.isEmpty();

@@ -1,8 +1,7 @@
 package tessera.io;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Path;
 import static java.lang.invoke.MethodHandles.insertArguments;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
@@ -11,6 +10,7 @@ import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.DatagramChannel;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -58,7 +58,7 @@ final class Libc {
   }
 
   static long sendmsg(int socket, long message) {
- return call(Functions.SENDMSG, socket, message, 0, 0, 0, 0);
+    return call(Functions.SENDMSG, socket, message, 0, 0, 0, 0);
   }
 
   static long recvmsg(int socket, long message, int flags) {

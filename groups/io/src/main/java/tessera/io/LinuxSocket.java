@@ -15,10 +15,10 @@ import tessera.runtime.Network;
  * last have {@link Network#TRAIN_DATAGRAM_BYTES} (segmentation and receive offload). In a train of
  * four, each costs a quarter as much. On the wire they are ordinary datagrams.
  *
- * <p><b>Bounces.</b> A machine answers a datagram for a closed port with an ICMP message that quotes
- * it, which the socket's error queue collects. While that queue is on, each error also fails the
- * socket's next call, whichever peer that is for. Java would drop such a datagram and report it as
- * sent, so {@link #trySend} must come first.
+ * <p><b>Bounces.</b> A machine answers a datagram for a closed port with an ICMP message that
+ * quotes it, which the socket's error queue collects. While that queue is on, each error also fails
+ * the socket's next call, whichever peer that is for. Java would drop such a datagram and report it
+ * as sent, so {@link #trySend} must come first.
  */
 final class LinuxSocket {
   static final int MAX_TRAIN_DATAGRAMS = 16;
@@ -80,7 +80,9 @@ final class LinuxSocket {
     }
   }
 
-  /** Sends one datagram or a train, and returns whether it did. One thread at a time may call this. */
+  /**
+   * Sends one datagram or a train, and returns whether it did. One thread at a time may call this.
+   */
   boolean trySend(Collection<DatagramSender.OutgoingDatagram> datagrams) {
     InetSocketAddress to = null;
     int length = 0;
@@ -92,7 +94,9 @@ final class LinuxSocket {
     return leaving.send(requireNonNull(to), length, datagrams.size() > 1);
   }
 
-  /** Copies as much of the next datagram as fits, and returns that length, or -1 if there is none. */
+  /**
+   * Copies as much of the next datagram as fits, and returns that length, or -1 if there is none.
+   */
   int receive(byte[] target) {
     if (!hasUnreadDatagram()) {
       offset = 0;

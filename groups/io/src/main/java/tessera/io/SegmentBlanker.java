@@ -35,7 +35,10 @@ final class SegmentBlanker {
 
   /** Extends the empty file, which is at that path. The caller must sync it afterwards. */
   void extend(FileChannel file, Path path, int bytes) throws IOException {
-    if (usualBatchBytes >= LARGE_BATCH_BYTES && Libc.load() && Libc.fallocate(path, bytes) && file.size() == bytes) {
+    if (usualBatchBytes >= LARGE_BATCH_BYTES
+        && Libc.load()
+        && Libc.fallocate(path, bytes)
+        && file.size() == bytes) {
       return;
     }
     for (int offset = 0; offset < bytes; offset += CHUNK_BYTES) {

@@ -73,7 +73,8 @@ final class SocketMessage {
     byte[] host = new byte[isV6 ? 16 : 4];
     memory.get(ADDRESS + (isV6 ? 8 : 4), host);
     try {
-      return new InetSocketAddress(InetAddress.getByAddress(host), Character.reverseBytes(memory.getChar(ADDRESS + 2)));
+      return new InetSocketAddress(
+          InetAddress.getByAddress(host), Character.reverseBytes(memory.getChar(ADDRESS + 2)));
     } catch (UnknownHostException wrongLength) {
       throw new IllegalStateException(wrongLength);
     }

@@ -1,12 +1,10 @@
 package tessera.io;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ProtocolException;
-import java.net.SocketAddress;
-import java.net.SocketException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -38,8 +36,6 @@ final class UdpSocket implements Network, Closeable {
     void onDatagram(Supplier<Address> from, byte[] buffer, int length);
   }
 
-  
-
   private record HandedOver(Supplier<Address> from, byte[] datagram) {}
 
   /** Beyond this many, datagrams from other lanes are dropped and counted, as by a full socket. */
@@ -68,7 +64,7 @@ final class UdpSocket implements Network, Closeable {
   private final Set<UdpSocket> siblingsToWake = new HashSet<>();
   private volatile boolean isWaiting;
   private @Nullable LinuxSocket linux;
- private @Nullable InetSocketAddress source;
+  private @Nullable InetSocketAddress source;
   private boolean isBacklogged;
   private long misdirected;
   private long notHandedOver;
@@ -92,7 +88,9 @@ final class UdpSocket implements Network, Closeable {
     sender = new DatagramSender(channel);
   }
 
-  /** Starts to use the features of a {@link LinuxSocket}. It needs a successful {@link Libc#load}. */
+  /**
+   * Starts to use the features of a {@link LinuxSocket}. It needs a successful {@link Libc#load}.
+   */
   void useLinux() {
     linux = new LinuxSocket(channel);
     sender.sendThrough(linux);
@@ -101,7 +99,7 @@ final class UdpSocket implements Network, Closeable {
   /** Passes on the quotes in the bounces that have come, which may be for any lane of the port. */
   void takeBounces(Consumer<byte[]> receiver) {
     if (linux != null) {
- linux.takeBounces(receiver);
+      linux.takeBounces(receiver);
     }
   }
 
@@ -216,7 +214,7 @@ final class UdpSocket implements Network, Closeable {
     } else {
       misdirected++;
       InetSocketAddress from = source();
- handOver(sibling, () -> AddressResolver.addressOf(from), arrived, length);
+      handOver(sibling, () -> AddressResolver.addressOf(from), arrived, length);
     }
     return true;
   }

@@ -1,11 +1,5 @@
 package tessera.io;
 
-import tessera.runtime.Network;
-import tessera.link.LaneTag;
-import java.util.Random;
-import java.util.Collections;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,12 +7,18 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.base.Address;
+import tessera.link.LaneTag;
+import tessera.runtime.Network;
 
 @Timeout(120)
 class UdpSocketTest {
@@ -99,7 +99,10 @@ class UdpSocketTest {
     var arrived = new ArrayList<ByteBuffer>();
     while (arrived.size() < sent.size() && !Thread.currentThread().isInterrupted()) {
       socket.await(HOURS.toNanos(1));
-      socket.receive(1, Long.MAX_VALUE, (from, datagram, length) -> {
+      socket.receive(
+          1,
+          Long.MAX_VALUE,
+          (from, datagram, length) -> {
             assertThat(from.get()).isEqualTo(address);
             arrived.add(ByteBuffer.wrap(Arrays.copyOf(datagram, length)));
           });

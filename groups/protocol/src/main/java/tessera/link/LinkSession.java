@@ -423,7 +423,7 @@ final class LinkSession {
       writer.gap(endpoint.gapNanos);
     }
     announceFormat(writer);
-    
+
     sentNanos = nowNanos;
     long number = nextNumber++;
     int length = writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES;

@@ -86,7 +86,7 @@ final class LocalEndpoint {
   }
 
   /** Encrypts and sends what the {@link #writer} holds. */
- void sendPayload(Address to, SessionCipher cipher, long number) {
+  void sendPayload(Address to, SessionCipher cipher, long number) {
     int length = writer.seal(cipher, number, sealed);
     count(length);
     network.sendCopy(to, tagged(sealed, length, to), length);

@@ -167,7 +167,10 @@ final class ProtocolThread implements ServiceLane {
       return isBusy;
     }
 
-    /** A thread that is not paced sends at once, since another would have to be woken first. So does one whose processors are full. */
+    /**
+     * A thread that is not paced sends at once, since another would have to be woken first. So does
+     * one whose processors are full.
+     */
     @Override
     public boolean maySendInBackground() {
       return intervalNanos() > 0 && batching.linkGapNanos() == 0;

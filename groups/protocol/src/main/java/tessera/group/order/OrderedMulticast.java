@@ -260,7 +260,7 @@ public final class OrderedMulticast {
       stability.want(groupLog.last() + OBSERVED_ENTRIES);
     }
     if (sequencer != null) {
-      sequencer.wakeLinks(stability.hold(sequencer.holdsLazyRound()));
+      sequencer.wakeLinks();
     }
     stability.announce();
     if (isReading || isSending()) {

@@ -132,13 +132,13 @@ final class Sequencer {
   }
 
   /** Wakes the link to each member that has yet to be sent positions, lazily unless it is asked. */
-  boolean holdsLazyRound() { return holdsToken() && quorum.holdsLazyRound(); }
- void wakeLinks(int held) {
+  void wakeLinks() {
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       if (viewMembers.isListening(memberIndex) && hasPendingFor(memberIndex)) {
         if (nextToAnnounce(memberIndex) <= quorum.askedOf(memberIndex)) {
           viewMembers.peer(memberIndex).wake();
-        } else if ((held >> memberIndex & 1) == 0) { viewMembers.peer(memberIndex).wakeLazily();
+        } else {
+          viewMembers.peer(memberIndex).wakeLazily();
         }
       }
     }

@@ -55,8 +55,7 @@ final class ThriftyQuorum {
     this.memory = resources.memory();
     this.hedges = resources.counters().hedges;
     this.hedgePolicy = resources.hedgePolicy();
-    this.roundTimer = trigger.newNudgeTimer();
- this.hedgeTimer = trigger.newNudgeTimer();
+    this.hedgeTimer = trigger.newNudgeTimer();
   }
 
   int prefetch(int depth) {
@@ -98,23 +97,6 @@ final class ThriftyQuorum {
       hedgeTimer.setAfter(hedgePolicy.delayNanos());
     }
   }
-
-  boolean holdsLazyRound() {
-    long safe = groupLog.safePosition();
-    if (safe <= roundThrough) {
-      return false;
-    }
-    long leftNanos = nextRoundNanos - trigger.nowNanos();
-    if (leftNanos > 0 && safe - roundThrough < MAX_TRAILING_ENTRIES / 2 && !memory.isTight()) {
-      roundTimer.setWithin(leftNanos);
-      return true;
-    }
-    roundTimer.cancel();
-    roundThrough = safe;
-    nextRoundNanos = trigger.nowNanos() + 50_000_000;
-    return false;
-  }
-  private long roundThrough, nextRoundNanos; private final Clock.Timer roundTimer;
 
   /**
    * Returns the position up to which entries go to the member at once. It covers the start of the

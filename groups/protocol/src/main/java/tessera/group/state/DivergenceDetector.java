@@ -1,12 +1,12 @@
 package tessera.group.state;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Decoder;
@@ -71,7 +71,7 @@ public final class DivergenceDetector {
   private long retryNanos;
   private long retryView;
   private long uncomparedSinceNanos = Clock.NEVER;
-  
+
   /** Ends that wait. A comparable hash usually comes first, and spares the replica a full step. */
   private Clock.@Nullable Timer uncomparedTimer;
 
