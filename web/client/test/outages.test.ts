@@ -1,4 +1,4 @@
-import { beforeEach, describe, expect, test } from "vitest";
+import { beforeEach, describe, expect, test, vi } from "vitest";
 import { json } from "../src/models/json/index.ts";
 import { type ModelCluster, SERVERS } from "./support/model-cluster.ts";
 import { World } from "./support/world.ts";
@@ -180,6 +180,21 @@ describe("behind a load balancer", () => {
 
     expect(edit.state).toMatchObject({ status: "confirmed" });
     expect(notes.current()).toMatchObject({ status: { kind: "live" }, server: { name: "s2" } });
+  });
+
+  test("a client returns to it without trying every server's own address", async () => {
+    cluster.isFirewalled = true;
+    const client = await world.connect("ines", { servers: ["http://balancer"], discover: true });
+    const notes = client.open("notes", json);
+    await world.run(60_000);
+    const dials = vi.spyOn(cluster, "accept");
+    cluster.balancedTo = "s2";
+    cluster.set("s1", "dead");
+    const edit = notes.edit(APPEND);
+    await world.run(10_000);
+
+    expect(edit.state).toMatchObject({ status: "confirmed" });
+    expect(dials.mock.calls[1]?.[0]).toContain("balancer");
   });
 
   test("a client connects at a slow pace while no server has a majority", async () => {

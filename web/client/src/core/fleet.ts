@@ -178,7 +178,20 @@ export class Fleet implements LinkOwner {
     const next = known.findIndex((it) => it.server.url === from.server.url) + 1;
     const ring = [...known.slice(next), ...known.slice(0, next)];
     this.#hints.delete(board);
-    this.#routes.set(board, ring.find((it) => !this.#isAvoided(it)) ?? this.#best(ring));
+    const balancer = from.health === "ready" ? undefined : this.#connectedBalancer();
+    const untried = ring.find((it) => !this.#isAvoided(it));
+    this.#routes.set(board, balancer ?? untried ?? this.#best(ring));
+  }
+
+  #connectedBalancer(): Known | undefined {
+    return this.#known().find((it) => it.isDirect === false && it.link?.health === "ready");
+  }
+
+  /** A client behind a load balancer may reach none of the servers' own addresses. */
+  #dialBalancer(): void {
+    const balancers = this.#known().filter((it) => it.isDirect === false);
+    if (balancers.length > 0 && !this.closed && !this.#isConnected())
+      this.#linkTo(this.#best(balancers));
   }
 
   /** One refusal may be a burst. After a second, another server may have more room. */
@@ -254,6 +267,7 @@ export class Fleet implements LinkOwner {
     if (link.health === "closed" || link.health === "leaving") known.link = undefined;
     if (link.health === "closed")
       this.#nextDialAt = this.environment.now() + this.#reconnects.onFailure();
+    if (known.isDirect) this.#dialBalancer();
     this.connection.invalidate();
   }
 

@@ -71,6 +71,8 @@ export class ModelCluster {
   orderMillis = () => 5 * this.#world.random();
   /** Where new connections to `http://balancer` go. */
   balancedTo: ServerName = "s1";
+  /** Whether a firewall drops every connection that does not go through the balancer. */
+  isFirewalled = false;
   /** How far behind the answers a watch may be. */
   watchLagMillis = 1;
   /** How long a connection takes to open. */
@@ -162,7 +164,8 @@ export class ModelCluster {
     };
     this.#connections.add(connection);
     if (this.health[server] === "dead") this.#break(connection);
-    else this.#world.after(this.dialMillis, () => connection.open && listener.onOpen());
+    else if (host === "balancer" || !this.isFirewalled)
+      this.#world.after(this.dialMillis, () => connection.open && listener.onOpen());
     const inbox: string[] = [];
     return {
       send: (text) => {
