@@ -16,6 +16,7 @@ const gzipped: Plugin = {
 };
 
 export default defineConfig({
+  base: "./", // A proxy may serve the page under any path.
   plugins: [react(), gzipped],
   resolve: { conditions: ["@tessera/source", ...defaultClientConditions] },
   ssr: { resolve: { conditions: ["@tessera/source", ...defaultServerConditions] } },

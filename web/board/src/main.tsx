@@ -46,4 +46,4 @@ start().then(
 );
 
 // Browsers offer this on HTTPS and localhost only. Without it, a reload needs this very server.
-if (import.meta.env.PROD) navigator.serviceWorker?.register("/offline.js").catch(() => {});
+if (import.meta.env.PROD) navigator.serviceWorker?.register("offline.js").catch(() => {});

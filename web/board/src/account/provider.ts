@@ -2,7 +2,7 @@
 
 import { openDB } from "idb";
 import { ErrorResponse, type StateStore, UserManager } from "oidc-client-ts";
-import { setting } from "../shell/session.ts";
+import { home, setting } from "../shell/session.ts";
 import type { TokenSupply } from "./account.ts";
 import { forgetPasted } from "./pasted.ts";
 
@@ -16,7 +16,6 @@ export class Provider implements TokenSupply {
   #onSignedIn = () => {};
 
   constructor(issuer: string, client: string, scope: string) {
-    const home = `${location.origin}/`;
     this.#users = new UserManager({
       authority: issuer,
       client_id: client,
@@ -54,7 +53,7 @@ export class Provider implements TokenSupply {
   async completeSignIn(): Promise<"not_returning" | "signed_in" | "popup"> {
     if (!new URLSearchParams(location.search).has("state")) return "not_returning";
     const url = location.href;
-    history.replaceState(null, "", "/");
+    history.replaceState(null, "", home);
     const user = await this.#users.signinCallback(url);
     if (user === undefined) return "popup";
     forgetPasted();

@@ -21,7 +21,10 @@ const urlsIn = (name: string) =>
     .split(" ")
     .filter((word) => word.startsWith("http"));
 
-export const servers = [...new Set([location.origin, ...urlsIn("servers")])];
+/** Where the page came from, with a final slash. */
+export const home = new URL(".", location.href).href;
+
+export const servers = [...new Set([home.slice(0, -1), ...urlsIn("servers")])];
 
 /** Set only on a page that comes from a server of `./tessera dev`. */
 export const devControls: string | undefined = urlsIn("dev-controls")[0];

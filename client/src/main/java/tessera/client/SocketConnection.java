@@ -101,7 +101,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   public void http(long ref, String method, String path, String body) {
     Transport transport = environment.transport();
     HttpRequest request =
-        HttpRequest.newBuilder(server.resolve(path))
+        HttpRequest.newBuilder(URI.create(server + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .header("Authorization", "Bearer " + transport.token().get())
             .timeout(HTTP_TIMEOUT)
@@ -142,7 +142,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    String request = frames.upgrade(server.getAuthority(), "/v1/ws");
+    String request = frames.upgrade(server.getAuthority(), server.getRawPath() + "/v1/ws");
     context.writeAndFlush(ByteBufUtil.writeAscii(context.alloc(), request));
   }
 

@@ -52,7 +52,7 @@ public final class TesseraClient implements AutoCloseable {
             "give one or more servers, all as http://HOST:PORT or all as https://HOST:PORT");
       }
       this.seeds =
-          seeds.stream().map(url -> URI.create(scheme + "://" + url.getAuthority())).toList();
+          seeds.stream().map(url -> Transport.withScheme(scheme, url)).toList();
       this.token = token;
     }
 

@@ -34,7 +34,12 @@ record Transport(
   }
 
   URI urlOf(URI server) {
-    return URI.create((isSecure ? "https://" : "http://") + server.getAuthority());
+    return withScheme(isSecure ? "https" : "http", server);
+  }
+
+  /** Keeps the path under which a proxy serves the server, without a final slash. */
+  static URI withScheme(String scheme, URI server) {
+    return URI.create(scheme + "://" + server.getAuthority() + server.getRawPath().replaceFirst("/+$", ""));
   }
 
   /**

@@ -13,6 +13,13 @@ final class TransportTest {
   private static final URI SECURE = URI.create("https://s2:7400");
 
   @Test
+  void aProxysPathIsKept() {
+    try (var client = TesseraClient.builder(List.of(URI.create("http://proxy:80/tessera/")), () -> "token").build()) {
+      assertThat(client.route("north")).hasToString("http://proxy:80/tessera");
+    }
+  }
+
+  @Test
   void aTokenNeverLeavesTls() {
     Transport transport = Transport.of(NioSocketChannel.class, () -> "token", true, null);
 

@@ -185,7 +185,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     long startNanos = System.nanoTime();
     boolean isConnected = false;
     try {
-      var http = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+      var http = (HttpURLConnection) ApiUrls.of(url, path).toURL().openConnection(Proxy.NO_PROXY);
       http.setRequestProperty("Authorization", "Bearer " + token);
       http.setRequestProperty("Content-Type", "application/octet-stream");
       http.setConnectTimeout(CONNECT_MILLIS);

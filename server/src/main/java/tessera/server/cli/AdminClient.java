@@ -1,5 +1,6 @@
 package tessera.server.cli;
 
+import tessera.server.backup.ApiUrls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -79,7 +80,7 @@ public final class AdminClient {
   private Response attempt(String method, String path, String body, Duration timeout)
       throws IOException {
     String query = timeout.isZero() ? "" : "?timeoutMs=" + timeout.toMillis();
-    var http = (HttpURLConnection) url.resolve(path + query).toURL().openConnection(Proxy.NO_PROXY);
+    var http = (HttpURLConnection) ApiUrls.of(url, path + query).toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestMethod(method);
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setConnectTimeout(ATTEMPT_MILLIS);

@@ -1,5 +1,6 @@
 package tessera.server.cli;
 
+import tessera.server.backup.ApiUrls;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
@@ -33,7 +34,7 @@ final class BoardWatch implements WebSocket.Listener {
   }
 
   void run() throws InterruptedException {
-    URI uri = URI.create(remote.url().resolve("/v1/ws").toString().replaceFirst("^http", "ws"));
+    URI uri = URI.create(ApiUrls.of(remote.url(), "/v1/ws").toString().replaceFirst("^http", "ws"));
     JsonNode hello =
         RemoteOptions.object().put("type", "hello").put("ref", 1).put("token", remote.token());
     JsonNode watch =
