@@ -51,8 +51,7 @@ public final class TesseraClient implements AutoCloseable {
         throw new IllegalArgumentException(
             "give one or more servers, all as http://HOST:PORT or all as https://HOST:PORT");
       }
-      this.seeds =
-          seeds.stream().map(url -> Transport.withScheme(scheme, url)).toList();
+      this.seeds = seeds.stream().map(url -> Transport.withScheme(scheme, url)).toList();
       this.token = token;
     }
 

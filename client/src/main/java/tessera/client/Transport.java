@@ -39,7 +39,8 @@ record Transport(
 
   /** Keeps the path under which a proxy serves the server, without a final slash. */
   static URI withScheme(String scheme, URI server) {
-    return URI.create(scheme + "://" + server.getAuthority() + server.getRawPath().replaceFirst("/+$", ""));
+    return URI.create(
+        scheme + "://" + server.getAuthority() + server.getRawPath().replaceFirst("/+$", ""));
   }
 
   /**

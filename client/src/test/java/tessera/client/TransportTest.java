@@ -14,7 +14,9 @@ final class TransportTest {
 
   @Test
   void aProxysPathIsKept() {
-    try (var client = TesseraClient.builder(List.of(URI.create("http://proxy:80/tessera/")), () -> "token").build()) {
+    try (var client =
+        TesseraClient.builder(List.of(URI.create("http://proxy:80/tessera/")), () -> "token")
+            .build()) {
       assertThat(client.route("north")).hasToString("http://proxy:80/tessera");
     }
   }

@@ -74,7 +74,20 @@ final class ClusterInspector {
    * clients elsewhere is not ready, or a rolling restart would stop the servers that it names.
    */
   boolean isReady() {
-    return readiness.hasCaughtUp() && !registration.isRemoved() && !liveness.isSwamped();
+    return readiness.hasCaughtUp()
+        && !registration.isRemoved()
+        && !liveness.isSwamped()
+        && !isCutOff();
+  }
+
+  /**
+   * A load balancer should avoid such a server. A sole survivor is alone too, but works. Only lane
+   * 0 can tell, since another may have few neighbours.
+   */
+  private boolean isCutOff() {
+    return self.lane() == 0
+        && liveness.isAlone()
+        && boards.all().stream().noneMatch(board -> board.group().status() == Group.Status.MEMBER);
   }
 
   List<Report.Site> sites() {

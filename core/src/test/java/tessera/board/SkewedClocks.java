@@ -59,6 +59,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public boolean isAlone() {
+    return false;
+  }
+
+  @Override
   public boolean isDistant(ServerId server) {
     return false;
   }

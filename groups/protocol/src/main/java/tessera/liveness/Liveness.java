@@ -31,6 +31,9 @@ public interface Liveness {
 
   void release(ServerId server);
 
+  /** Returns whether no other host is alive, and at least one is gone. */
+  boolean isAlone();
+
   Verdict verdict(ServerId server);
 
   /**

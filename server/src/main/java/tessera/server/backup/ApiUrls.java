@@ -6,7 +6,9 @@ import java.net.URI;
 public final class ApiUrls {
   private ApiUrls() {}
 
-  /** Keeps the server's own path, since a proxy may give the rest of its host to another service. */
+  /**
+   * Keeps the server's own path, since a proxy may give the rest of its host to another service.
+   */
   public static URI of(URI server, String route) {
     String prefix = server.getRawPath().replaceFirst("/+$", "");
     return URI.create(server.getScheme() + "://" + server.getRawAuthority() + prefix + route);

@@ -1,6 +1,5 @@
 package tessera.server.cli;
 
-import tessera.server.backup.ApiUrls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
+import tessera.server.backup.ApiUrls;
 import tessera.server.runtime.StartupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -80,7 +80,8 @@ public final class AdminClient {
   private Response attempt(String method, String path, String body, Duration timeout)
       throws IOException {
     String query = timeout.isZero() ? "" : "?timeoutMs=" + timeout.toMillis();
-    var http = (HttpURLConnection) ApiUrls.of(url, path + query).toURL().openConnection(Proxy.NO_PROXY);
+    var http =
+        (HttpURLConnection) ApiUrls.of(url, path + query).toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestMethod(method);
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setConnectTimeout(ATTEMPT_MILLIS);

@@ -43,6 +43,19 @@ final class ReadinessTest extends FleetScenario {
   }
 
   @Test
+  void aServerThatIsCutOffIsNotReadyUntilItIsBack() {
+    begin(2, 3);
+    makeBoards(2);
+
+    fleet.isolate(C);
+    fleet.runFor(ofSeconds(20));
+
+    assertThat(List.of(A, B, C)).filteredOn(this::isReady).containsExactly(A, B);
+    fleet.heal();
+    fleet.runUntil(() -> isReady(C));
+  }
+
+  @Test
   void emptyServersAreNotReadyWhileASoleSurvivorHasTheOnlyCopy() {
     begin(2, 3);
     List<SimulatedBoard> boards = makeBoards(5);
