@@ -1,5 +1,8 @@
 package tessera.server.gateway.json;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -24,13 +27,23 @@ final class JsonScanner {
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+
   private final byte[] in;
+  private final int length;
   private int at;
   private int latestSpace = -1;
   private int latestEscape = -1;
 
   JsonScanner(byte[] utf8) {
-    in = utf8;
+    this(utf8, utf8.length);
+  }
+
+  JsonScanner(byte[] utf8, int length) {
+    this.in = utf8;
+    this.length = length;
   }
 
   int offset() {
@@ -77,6 +90,26 @@ final class JsonScanner {
     int start = at;
     skipString();
     return text(start, at);
+  }
+
+  /** Works like {@link #name}, for a name that many requests share. */
+  String commonName() {
+    peek();
+    int start = at;
+    return commonText(start, skipName());
+  }
+
+  /** Works like {@link #string}, for a value that many requests share. */
+  String commonString() {
+    peek();
+    int start = at;
+    skipString();
+    return commonText(start, at);
+  }
+
+  private String commonText(int start, int end) {
+    String known = CommonWords.find(in, start + 1, end - 1);
+    return known != null ? known : text(start, end);
   }
 
   /** A number as it was written. */
@@ -189,9 +222,11 @@ final class JsonScanner {
 
   private void skipDigits(String expected) {
     require(isDigit(current()), expected);
-    while (isDigit(current())) {
-      at++;
+    int end = at + 1;
+    while (end < length && isDigit(in[end])) {
+      end++;
     }
+    at = end;
   }
 
   /** Skips a name and its colon, and returns the offset at which the name ended. */
@@ -213,11 +248,7 @@ final class JsonScanner {
     int start = at++;
     boolean ascii = true;
     while (true) {
-      int plain = at;
-      while (plain < in.length && in[plain] >= ' ' && in[plain] != '"' && in[plain] != '\\') {
-        plain++;
-      }
-      at = plain;
+      at = endOfPlainAscii(at);
       if (step('"')) {
         break;
       } else if (step('\\')) {
@@ -231,6 +262,29 @@ final class JsonScanner {
     if (!ascii) {
       requireUtf8(start);
     }
+  }
+
+  /** Finds the next quote, backslash, control character or other byte, eight bytes at a time. */
+  private int endOfPlainAscii(int from) {
+    int end = from;
+    for (; end <= length - Long.BYTES; end += Long.BYTES) {
+      long word = (long) WORDS.get(in, end);
+      // Each difference sets the top bit of the first byte that it is looking for, and of no
+      // earlier one.
+      long found =
+          word
+              | (word - ' ' * EACH_BYTE)
+              | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+              | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
+      found &= 0x80 * EACH_BYTE;
+      if (found != 0) {
+        return end + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+      }
+    }
+    while (end < length && in[end] >= ' ' && in[end] != '"' && in[end] != '\\') {
+      end++;
+    }
+    return end;
   }
 
   private void skipEscape() {
@@ -292,7 +346,7 @@ final class JsonScanner {
   }
 
   private int current() {
-    return at < in.length ? in[at] & 0xff : END;
+    return at < length ? in[at] & 0xff : END;
   }
 
   private static boolean isDigit(int character) {

@@ -174,12 +174,14 @@ public final class JsonWriter {
   private boolean putIfPlain(String text) {
     int length = text.length();
     makeRoom(length);
+    byte[] to = out;
+    int start = size;
     for (int i = 0; i < length; i++) {
       char c = text.charAt(i);
       if (c < ' ' || c > '~' || c == '"' || c == '\\') {
         return false;
       }
-      out[size + i] = (byte) c;
+      to[start + i] = (byte) c;
     }
     size += length;
     return true;

@@ -18,24 +18,24 @@ public final class RequestJsonReader {
   private ClientRequest message = new ClientRequest();
   private int messageStart;
 
-  private RequestJsonReader(byte[] utf8) {
-    json = new JsonScanner(utf8);
+  private RequestJsonReader(byte[] utf8, int length) {
+    json = new JsonScanner(utf8, length);
   }
 
   /** Reads an HTTP body, which is one object. */
   public static ClientRequest readBody(byte[] utf8) {
     List<ClientRequest> messages = new ArrayList<>();
-    new RequestJsonReader(utf8).readAll(false, messages::add);
+    new RequestJsonReader(utf8, utf8.length).readAll(false, messages::add);
     messages.forEach(ClientRequest::requireSound);
     return messages.get(0);
   }
 
   /**
    * Reads a frame, which is an object or an array of them. A syntax error ends it with a message
-   * that carries the error.
+   * that carries the error. No message refers to the array afterwards.
    */
-  public static void readFrame(byte[] utf8, Consumer<ClientRequest> messages) {
-    new RequestJsonReader(utf8).readAll(true, messages);
+  public static void readFrame(byte[] utf8, int length, Consumer<ClientRequest> messages) {
+    new RequestJsonReader(utf8, length).readAll(true, messages);
   }
 
   private void readAll(boolean many, Consumer<ClientRequest> messages) {
@@ -77,7 +77,7 @@ public final class RequestJsonReader {
     }
     messageStart = json.offset();
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
-      String name = json.name();
+      String name = json.commonName();
       // In other fields null means "omitted", but for "init" it is a valid document.
       if (json.peek() == 'n' && !name.equals("init")) {
         skip();
@@ -93,7 +93,7 @@ public final class RequestJsonReader {
 
   private void readField(String name) {
     switch (name) {
-      case "type" -> message.type = string(name);
+      case "type" -> message.type = isString(name) ? json.commonString() : null;
       case "ref" -> message.ref = number(name);
       case "token" -> message.token = string(name);
       case "client" -> message.client = string(name);
@@ -153,7 +153,11 @@ public final class RequestJsonReader {
   }
 
   private @Nullable String string(String name) {
-    return expect(json.peek() == '"', name, "a string") ? json.string() : null;
+    return isString(name) ? json.string() : null;
+  }
+
+  private boolean isString(String name) {
+    return expect(json.peek() == '"', name, "a string");
   }
 
   private @Nullable String number(String name) {

@@ -105,7 +105,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof TextWebSocketFrame) {
-      RequestJsonReader.readFrame(ByteBufUtil.getBytes(frame.content()), onMessage);
+      RequestJsonReader.readFrame(
+          ByteBufUtil.getBytes(frame.content()), frame.content().readableBytes(), onMessage);
     } else if (frame instanceof PingWebSocketFrame && sender.writeBuffer().takesControlFrame()) {
       channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
     } else if (frame instanceof CloseWebSocketFrame) {

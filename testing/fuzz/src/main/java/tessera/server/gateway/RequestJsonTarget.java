@@ -71,7 +71,7 @@ public final class RequestJsonTarget implements Target {
   @Override
   public boolean feed(byte[] input) {
     var messages = new ArrayList<ClientRequest>();
-    RequestJsonReader.readFrame(input, messages::add);
+    RequestJsonReader.readFrame(input, input.length, messages::add);
     boolean allValid = true;
     for (ClientRequest message : messages) {
       if (passes(message, ClientRequest::requireSound)) {
