@@ -111,6 +111,10 @@ public final class Tls {
     return inside != null ? inside : pipeline.firstContext();
   }
 
+  public static boolean protects(ChannelPipeline pipeline) {
+    return pipeline.context(INSIDE) != null;
+  }
+
   @SuppressWarnings("JavaUtilDate")
   private static Instant expiryOf(String chain) throws SSLException {
     try {

@@ -8,7 +8,6 @@ import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -49,7 +48,7 @@ import tessera.server.gateway.connection.SlowReaderGuard;
 import tessera.server.gateway.connection.SlowSenderGuard;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
-import tessera.server.gateway.websocket.FrameDecoder;
+import tessera.server.gateway.websocket.WebSocketConnection;
 
 /**
  * One HTTP/1.1 connection, until it closes or becomes a WebSocket.
@@ -108,7 +107,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final HttpAccounts accounts;
   private final StallDetector.Stamper stamper;
   private final ArrivalClock arrivals;
-  private final Supplier<ChannelHandler> webSocket;
+  private final Supplier<WebSocketConnection> webSocket;
 
   /** An array would keep the size of the longest pipeline, for which nothing is charged. */
   @SuppressWarnings("JdkObsolete")
@@ -131,7 +130,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       HttpAccounts accounts,
       StallDetector.Stamper stamper,
       ArrivalClock arrivals,
-      Supplier<ChannelHandler> webSocket) {
+      Supplier<WebSocketConnection> webSocket) {
     this.routes = routes;
     this.origins = origins;
     this.decoder = decoder;
@@ -342,11 +341,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     request.headers().set(head.headers());
     setReading(context, true);
     context.pipeline().remove(IdleStateHandler.class);
-    context.pipeline().remove(this).addLast(webSocket.get());
+    WebSocketConnection upgraded = webSocket.get();
+    context.pipeline().remove(this).addLast(upgraded);
     new WebSocketServerHandshaker13(HttpRoutes.WEBSOCKET_PATH, null, false, 0) {
       @Override
       protected WebSocketFrameDecoder newWebsocketDecoder() {
-        return new FrameDecoder(intake);
+        return upgraded.newDecoder(intake);
       }
     }.handshake(context.channel(), request);
     intake.hold(0, false);

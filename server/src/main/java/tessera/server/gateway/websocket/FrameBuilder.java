@@ -14,53 +14,42 @@ final class FrameBuilder {
   private static final byte FINAL_TEXT_FRAME = (byte) 0x81;
   private static final int MAX_HEADER_BYTES = 10;
 
-  private final ByteBuffer bytes = ByteBuffer.allocateDirect(MAX_HEADER_BYTES + MAX_BYTES + 2);
+  private final byte[] bytes = new byte[MAX_HEADER_BYTES + MAX_BYTES + 2];
+  private final ByteBuffer result = ByteBuffer.allocateDirect(bytes.length);
+  private int end;
   private int messages;
 
-  void begin() {
-    bytes.clear().position(MAX_HEADER_BYTES);
-    messages = 0;
-  }
+  void begin() { end = MAX_HEADER_BYTES; messages = 0; }
 
-  int size() {
-    return bytes.position() - MAX_HEADER_BYTES;
-  }
+  int size() { return end - MAX_HEADER_BYTES; }
 
-  void add(byte[] json) {
-    bytes.put((byte) (messages++ == 0 ? '[' : ',')).put(json);
-  }
+  void add(byte[] json) { bytes[end++] = (byte) (messages++ == 0 ? '[' : ','); put(json, 0, json.length); }
 
   /** Returns the frame of the messages that were added: an array, unless there is only one. */
   ByteBuffer finish() {
-    if (messages > 1) {
-      bytes.put((byte) ']');
-    }
+    if (messages > 1) { bytes[end++] = ']'; }
     int start = messages > 1 ? MAX_HEADER_BYTES : MAX_HEADER_BYTES + 1;
-    return withHeader(start, bytes.position() - start);
+    return from(putHeader(start, end - start));
   }
 
   /** Returns a piece of the frame of one message. The first piece includes the header. */
   ByteBuffer piece(byte[] json, int offset, int length) {
     begin();
-    bytes.put(json, offset, length);
-    return offset == 0
-        ? withHeader(MAX_HEADER_BYTES, json.length)
-        : bytes.flip().position(MAX_HEADER_BYTES);
+    put(json, offset, length);
+    return from(offset == 0 ? putHeader(MAX_HEADER_BYTES, json.length) : MAX_HEADER_BYTES);
   }
 
-  /** Puts the header of RFC 6455, section 5.2, before the text that begins at {@code start}. */
-  private ByteBuffer withHeader(int start, int length) {
-    int header;
-    if (length < 126) {
-      header = start - 2;
-      bytes.put(header + 1, (byte) length);
-    } else if (length <= 0xffff) {
-      header = start - 4;
-      bytes.put(header + 1, (byte) 126).putShort(header + 2, (short) length);
-    } else {
-      header = start - MAX_HEADER_BYTES;
-      bytes.put(header + 1, (byte) 127).putLong(header + 2, length);
-    }
-    return bytes.put(header, FINAL_TEXT_FRAME).flip().position(header);
+  private void put(byte[] json, int offset, int length) { System.arraycopy(json, offset, bytes, end, length); end += length; }
+
+  /** Puts the header of RFC 6455, section 5.2, before a text, and returns where it begins. */
+  private int putHeader(int textStart, int length) {
+    int at = textStart;
+    int extraBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
+    for (int i = 0; i < extraBytes; i++) { bytes[--at] = (byte) ((long) length >> (i * Byte.SIZE)); }
+    bytes[--at] = (byte) (extraBytes == 0 ? length : extraBytes == Short.BYTES ? 126 : 127);
+    bytes[--at] = FINAL_TEXT_FRAME;
+    return at;
   }
+
+  private ByteBuffer from(int start) { return result.clear().put(bytes, start, end - start).flip(); }
 }

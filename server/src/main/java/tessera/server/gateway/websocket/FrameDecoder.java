@@ -1,5 +1,7 @@
 package tessera.server.gateway.websocket;
 
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import java.nio.ByteBuffer;
 import static tessera.server.gateway.connection.GatewayResources.MAX_FRAME_BYTES;
 
 import io.netty.buffer.ByteBuf;
@@ -19,29 +21,66 @@ import tessera.server.gateway.connection.SlowSenderGuard;
  * Netty's WebSocket frame decoder, extended to reassemble fragmented text messages and to account
  * for the memory that it holds. Fragments are copied, because Netty's aggregator retains the
  * buffers that they arrived in, so that a one-byte fragment could pin 64 KiB.
+ *
+ * <p>Nearly every read holds just whole, short text frames. A {@link ShortFrameReader} passes those straight to the connection. Anything else, and so every error, is left to Netty.
  */
 public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowSenderGuard.Holder {
 
   private static final WebSocketDecoderConfig CONFIG =
       WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_FRAME_BYTES).build();
 
+  
+
   private final SlowSenderGuard.Intake intake;
+  private final ShortFrameReader shortFrames; private final ShortFrameReader.Receiver receiver;
 
   /** On the heap and unpooled, so that nothing need be released when the connection ends. */
   private @Nullable ByteBuf fragments;
 
   private boolean isInsideFrame;
 
-  public FrameDecoder(SlowSenderGuard.Intake intake) {
+  /** Whether Netty's decoder has had input in this pass of reads, or holds some from before. */
+  private boolean isNettyDecoding;
+
+  /** After a close frame or an error, Netty discards all input. */
+  private boolean hasEnded;
+
+  FrameDecoder(SlowSenderGuard.Intake intake, ShortFrameReader shortFrames, ShortFrameReader.Receiver receiver) {
     super(CONFIG);
     this.intake = intake;
+    this.shortFrames = shortFrames; this.receiver = receiver;
   }
+
+  
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    var in = (ByteBuf) message;
+    boolean isUsedUp = true;
+    try {
+      if (!isNettyDecoding) { shortFrames.read(in, receiver); }
+      isUsedUp = !in.isReadable();
+    } finally {
+      if (isUsedUp) {
+        in.release();
+      }
+    }
+    if (!isUsedUp) {
+      isNettyDecoding = true;
+      super.channelRead(context, in);
+    }
+  }
+
+  
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
+    boolean hadEnded = hasEnded;
+    hasEnded = true;
     super.decode(context, in, out);
     isInsideFrame = out.isEmpty();
+    hasEnded = hadEnded || (!isInsideFrame && out.get(0) instanceof CloseWebSocketFrame);
     if (!isInsideFrame && isFragment(out.get(0))) {
       var fragment = (WebSocketFrame) out.remove(0);
       try {
@@ -61,26 +100,29 @@ public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowS
   }
 
   private void join(WebSocketFrame fragment, List<Object> out) {
-    ByteBuf text = fragment instanceof TextWebSocketFrame ? Unpooled.buffer() : fragments;
+    ByteBuf joined = fragment instanceof TextWebSocketFrame ? Unpooled.buffer() : fragments;
     fragments = null;
-    if (text == null) {
+    if (joined == null) {
       return; // Its message was binary or too long, so the connection is closing.
-    } else if (text.readableBytes() + fragment.content().readableBytes() > MAX_FRAME_BYTES) {
+    } else if (joined.readableBytes() + fragment.content().readableBytes() > MAX_FRAME_BYTES) {
       throw new TooLongFrameException();
     }
-    text.writeBytes(fragment.content());
+    joined.writeBytes(fragment.content());
     if (fragment.isFinalFragment()) {
-      out.add(new TextWebSocketFrame(text));
+      out.add(new TextWebSocketFrame(joined));
     } else {
-      fragments = text;
+      fragments = joined;
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    super.channelReadComplete(context);
-    intake.hold(
-        internalBuffer().capacity() + (fragments == null ? 0L : fragments.capacity()),
-        isInsideFrame || fragments != null);
+    if (isNettyDecoding) {
+      super.channelReadComplete(context);
+      boolean isAwaited = isInsideFrame || fragments != null;
+      intake.hold(
+          internalBuffer().capacity() + (fragments == null ? 0L : fragments.capacity()), isAwaited);
+      isNettyDecoding = isAwaited || hasEnded;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package tessera.server.gateway.websocket;
 
+import tessera.server.gateway.connection.SlowSenderGuard;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,7 +11,6 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -49,7 +49,7 @@ import tessera.server.runtime.ServiceLane;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
-final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
+final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> implements ShortFrameReader.Receiver {
   /** The event upon which a connection checks its token again. */
   public static final Object KEYS_CHANGED = new Object();
 
@@ -70,6 +70,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   private final Channel channel;
   private final SecurityConfig securityConfig;
+  private final WebSocketLoop loop;
   private final ServiceBridge bridge;
   private final ConnectionMemoryBudget.Account inFlight;
   private final ConnectionMemoryBudget.Account longLived;
@@ -92,6 +93,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     GatewayResources resources = loop.resources;
     this.channel = channel;
     this.securityConfig = securityConfig;
+    this.loop = loop;
     this.bridge = loop.bridge;
     this.inFlight = resources.inFlight.newAccount();
     this.sender = new WebSocketSender(channel, loop, this::closeAsTooSlow);
@@ -102,18 +104,26 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
 
+  /** Returns the decoder for this connection's frames. */
+  public FrameDecoder newDecoder(SlowSenderGuard.Intake intake) {
+    return new FrameDecoder(intake, loop.shortFrames, this);
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof TextWebSocketFrame) {
-      RequestJsonReader.readFrame(
-          ByteBufUtil.getBytes(frame.content()), frame.content().readableBytes(), onMessage);
-    } else if (frame instanceof PingWebSocketFrame && sender.writeBuffer().takesControlFrame()) {
-      channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+      onText(ByteBufUtil.getBytes(frame.content()), frame.content().readableBytes());
+    } else if (frame instanceof PingWebSocketFrame) {
+      sender.writeBuffer().pong(frame.content());
     } else if (frame instanceof CloseWebSocketFrame) {
       close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
     } else if (frame instanceof BinaryWebSocketFrame) {
       close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "malformed: send JSON in text frames");
     }
+  }
+
+  @Override public void onText(byte[] utf8, int length) {
+    RequestJsonReader.readFrame(utf8, length, onMessage);
   }
 
   private void onMessage(ClientRequest message) {

@@ -1,6 +1,7 @@
 package tessera.server.gateway.websocket;
 
 import io.netty.util.concurrent.EventExecutor;
+import java.nio.ByteBuffer;
 import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.ServiceBridge;
 
@@ -10,6 +11,7 @@ public final class WebSocketLoop {
   final GatewayResources resources;
   final WriteFlusher flusher;
   final FrameBuilder frames = new FrameBuilder();
+  final ShortFrameReader shortFrames = new ShortFrameReader();
   final PartlySentMessages partlySent;
   final BoardFeeds feeds;
 

@@ -2,17 +2,17 @@ package tessera.server.gateway.websocket;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
-import tessera.server.gateway.connection.Tls;
 
 /**
  * Queues a WebSocket's answers, and those of its watches that have events. What is queued together
@@ -29,7 +29,7 @@ final class WebSocketWriteBuffer {
   private static final int LINGER_SECONDS = 120;
 
   private final Channel channel;
-  private final ChannelHandlerContext nearestToSocket;
+  private final SocketWriter socket;
   private final ConnectionMemoryBudget.Account account;
   private final WebSocketLoop loop;
 
@@ -55,7 +55,7 @@ final class WebSocketWriteBuffer {
       Channel channel, ConnectionMemoryBudget.Account account, WebSocketLoop loop) {
     this.loop = loop;
     this.channel = channel;
-    this.nearestToSocket = Tls.nearestToSocket(channel.pipeline());
+    this.socket = new SocketWriter(channel);
     this.account = account;
   }
 
@@ -86,9 +86,11 @@ final class WebSocketWriteBuffer {
     return closed;
   }
 
-  /** Returns whether a control frame may be written to the channel now. */
-  boolean takesControlFrame() {
-    return partlySent == null && channel.isWritable();
+  /** Answers a ping frame, unless the socket is full or in the middle of another frame. */
+  void pong(ByteBuf payload) {
+    if (partlySent == null && socket.isWritable()) {
+      socket.writeControlFrame(new PongWebSocketFrame(payload.retain()));
+    }
   }
 
   /** Queues a message, and charges the account for it until it is sent. */
@@ -173,7 +175,7 @@ final class WebSocketWriteBuffer {
    * the background.
    */
   void flush() {
-    for (boolean isFirst = true; channel.isWritable(); isFirst = false) {
+    for (boolean isFirst = true; socket.isWritable(); isFirst = false) {
       releaseWritten(); // A writable channel holds almost nothing.
       if (first == null && partlySent == null) {
         return;
@@ -243,9 +245,8 @@ final class WebSocketWriteBuffer {
 
   private void write(ByteBuffer bytes) {
     int length = bytes.remaining();
-    nearestToSocket.writeAndFlush(
-        channel.alloc().ioBuffer(length).writeBytes(bytes), channel.voidPromise());
-    if (!channel.isWritable() && channel.isOpen()) {
+    socket.write(bytes);
+    if (!socket.isWritable() && channel.isOpen()) {
       account.charge(length);
       writtenCharge += length;
     }
@@ -271,8 +272,8 @@ final class WebSocketWriteBuffer {
       unsentReason = null;
       // Only the output is shut down. A full close with requests unread would reset the connection,
       // and the client could lose the reason.
-      channel
-          .writeAndFlush(new CloseWebSocketFrame(reason))
+      socket
+          .writeControlFrame(new CloseWebSocketFrame(reason))
           .addListener(written -> ((DuplexChannel) channel).shutdownOutput());
     }
   }
