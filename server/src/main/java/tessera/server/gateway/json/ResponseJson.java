@@ -1,5 +1,6 @@
 package tessera.server.gateway.json;
 
+import tessera.server.gateway.json.JsonWriter.Name;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -26,7 +27,21 @@ public final class ResponseJson {
    */
   public static final int ENVELOPE_BYTES = 256;
 
-  private ResponseJson() {}
+  private static final byte[] CONFIRMED = JsonWriter.constantField("status", "confirmed");
+private static final byte[] EDIT = JsonWriter.constantField("type", "edit");
+private static final Name SEQS = new Name("seqs");
+private static final Name BOARD = new Name("board");
+private static final Name SEQ = new Name("seq");
+private static final Name HASH = new Name("hash");
+private static final Name VIEW = new Name("view");
+private static final Name TIME = new Name("time");
+private static final Name CLIENT = new Name("client");
+private static final Name N = new Name("n");
+private static final Name SUBJECT = new Name("subject");
+private static final Name OPS = new Name("ops");
+private static final Name WITH = new Name("with");
+
+private ResponseJson() {}
 
   public static HttpResponseStatus status(Answer answer) {
     if (answer instanceof Answer.Invalid invalid) {
@@ -56,7 +71,7 @@ public final class ResponseJson {
   public static void reply(JsonWriter json, Reply reply) {
     Answer answer = reply.answer();
     if (answer instanceof Answer.Confirmed confirmed) {
-      json.field("status", "confirmed").field("seqs", confirmed.seqs());
+      json.raw(CONFIRMED).name(SEQS).numbers(confirmed.seqs());
     } else if (answer instanceof Answer.Rejected rejected) {
       error(json, "rejected", rejected.reason(), rejected.message());
       if (rejected.isWorthRetrying()) {
@@ -117,13 +132,12 @@ public final class ResponseJson {
 
   public static void event(JsonWriter json, Event event) {
     if (event instanceof Event.Edit edit) {
-      json.field("type", "edit").field("board", edit.board()).field("seq", edit.seq());
-      json.field("hash", edit.hash()).field("view", edit.view());
-      if (edit.timeMillis() != 0) {
-        json.field("time", edit.timeMillis());
-      }
-      json.field("client", edit.client()).field("n", edit.n()).field("subject", edit.subject());
-      json.rawField("ops", edit.opsJson()).name("with").beginArray();
+      json.raw(EDIT).name(BOARD).string(edit.board()).name(SEQ).number(edit.seq());
+json.name(HASH).hash(edit.hash()).name(VIEW).number(edit.view());
+if (edit.timeMillis() != 0) { json.name(TIME).number(edit.timeMillis()); }
+json.name(CLIENT).string(edit.client()).name(N).number(edit.n());
+json.name(SUBJECT).string(edit.subject()).name(OPS).raw(edit.opsJson());
+json.name(WITH).beginArray();
       for (int i = 0; i < edit.with().size(); i++) {
         json.string(edit.with().get(i));
       }

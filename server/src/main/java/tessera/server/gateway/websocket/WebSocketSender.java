@@ -25,7 +25,10 @@ import tessera.server.gateway.json.ResponseJson;
 final class WebSocketSender {
   private static final Logger LOG = LoggerFactory.getLogger(WebSocketSender.class);
 
-  private final Channel channel;
+  private static final byte[] ANSWER = JsonWriter.constantField("type", "answer");
+private static final JsonWriter.Name REF = new JsonWriter.Name("ref");
+
+private final Channel channel;
   private final ServiceBridge bridge;
   private final GatewayResources resources;
   private final ConnectionMemoryBudget.Account unsent;
@@ -177,7 +180,6 @@ final class WebSocketSender {
   }
 
   private JsonWriter beginAnswer(@Nullable String ref) {
-    JsonWriter json = bridge.writer().begin().field("type", "answer");
-    return json.name("ref").literal(ref == null ? "null" : ref);
+    JsonWriter json = bridge.writer().begin().raw(ANSWER); return json.name(REF).literal(ref == null ? "null" : ref);
   }
 }
