@@ -1,5 +1,6 @@
 package tessera.server.gateway.connection;
 
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionMemoryBudget {
   private static final long GUARANTEED_BYTES = 64 << 10;
 
-  private final long maxBytesEach;
+  private static final AtomicLongFieldUpdater<Account> USED = AtomicLongFieldUpdater.newUpdater(Account.class, "used");
+
+private final long maxBytesEach;
   private final LongSupplier limit;
   private final IntSupplier connections;
 
@@ -70,8 +73,8 @@ public final class ConnectionMemoryBudget {
 
   /** One connection's share. Safe to use from any thread. */
   public final class Account {
-    private final AtomicLong used = new AtomicLong();
-    private final AtomicReference<@Nullable String> abandonedBy = new AtomicReference<>();
+    // These are no atomic objects, since each of those would be one more cache miss for an edit.
+volatile long used; private volatile @Nullable String abandonedBy;
     private final int reserveBytes;
 
     private Account(int reserveBytes) {
@@ -92,11 +95,11 @@ public final class ConnectionMemoryBudget {
      * new connection, and leave nothing for other subjects.
      */
     public boolean hasRoomFor(long bytes, String subject) {
-      return abandoned.containsKey(subject) ? !isTight() && hasRoomFor(bytes) : hasRoomFor(bytes);
+      boolean hasAbandoned = !abandoned.isEmpty() && abandoned.containsKey(subject); return !(hasAbandoned && isTight()) && hasRoomFor(bytes);
     }
 
     public boolean isWithinAllowance(long bytes) {
-      return isGuaranteed(used.get() + bytes);
+      return isGuaranteed(used + bytes);
     }
 
     public boolean isHalfEmpty(long bytes) {
@@ -104,10 +107,8 @@ public final class ConnectionMemoryBudget {
     }
 
     private boolean isUnder(long wanted, long each, long inAll) {
-      long held = used.get();
-      return held < reserveBytes
-          || isGuaranteed(held + wanted)
-          || (held < each && total.sum() < inAll);
+      long held = used;
+      return (held < each && total.sum() < inAll) || held < reserveBytes || isGuaranteed(held + wanted);
     }
 
     public boolean tryCharge(long bytes) {
@@ -119,13 +120,13 @@ public final class ConnectionMemoryBudget {
     }
 
     public void charge(long bytes) {
-      used.addAndGet(bytes);
+      USED.addAndGet(this, bytes);
       total.add(bytes);
     }
 
     public void release(long bytes) {
       total.add(-bytes);
-      if (used.addAndGet(-bytes) == 0) {
+      if (USED.addAndGet(this, -bytes) == 0 && abandonedBy != null) {
         endAbandonment();
       }
     }
@@ -135,20 +136,17 @@ public final class ConnectionMemoryBudget {
      * in memory too, so they are charged until the rest has been released.
      */
     public void abandon(String subject) {
-      if (used.get() == 0 || abandonedBy.get() != null) {
+      if (used == 0 || abandonedBy != null) {
         return;
       }
       total.add(GatewayResources.CONNECTION_BYTES);
       abandoned.merge(subject, 1, Integer::sum);
-      abandonedBy.set(subject);
-      if (used.get() == 0) {
+      abandonedBy = subject; if (used == 0) {
         endAbandonment();
       }
     }
 
-    private void endAbandonment() {
-      String subject = abandonedBy.get();
-      if (subject != null && abandonedBy.compareAndSet(subject, null)) {
+    private synchronized void endAbandonment() { String subject = abandonedBy; if (subject != null) { abandonedBy = null;
         abandoned.computeIfPresent(subject, (unused, count) -> count == 1 ? null : count - 1);
         total.add(-GatewayResources.CONNECTION_BYTES);
       }

@@ -23,12 +23,12 @@ final class EventLoopTimeouts {
     this.loop = loop;
   }
 
-  /** Runs the action {@code millis} after {@code nowNanos}, or a little before. */
-  TimeoutQueue.Deadline after(long nowNanos, long millis, Runnable action) {
+  /** Makes the deadline fall {@code millis} after {@code nowNanos}, or a little before. */
+  void schedule(TimeoutQueue.Deadline deadline, long nowNanos, long millis) {
     clock.advance(nowNanos - startNanos, 0);
-    TimeoutQueue.Deadline deadline = deadlines.after(TimeUnit.MILLISECONDS.toNanos(millis), action);
+    deadlines.schedule(deadline, clock.nanos() + TimeUnit.MILLISECONDS.toNanos(millis));
     setAlarm();
-    return deadline;
+    
   }
 
   private void setAlarm() {

@@ -1,5 +1,6 @@
 package tessera.server.gateway.connection;
 
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.routing.TimeoutQueue;
@@ -9,7 +10,7 @@ import tessera.routing.TimeoutQueue;
  * better reasons, but its thread can be blocked for seconds while a server starts. So the loop
  * keeps a slightly later deadline, and sends only the first answer that it has.
  */
-public final class PendingCall {
+public final class PendingCall extends TimeoutQueue.Deadline {
   /** Is called on the event loop when the deadline passes. */
   public interface Expiry {
     /** Unless {@code wasTaken}, the service has not seen the call and never will. */
@@ -21,12 +22,14 @@ public final class PendingCall {
    */
   private static final long MAX_GRACE_MILLIS = 100;
 
-  private final long issuedNanos = System.nanoTime();
+  private static final AtomicIntegerFieldUpdater<PendingCall> CLAIMED = AtomicIntegerFieldUpdater.newUpdater(PendingCall.class, "claimed");
+
+private final long issuedNanos = System.nanoTime();
   private final long timeoutMillis;
-  private final TimeoutQueue.Deadline deadline;
+  private final Expiry expiry;
 
   /** Set by the service as it takes the call, or by the loop as it withdraws it. */
-  private final AtomicBoolean claimed = new AtomicBoolean();
+  private volatile int claimed;
 
   /** Owned by the loop. */
   private boolean answered;
@@ -34,16 +37,9 @@ public final class PendingCall {
   PendingCall(EventLoopTimeouts timeouts, long timeoutMillis, Expiry expiry) {
     this.timeoutMillis = timeoutMillis;
     long graceMillis = Math.min(timeoutMillis / 20, MAX_GRACE_MILLIS);
-    deadline = timeouts.after(issuedNanos, timeoutMillis + graceMillis, new Timeout(this, expiry));
-  }
+    this.expiry = expiry; timeouts.schedule(this, issuedNanos, timeoutMillis + graceMillis); }
 
-  private record Timeout(PendingCall call, Expiry expiry) implements Runnable {
-    @Override
-    public void run() {
-      call.answered = true;
-      expiry.onExpired(call.claimed.getAndSet(true));
-    }
-  }
+@Override protected void onDue() { answered = true; expiry.onExpired(!take()); }
 
   long timeoutMillis() {
     return timeoutMillis;
@@ -58,7 +54,7 @@ public final class PendingCall {
    * call had no effect.
    */
   public boolean take() {
-    return !claimed.getAndSet(true);
+    return claimed == 0 && CLAIMED.compareAndSet(this, 0, 1);
   }
 
   /**
@@ -66,7 +62,7 @@ public final class PendingCall {
    * answer.
    */
   public boolean claimAnswer() {
-    deadline.cancel();
+    cancel();
     boolean first = !answered;
     answered = true;
     return first;

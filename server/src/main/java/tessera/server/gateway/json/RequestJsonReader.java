@@ -139,7 +139,7 @@ public final class RequestJsonReader {
         flaw("the operations for " + RequestDeniedException.quote(board) + " must be an array");
       }
     }
-    return parts;
+    return parts.size() == 1 ? List.of(parts.get(0)) : parts;
   }
 
   /**
