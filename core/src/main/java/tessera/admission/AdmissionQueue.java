@@ -121,18 +121,15 @@ public final class AdmissionQueue {
 
   /** Starts the edit now or later, or refuses it while half of its time is still left. */
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
-    Subject subject =
-        edit.parts().size() > 1
-            ? movers.computeIfAbsent(edit.subject(), name -> new Subject(name, true))
-            : subjects.computeIfAbsent(edit.subject(), name -> new Subject(name, false));
+    Subject subject = subjectOf(edit);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
     subject.detector.onOffered(clock.nanos());
     boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);
-    if (!subject.detector.isOverloaded()) {
+    if (!subject.detector.isOverloaded() && !overloaded.isEmpty()) {
       overloaded.remove(subject);
     }
     if (ready.isEmpty()
-        && !subject.flows.containsKey(board)
+        && (board.waiting == 0 || !subject.flows.containsKey(board))
         && window.hasRoom(board, subject)
         && (!subject.isOfMoves || (awaitingMoveWindow.isEmpty() && moveWindow.hasRoom()))
         && leftInTurn() > 0) {
@@ -145,6 +142,17 @@ public final class AdmissionQueue {
     if (hasBecomeOverloaded) {
       List.copyOf(subject.flows.values()).forEach(Flow::refuseAll);
     }
+  }
+
+  private Subject subjectOf(Request.Edit edit) {
+    boolean isMove = edit.parts().size() > 1;
+    Map<String, Subject> known = isMove ? movers : subjects;
+    Subject subject = known.get(edit.subject());
+    if (subject == null) {
+      subject = new Subject(edit.subject(), isMove);
+      known.put(subject.name, subject);
+    }
+    return subject;
   }
 
   public Set<? extends OverloadedSubject> overloadedSubjects() {
@@ -308,8 +316,8 @@ public final class AdmissionQueue {
 
   private static int weigh(Request.Edit edit) {
     int bytes = 0;
-    for (Request.Part part : edit.parts()) {
-      bytes += part.opsJson().length;
+    for (int i = 0; i < edit.parts().size(); i++) {
+      bytes += edit.parts().get(i).opsJson().length;
     }
     return 1 + bytes / BYTES_PER_WEIGHT;
   }

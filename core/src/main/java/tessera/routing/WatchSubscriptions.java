@@ -175,6 +175,10 @@ final class WatchSubscriptions {
     private @Nullable RosterIterator candidates;
     private TimeoutQueue.@Nullable Deadline nextSearch;
     private int searches;
+
+    /** Whether this is in {@link #leading}, which spares each event a look-up there. */
+    private boolean isLeading;
+
     private boolean ended;
 
     Subscription(Route route, Function<Route, @Nullable Route> latest, OptionalLong after) {
@@ -315,13 +319,17 @@ final class WatchSubscriptions {
     }
 
     private void mergeWithLeading() {
-      if (ended || cursor.isStalled()) {
+      if (isLeading || ended || cursor.isStalled()) {
         return;
       }
       Subscription other = leading.get(route.group());
       if (other == null || cursor.isAheadOf(other.cursor)) {
         leading.put(route.group(), this);
-      } else if (other != this && cursor.isAtSamePositionAs(other.cursor)) {
+        isLeading = true;
+        if (other != null) {
+          other.isLeading = false;
+        }
+      } else if (cursor.isAtSamePositionAs(other.cursor)) {
         watchers.forEach(watcher -> watcher.join(other));
         watchers.clear();
         copy = null;

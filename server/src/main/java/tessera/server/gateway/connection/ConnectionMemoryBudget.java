@@ -1,10 +1,8 @@
 package tessera.server.gateway.connection;
 
-import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -19,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionMemoryBudget {
   private static final long GUARANTEED_BYTES = 64 << 10;
 
-  private static final AtomicLongFieldUpdater<Account> USED = AtomicLongFieldUpdater.newUpdater(Account.class, "used");
+  private static final AtomicLongFieldUpdater<Account> USED =
+      AtomicLongFieldUpdater.newUpdater(Account.class, "used");
 
-private final long maxBytesEach;
+  private final long maxBytesEach;
   private final LongSupplier limit;
   private final IntSupplier connections;
 
@@ -74,7 +73,8 @@ private final long maxBytesEach;
   /** One connection's share. Safe to use from any thread. */
   public final class Account {
     // These are no atomic objects, since each of those would be one more cache miss for an edit.
-volatile long used; private volatile @Nullable String abandonedBy;
+    volatile long used;
+    private volatile @Nullable String abandonedBy;
     private final int reserveBytes;
 
     private Account(int reserveBytes) {
@@ -95,7 +95,8 @@ volatile long used; private volatile @Nullable String abandonedBy;
      * new connection, and leave nothing for other subjects.
      */
     public boolean hasRoomFor(long bytes, String subject) {
-      boolean hasAbandoned = !abandoned.isEmpty() && abandoned.containsKey(subject); return !(hasAbandoned && isTight()) && hasRoomFor(bytes);
+      boolean hasAbandoned = !abandoned.isEmpty() && abandoned.containsKey(subject);
+      return !(hasAbandoned && isTight()) && hasRoomFor(bytes);
     }
 
     public boolean isWithinAllowance(long bytes) {
@@ -108,7 +109,9 @@ volatile long used; private volatile @Nullable String abandonedBy;
 
     private boolean isUnder(long wanted, long each, long inAll) {
       long held = used;
-      return (held < each && total.sum() < inAll) || held < reserveBytes || isGuaranteed(held + wanted);
+      return (held < each && total.sum() < inAll)
+          || held < reserveBytes
+          || isGuaranteed(held + wanted);
     }
 
     public boolean tryCharge(long bytes) {
@@ -141,12 +144,16 @@ volatile long used; private volatile @Nullable String abandonedBy;
       }
       total.add(GatewayResources.CONNECTION_BYTES);
       abandoned.merge(subject, 1, Integer::sum);
-      abandonedBy = subject; if (used == 0) {
+      abandonedBy = subject;
+      if (used == 0) {
         endAbandonment();
       }
     }
 
-    private synchronized void endAbandonment() { String subject = abandonedBy; if (subject != null) { abandonedBy = null;
+    private synchronized void endAbandonment() {
+      String subject = abandonedBy;
+      if (subject != null) {
+        abandonedBy = null;
         abandoned.computeIfPresent(subject, (unused, count) -> count == 1 ? null : count - 1);
         total.add(-GatewayResources.CONNECTION_BYTES);
       }

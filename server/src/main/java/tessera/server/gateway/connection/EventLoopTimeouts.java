@@ -28,7 +28,6 @@ final class EventLoopTimeouts {
     clock.advance(nowNanos - startNanos, 0);
     deadlines.schedule(deadline, clock.nanos() + TimeUnit.MILLISECONDS.toNanos(millis));
     setAlarm();
-    
   }
 
   private void setAlarm() {

@@ -1,8 +1,7 @@
 package tessera.server.gateway.connection;
 
-import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import tessera.routing.TimeoutQueue;
 
 /**
@@ -22,9 +21,10 @@ public final class PendingCall extends TimeoutQueue.Deadline {
    */
   private static final long MAX_GRACE_MILLIS = 100;
 
-  private static final AtomicIntegerFieldUpdater<PendingCall> CLAIMED = AtomicIntegerFieldUpdater.newUpdater(PendingCall.class, "claimed");
+  private static final AtomicIntegerFieldUpdater<PendingCall> CLAIMED =
+      AtomicIntegerFieldUpdater.newUpdater(PendingCall.class, "claimed");
 
-private final long issuedNanos = System.nanoTime();
+  private final long issuedNanos = System.nanoTime();
   private final long timeoutMillis;
   private final Expiry expiry;
 
@@ -37,9 +37,15 @@ private final long issuedNanos = System.nanoTime();
   PendingCall(EventLoopTimeouts timeouts, long timeoutMillis, Expiry expiry) {
     this.timeoutMillis = timeoutMillis;
     long graceMillis = Math.min(timeoutMillis / 20, MAX_GRACE_MILLIS);
-    this.expiry = expiry; timeouts.schedule(this, issuedNanos, timeoutMillis + graceMillis); }
+    this.expiry = expiry;
+    timeouts.schedule(this, issuedNanos, timeoutMillis + graceMillis);
+  }
 
-@Override protected void onDue() { answered = true; expiry.onExpired(!take()); }
+  @Override
+  protected void onDue() {
+    answered = true;
+    expiry.onExpired(!take());
+  }
 
   long timeoutMillis() {
     return timeoutMillis;

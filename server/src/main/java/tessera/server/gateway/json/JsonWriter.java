@@ -25,16 +25,19 @@ public final class JsonWriter {
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
   /** Longer strings are rare, and take the way of those that need escapes. */
-private static final int MAX_PLAIN_CHARS = 256;
+  private static final int MAX_PLAIN_CHARS = 256;
 
-/** The name of a field that is written for every edit, encoded beforehand. */
-public static final class Name {
-private final byte[] json;
+  /** The name of a field that is written for every edit, encoded beforehand. */
+  public static final class Name {
+    private final byte[] json;
 
-public Name(String name) { json = ('"' + name + "\":").getBytes(US_ASCII); }
-}
+    public Name(String name) {
+      json = ('"' + name + "\":").getBytes(US_ASCII);
+    }
+  }
 
-private final BiConsumer<String, Long> numberField = this::field; private final char[] chars = new char[MAX_PLAIN_CHARS];
+  private final BiConsumer<String, Long> numberField = this::field;
+  private final char[] chars = new char[MAX_PLAIN_CHARS];
   private byte[] out = new byte[INITIAL_BYTES];
   private @Nullable Consumer<ByteBuffer> pieces;
   private int size;
@@ -98,13 +101,19 @@ private final BiConsumer<String, Long> numberField = this::field; private final 
     return this;
   }
 
-  public JsonWriter name(Name name) { raw(name.json); needsComma = false; return this; }
+  public JsonWriter name(Name name) {
+    raw(name.json);
+    needsComma = false;
+    return this;
+  }
 
-/** Encodes a field beforehand, for {@link #raw}. */
-public static byte[] constantField(String name, String value) {
-var json = new JsonWriter().field(name, value); return Arrays.copyOf(json.out, json.size); }
+  /** Encodes a field beforehand, for {@link #raw}. */
+  public static byte[] constantField(String name, String value) {
+    var json = new JsonWriter().field(name, value);
+    return Arrays.copyOf(json.out, json.size);
+  }
 
-public JsonWriter field(String name, String value) {
+  public JsonWriter field(String name, String value) {
     return name(name).string(value);
   }
 
@@ -112,9 +121,15 @@ public JsonWriter field(String name, String value) {
     return name(name).literal(Boolean.toString(value));
   }
 
-  public JsonWriter field(String name, long value) { return name(name).number(value); }
+  public JsonWriter field(String name, long value) {
+    return name(name).number(value);
+  }
 
-JsonWriter number(long value) { if (value < 0) { return literal(Long.toString(value)); } beforeValue();
+  JsonWriter number(long value) {
+    if (value < 0) {
+      return literal(Long.toString(value));
+    }
+    beforeValue();
     makeRoom(MAX_DIGITS);
     int first = size + MAX_DIGITS;
     long rest = value;
@@ -128,10 +143,13 @@ JsonWriter number(long value) { if (value < 0) { return literal(Long.toString(va
     return this;
   }
 
-  JsonWriter field(String name, StateHash hash) { return name(name).hash(hash); }
+  JsonWriter field(String name, StateHash hash) {
+    return name(name).hash(hash);
+  }
 
-/** Writes a hash as {@link StateHash#toString} does. */
-JsonWriter hash(StateHash hash) { beforeValue();
+  /** Writes a hash as {@link StateHash#toString} does. */
+  JsonWriter hash(StateHash hash) {
+    beforeValue();
     put('"');
     putHex(hash.high());
     putHex(hash.low());
@@ -139,7 +157,8 @@ JsonWriter hash(StateHash hash) { beforeValue();
     return this;
   }
 
-  JsonWriter numbers(Map<String, Long> numbers) { beginObject();
+  JsonWriter numbers(Map<String, Long> numbers) {
+    beginObject();
     numbers.forEach(numberField);
     return endObject();
   }
@@ -150,10 +169,13 @@ JsonWriter hash(StateHash hash) { beforeValue();
     return endArray();
   }
 
-  public JsonWriter rawField(String name, byte[] json) { return name(name).raw(json); }
+  public JsonWriter rawField(String name, byte[] json) {
+    return name(name).raw(json);
+  }
 
-/** Adds a value, or a whole field, that is already JSON. */
-public JsonWriter raw(byte[] json) { beforeValue();
+  /** Adds a value, or a whole field, that is already JSON. */
+  public JsonWriter raw(byte[] json) {
+    beforeValue();
     put(json);
     return this;
   }
@@ -189,7 +211,13 @@ public JsonWriter raw(byte[] json) { beforeValue();
   /** Nearly every string is ASCII that needs no escapes. */
   private boolean putIfPlain(String text) {
     int length = text.length();
-    if (length > MAX_PLAIN_CHARS) { return false; } char[] from = chars; text.getChars(0, length, from, 0); makeRoom(length); byte[] to = out;
+    if (length > MAX_PLAIN_CHARS) {
+      return false;
+    }
+    char[] from = chars;
+    text.getChars(0, length, from, 0);
+    makeRoom(length);
+    byte[] to = out;
     int start = size;
     for (int i = 0; i < length; i++) {
       char c = from[i];

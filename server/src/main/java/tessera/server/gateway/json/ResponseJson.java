@@ -1,6 +1,5 @@
 package tessera.server.gateway.json;
 
-import tessera.server.gateway.json.JsonWriter.Name;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -16,6 +15,7 @@ import tessera.api.Report;
 import tessera.api.Service;
 import tessera.base.Address;
 import tessera.base.ServerId;
+import tessera.server.gateway.json.JsonWriter.Name;
 
 /**
  * Writes answers and events in the JSON form that clients see. Each method writes fields into an
@@ -28,20 +28,20 @@ public final class ResponseJson {
   public static final int ENVELOPE_BYTES = 256;
 
   private static final byte[] CONFIRMED = JsonWriter.constantField("status", "confirmed");
-private static final byte[] EDIT = JsonWriter.constantField("type", "edit");
-private static final Name SEQS = new Name("seqs");
-private static final Name BOARD = new Name("board");
-private static final Name SEQ = new Name("seq");
-private static final Name HASH = new Name("hash");
-private static final Name VIEW = new Name("view");
-private static final Name TIME = new Name("time");
-private static final Name CLIENT = new Name("client");
-private static final Name N = new Name("n");
-private static final Name SUBJECT = new Name("subject");
-private static final Name OPS = new Name("ops");
-private static final Name WITH = new Name("with");
+  private static final byte[] EDIT = JsonWriter.constantField("type", "edit");
+  private static final Name SEQS = new Name("seqs");
+  private static final Name BOARD = new Name("board");
+  private static final Name SEQ = new Name("seq");
+  private static final Name HASH = new Name("hash");
+  private static final Name VIEW = new Name("view");
+  private static final Name TIME = new Name("time");
+  private static final Name CLIENT = new Name("client");
+  private static final Name N = new Name("n");
+  private static final Name SUBJECT = new Name("subject");
+  private static final Name OPS = new Name("ops");
+  private static final Name WITH = new Name("with");
 
-private ResponseJson() {}
+  private ResponseJson() {}
 
   public static HttpResponseStatus status(Answer answer) {
     if (answer instanceof Answer.Invalid invalid) {
@@ -133,11 +133,13 @@ private ResponseJson() {}
   public static void event(JsonWriter json, Event event) {
     if (event instanceof Event.Edit edit) {
       json.raw(EDIT).name(BOARD).string(edit.board()).name(SEQ).number(edit.seq());
-json.name(HASH).hash(edit.hash()).name(VIEW).number(edit.view());
-if (edit.timeMillis() != 0) { json.name(TIME).number(edit.timeMillis()); }
-json.name(CLIENT).string(edit.client()).name(N).number(edit.n());
-json.name(SUBJECT).string(edit.subject()).name(OPS).raw(edit.opsJson());
-json.name(WITH).beginArray();
+      json.name(HASH).hash(edit.hash()).name(VIEW).number(edit.view());
+      if (edit.timeMillis() != 0) {
+        json.name(TIME).number(edit.timeMillis());
+      }
+      json.name(CLIENT).string(edit.client()).name(N).number(edit.n());
+      json.name(SUBJECT).string(edit.subject()).name(OPS).raw(edit.opsJson());
+      json.name(WITH).beginArray();
       for (int i = 0; i < edit.with().size(); i++) {
         json.string(edit.with().get(i));
       }

@@ -1,13 +1,12 @@
 package tessera.server.gateway.websocket;
 
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import java.nio.ByteBuffer;
 import static tessera.server.gateway.connection.GatewayResources.MAX_FRAME_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
@@ -22,17 +21,17 @@ import tessera.server.gateway.connection.SlowSenderGuard;
  * for the memory that it holds. Fragments are copied, because Netty's aggregator retains the
  * buffers that they arrived in, so that a one-byte fragment could pin 64 KiB.
  *
- * <p>Nearly every read holds just whole, short text frames. A {@link ShortFrameReader} passes those straight to the connection. Anything else, and so every error, is left to Netty.
+ * <p>Nearly every read holds just whole, short text frames. A {@link ShortFrameReader} passes those
+ * straight to the connection. Anything else, and so every error, is left to Netty.
  */
 public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowSenderGuard.Holder {
 
   private static final WebSocketDecoderConfig CONFIG =
       WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_FRAME_BYTES).build();
 
-  
-
   private final SlowSenderGuard.Intake intake;
-  private final ShortFrameReader shortFrames; private final ShortFrameReader.Receiver receiver;
+  private final ShortFrameReader shortFrames;
+  private final ShortFrameReader.Receiver receiver;
 
   /** On the heap and unpooled, so that nothing need be released when the connection ends. */
   private @Nullable ByteBuf fragments;
@@ -45,20 +44,24 @@ public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowS
   /** After a close frame or an error, Netty discards all input. */
   private boolean hasEnded;
 
-  FrameDecoder(SlowSenderGuard.Intake intake, ShortFrameReader shortFrames, ShortFrameReader.Receiver receiver) {
+  FrameDecoder(
+      SlowSenderGuard.Intake intake,
+      ShortFrameReader shortFrames,
+      ShortFrameReader.Receiver receiver) {
     super(CONFIG);
     this.intake = intake;
-    this.shortFrames = shortFrames; this.receiver = receiver;
+    this.shortFrames = shortFrames;
+    this.receiver = receiver;
   }
-
-  
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     var in = (ByteBuf) message;
     boolean isUsedUp = true;
     try {
-      if (!isNettyDecoding) { shortFrames.read(in, receiver); }
+      if (!isNettyDecoding) {
+        shortFrames.read(in, receiver);
+      }
       isUsedUp = !in.isReadable();
     } finally {
       if (isUsedUp) {
@@ -70,8 +73,6 @@ public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowS
       super.channelRead(context, in);
     }
   }
-
-  
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)

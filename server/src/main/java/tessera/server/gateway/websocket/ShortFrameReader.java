@@ -6,13 +6,17 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Reads the usual frames of RFC 6455, section 5.2: whole, masked texts of under 64 KiB. One event loop uses it for all its connections.
+ * Reads the usual frames of RFC 6455, section 5.2: whole, masked texts of under 64 KiB. One event
+ * loop uses it for all its connections.
  */
 final class ShortFrameReader {
   /** Takes the text of one frame, and must not refer to the array afterwards. */
-  interface Receiver { void onText(byte[] utf8, int length); }
+  interface Receiver {
+    void onText(byte[] utf8, int length);
+  }
 
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_BYTES = 64 << 10;
   private static final byte FINAL_TEXT_FRAME = (byte) 0x81;
   private static final int MASKED = 0x80;
@@ -32,7 +36,9 @@ final class ShortFrameReader {
     while (end - at >= MIN_HEADER_BYTES && frames[at] == FINAL_TEXT_FRAME) {
       int length = lengthOfFrameAt(at);
       int start = at + MIN_HEADER_BYTES + (length < TWO_BYTE_LENGTH ? 0 : 2);
-      if (length < 0 || start + length > end) { break; }
+      if (length < 0 || start + length > end) {
+        break;
+      }
       unmask(start, length);
       receiver.onText(text, length);
       at = start + length;
@@ -40,10 +46,14 @@ final class ShortFrameReader {
     in.skipBytes(at);
   }
 
-  /** Returns less than 0 unless the frame is masked, and has a short length in its shortest form. */
+  /**
+   * Returns less than 0 unless the frame is masked, and has a short length in its shortest form.
+   */
   private int lengthOfFrameAt(int at) {
     int first = (frames[at + 1] & 0xff) - MASKED;
-    if (first < TWO_BYTE_LENGTH) { return first; }
+    if (first < TWO_BYTE_LENGTH) {
+      return first;
+    }
     int length = (frames[at + 2] & 0xff) << Byte.SIZE | (frames[at + 3] & 0xff);
     return first == TWO_BYTE_LENGTH && length >= TWO_BYTE_LENGTH ? length : -1;
   }

@@ -1,6 +1,5 @@
 package tessera.server.gateway.websocket;
 
-import tessera.server.gateway.connection.SlowSenderGuard;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,6 +36,7 @@ import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.connection.SlowReaderGuard;
+import tessera.server.gateway.connection.SlowSenderGuard;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
@@ -49,7 +49,8 @@ import tessera.server.runtime.ServiceLane;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
-final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> implements ShortFrameReader.Receiver {
+final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements ShortFrameReader.Receiver {
   /** The event upon which a connection checks its token again. */
   public static final Object KEYS_CHANGED = new Object();
 
@@ -122,7 +123,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     }
   }
 
-  @Override public void onText(byte[] utf8, int length) {
+  @Override
+  public void onText(byte[] utf8, int length) {
     RequestJsonReader.readFrame(utf8, length, onMessage);
   }
 

@@ -1,7 +1,6 @@
 package tessera.server.gateway.websocket;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.nio.ByteBuffer;
 import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.ServiceBridge;
 

@@ -26,9 +26,9 @@ final class WebSocketSender {
   private static final Logger LOG = LoggerFactory.getLogger(WebSocketSender.class);
 
   private static final byte[] ANSWER = JsonWriter.constantField("type", "answer");
-private static final JsonWriter.Name REF = new JsonWriter.Name("ref");
+  private static final JsonWriter.Name REF = new JsonWriter.Name("ref");
 
-private final Channel channel;
+  private final Channel channel;
   private final ServiceBridge bridge;
   private final GatewayResources resources;
   private final ConnectionMemoryBudget.Account unsent;
@@ -180,6 +180,7 @@ private final Channel channel;
   }
 
   private JsonWriter beginAnswer(@Nullable String ref) {
-    JsonWriter json = bridge.writer().begin().raw(ANSWER); return json.name(REF).literal(ref == null ? "null" : ref);
+    JsonWriter json = bridge.writer().begin().raw(ANSWER);
+    return json.name(REF).literal(ref == null ? "null" : ref);
   }
 }
