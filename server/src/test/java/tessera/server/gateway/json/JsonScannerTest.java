@@ -2,6 +2,7 @@ package tessera.server.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -49,6 +50,18 @@ class JsonScannerTest {
       whole.get(0, cut);
 
       assertThat(compact(cut)).isEmpty();
+    }
+  }
+
+  /** What follows the text in its array may be another client's request. */
+  @Test
+  void nothingBeyondTheTextsLengthIsRead() {
+    byte[] whole = SAMPLE.getBytes(UTF_8);
+    for (int length = 0; length < whole.length; length++) {
+      var scanner = new JsonScanner(whole, length);
+      assertThatThrownBy(() -> scanner.skipValue(RequestJsonReader.MAX_DEPTH, () -> {}))
+          .isInstanceOf(RequestDeniedException.class);
+      assertThat(scanner.offset()).isLessThanOrEqualTo(length);
     }
   }
 
