@@ -169,13 +169,12 @@ public final class LaneThreads implements ServiceThread, Lanes {
   }
 
   @Override
-  public boolean batchesEvents() {
+  public long eventDelayNanos() {
+    long longest = 0;
     for (int lane = 0; lane < count(); lane++) {
-      if (lanes.get(lane).batchesEvents()) {
-        return true;
-      }
+      longest = Math.max(longest, lanes.get(lane).eventDelayNanos());
     }
-    return false;
+    return longest;
   }
 
   @Override

@@ -19,9 +19,9 @@ public interface ServiceThread extends ServiceLane {
    */
   long pacingNanos();
 
-  /** Returns whether events should wait to share their writes. Any thread may call this. */
-  default boolean batchesEvents() {
-    return pacingNanos() > 0;
+  /** Returns how long events should wait to share their writes. Any thread may call this. */
+  default long eventDelayNanos() {
+    return pacingNanos();
   }
 
   default List<? extends ServiceLane> lanes() {

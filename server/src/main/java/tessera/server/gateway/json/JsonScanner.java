@@ -276,7 +276,7 @@ final class JsonScanner {
               | (word - ' ' * EACH_BYTE)
               | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
               | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
-      found &= 0x80 * EACH_BYTE;
+      found &= EACH_BYTE << 7;
       if (found != 0) {
         return end + Long.numberOfTrailingZeros(found) / Byte.SIZE;
       }

@@ -131,11 +131,15 @@ final class WebSocketWriteBuffer {
 
   /** Flushes soon, or on a busy server within a few milliseconds. */
   void flushEvents() {
-    if (!loop.bridge.thread().batchesEvents()) {
+    if (flushingSoon || flushingLater) {
+      return;
+    }
+    long delayNanos = loop.bridge.thread().eventDelayNanos();
+    if (delayNanos == 0) {
       flushSoon();
-    } else if (!flushingSoon && !flushingLater) {
+    } else {
       flushingLater = true;
-      loop.flusher.flushLater(this);
+      loop.flusher.flushLater(this, delayNanos);
     }
   }
 

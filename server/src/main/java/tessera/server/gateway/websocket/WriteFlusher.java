@@ -17,26 +17,25 @@ import java.util.function.LongSupplier;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timers are never cancelled.
 final class WriteFlusher {
-  /** On a busy server an event waits one or two of these periods, to be batched with others. */
-  private static final long ROUND_MICROS = 3_000;
+  /** Delayed events are written this often, so that an answer never waits behind many of them. */
+  private static final long ROUND_MICROS = 1_000;
 
   /** Background writes delay a request or an answer by about this much at most. */
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(400);
 
   private static final long REST_NANOS = SLICE_NANOS / 2;
 
+  private record Delayed(WebSocketWriteBuffer writeBuffer, long dueNanos) {}
+
   private final EventExecutor loop;
   private final LongSupplier pacingNanos;
 
   // A buffer is in each of these queues at most once.
   private final Queue<WebSocketWriteBuffer> soon = new ArrayDeque<>();
-  private final Queue<WebSocketWriteBuffer> later = new ArrayDeque<>();
+  private final Queue<Delayed> later = new ArrayDeque<>();
   private final Queue<WebSocketWriteBuffer> background = new ArrayDeque<>();
 
   private final Runnable flushAllSoon = this::flushAllSoon;
-
-  /** How many of {@link #later} have waited for a whole round by the end of this one. */
-  private int due;
 
   private boolean isRoundUnderWay;
   private boolean isSliceDue;
@@ -54,8 +53,8 @@ final class WriteFlusher {
     soon.add(writeBuffer);
   }
 
-  void flushLater(WebSocketWriteBuffer writeBuffer) {
-    later.add(writeBuffer);
+  void flushLater(WebSocketWriteBuffer writeBuffer, long delayNanos) {
+    later.add(new Delayed(writeBuffer, loop.ticker().nanoTime() + delayNanos));
     beginRound();
   }
 
@@ -76,14 +75,15 @@ final class WriteFlusher {
   private void beginRound() {
     if (!isRoundUnderWay && !later.isEmpty()) {
       isRoundUnderWay = true;
-      due = later.size();
+
       loop.schedule(this::endRound, ROUND_MICROS, MICROSECONDS);
     }
   }
 
   private void endRound() {
-    for (; due > 0; due--) {
-      later.remove().onDelayElapsed();
+    long nowNanos = loop.ticker().nanoTime();
+    while (!later.isEmpty() && nowNanos - later.element().dueNanos() >= 0) {
+      later.remove().writeBuffer().onDelayElapsed();
     }
     isRoundUnderWay = false;
     beginRound();
