@@ -24,6 +24,9 @@ final class LeanClient {
   final LongAdder retries = new LongAdder();
   final LeanSocket.Buffers buffers = new LeanSocket.Buffers();
 
+  /** Whether the servers know {@code follows}, which those of an older checkout do not. */
+  boolean maySendEarly;
+
   private final LongAdder connections = new LongAdder();
   private final Placement placement;
   private final List<String> names;

@@ -9,8 +9,9 @@ import tessera.bench.load.OperationMix.Part;
 import tessera.client.Outcome;
 
 /**
- * Numbers the edits of a {@link LeanPlanner}. As in the library, an ordered edit is sent only when
- * the earlier ones on its boards have their outcomes.
+ * Numbers the edits of a {@link LeanPlanner}. As in the library, an ordered edit of one board is
+ * sent early, and names its predecessor in {@code follows}. It waits for its turn if either of them
+ * is a move, or if the predecessor is in trouble.
  */
 final class LeanEdits {
   private final LeanPlanner planner;
@@ -27,32 +28,37 @@ final class LeanEdits {
 
   void submit(List<Part> parts, boolean ordered, Consumer<Outcome> done) {
     var edit = new Submission(parts, done);
+    Submission previous = null;
     for (int i = 0; ordered && !numbered.isEmpty() && i < parts.size(); i++) {
       Board board = parts.get(i).board();
-      if (queueBehind(waiting, board, edit) || queueBehind(numbered, board, edit)) {
+      Submission last = queueBehind(waiting, board, edit);
+      last = last != null ? last : queueBehind(numbered, board, edit);
+      if (last != null) {
+        previous = last;
         edit.predecessors++;
       }
     }
-    if (edit.predecessors > 0) {
-      waiting.add(edit);
+    waiting.add(edit);
+    if (previous == null) {
+      edit.start();
     } else {
-      edit.takeNumber();
-      edit.send();
+      previous.startFollowers();
     }
   }
 
-  /** Makes {@code next} the successor of the board's last edit, if that is among these. */
-  private static boolean queueBehind(ArrayDeque<Submission> edits, Board board, Submission next) {
+  /** Makes {@code next} the successor of the board's last edit, and returns that if it is here. */
+  private static @Nullable Submission queueBehind(
+      ArrayDeque<Submission> edits, Board board, Submission next) {
     for (Iterator<Submission> latestFirst = edits.descendingIterator(); latestFirst.hasNext(); ) {
       Submission earlier = latestFirst.next();
       for (int i = 0; i < earlier.parts.size(); i++) {
         if (earlier.parts.get(i).board().equals(board) && earlier.successors[i] == null) {
           earlier.successors[i] = next;
-          return true;
+          return earlier;
         }
       }
     }
-    return false;
+    return null;
   }
 
   void abandon() {
@@ -71,6 +77,10 @@ final class LeanEdits {
     int predecessors;
     long n;
     long atMillis;
+    long follows;
+
+    /** Handles an answer that came before the predecessor's outcome. */
+    @Nullable Runnable earlyAnswer;
 
     Submission(List<Part> parts, Consumer<Outcome> done) {
       super(LeanEdits.this.planner, parts.get(0).board());
@@ -79,7 +89,29 @@ final class LeanEdits {
       this.successors = new Submission[parts.size()];
     }
 
-    void takeNumber() {
+    void start() {
+      waiting.removeLastOccurrence(this);
+      takeNumber();
+      send();
+    }
+
+    void startFollowers() {
+      Submission previous = this;
+      for (Submission next; (next = previous.follower()) != null; previous = next) {
+        next.follows = previous.n;
+        next.start();
+      }
+    }
+
+    /** Returns the successor, if it is waiting and may be sent now. */
+    private @Nullable Submission follower() {
+      Submission next = successors[0];
+      boolean mayLead = n != 0 && parts.size() == 1 && earlyAnswer == null && !hadSetback();
+      boolean mayFollow = next != null && next.n == 0 && next.parts.size() == 1;
+      return mayLead && mayFollow && planner.client.maySendEarly ? next : null;
+    }
+
+    private void takeNumber() {
       n = ++lastN;
       atMillis = 0;
       numbered.add(this);
@@ -94,8 +126,19 @@ final class LeanEdits {
       }
       return ("{\"type\":\"edit\",\"ref\":" + ref + ",\"client\":\"" + planner.id())
           + ("\",\"n\":" + n + ",\"at\":" + atMillis)
-          + (",\"settled\":" + (numbered.getFirst().n - 1) + ",\"timeoutMs\":2000,\"boards\":{\"")
+          + (",\"settled\":" + (numbered.getFirst().n - 1))
+          + (predecessors == 0 ? "" : ",\"follows\":" + follows)
+          + ",\"timeoutMs\":2000,\"boards\":{\""
           + (parts.get(0).board().id() + "\":[" + parts.get(0).change().op() + ']' + others + "}}");
+    }
+
+    @Override
+    void onAnswer(LeanLink link, LeanMessage answer) {
+      if (predecessors == 0) {
+        super.onAnswer(link, answer);
+      } else {
+        earlyAnswer = () -> onAnswer(link, answer);
+      }
     }
 
     @Override
@@ -118,10 +161,17 @@ final class LeanEdits {
       done.accept(outcome);
       for (Submission next : successors) {
         if (next != null && --next.predecessors == 0) {
-          waiting.remove(next);
-          next.takeNumber();
-          next.send();
+          next.onTurn();
         }
+      }
+    }
+
+    private void onTurn() {
+      if (n == 0) {
+        start();
+        startFollowers();
+      } else if (earlyAnswer != null) {
+        earlyAnswer.run();
       }
     }
   }

@@ -105,6 +105,7 @@ final class LeanLink extends LeanSocket {
       throw new IllegalStateException(answer.message);
     }
     greeted = true;
+    client.maySendEarly = answer.follows;
     serverMinusLocalMillis = answer.timeMillis - System.currentTimeMillis();
     calls.forEach(this::transmit);
   }

@@ -19,6 +19,7 @@ final class LeanMessage {
   long retryAfterMillis;
   String sooner = "";
   long timeMillis;
+  boolean follows;
   Map<String, Long> seqs = Map.of();
   String board = "";
   long seq;
@@ -32,6 +33,7 @@ final class LeanMessage {
       switch (in.peek() == 'n' ? "" : field) {
         case "board" -> board = in.string();
         case "client" -> client = in.string();
+        case "follows" -> follows = in.verbatim().equals("true");
         case "hash" -> hash = in.string();
         case "message" -> message = in.string();
         case "n" -> n = in.integer();

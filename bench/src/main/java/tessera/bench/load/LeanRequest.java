@@ -21,6 +21,10 @@ abstract class LeanRequest extends LeanLink.Call {
   /** Handles an answer that is neither {@code refused} nor {@code unknown}. */
   abstract void onOutcome(LeanLink link, LeanMessage answer);
 
+  final boolean hadSetback() {
+    return backoff != null;
+  }
+
   final void send() {
     if (!planner.isClosed()) {
       planner.linkFor(board).submit(this);
@@ -28,7 +32,7 @@ abstract class LeanRequest extends LeanLink.Call {
   }
 
   @Override
-  final void onAnswer(LeanLink link, LeanMessage answer) {
+  void onAnswer(LeanLink link, LeanMessage answer) {
     if (!answer.sooner.isEmpty()) {
       planner.client.prefer(board, answer.sooner);
     }

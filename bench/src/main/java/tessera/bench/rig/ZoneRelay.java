@@ -122,7 +122,7 @@ final class ZoneRelay implements AutoCloseable {
   }
 
   /** One direction of a connection. */
-  private final class Pipe extends ChannelInboundHandlerAdapter {
+  private static final class Pipe extends ChannelInboundHandlerAdapter {
     private final Channel to;
     private final long delayNanos;
 

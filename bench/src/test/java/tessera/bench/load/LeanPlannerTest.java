@@ -106,6 +106,25 @@ final class LeanPlannerTest implements OrderChecker.Listener {
   }
 
   @Test
+  void anEarlyEditIsResentOnlyAfterItsPredecessorHasAnOutcome() throws InterruptedException {
+    edit(south);
+    requests.take(); // The planner now knows that the server takes early edits.
+    edit(north);
+    edit(north);
+    Request first = requests.take();
+    Request early = requests.take();
+    early.answer("'status':'refused','reason':'out_of_order'");
+    first.answer("'status':'refused','reason':'overloaded','retryAfterMs':20");
+    Request firstAgain = requests.take();
+    firstAgain.answer("'status':'confirmed','seqs':{'north':2}");
+    Request earlyAgain = requests.take();
+
+    assertThat(Stream.of(first, early, firstAgain, earlyAgain))
+        .map(request -> request.number("n") + " after " + request.number("follows"))
+        .containsExactly("2 after 0", "3 after 2", "2 after 0", "3 after 0");
+  }
+
+  @Test
   void anEditThatOverfillsTheSocketArrivesWholeAndItsRejectionIsReported()
       throws InterruptedException {
     var outcome = edit(wordy);
@@ -174,7 +193,7 @@ final class LeanPlannerTest implements OrderChecker.Listener {
     protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
       var request = new Request(context.channel(), JsonMapper.shared().readTree(frame.text()));
       switch (request.json().path("type").asString()) {
-        case "hello" -> request.answer("'status':'ok','time':1800000000000");
+        case "hello" -> request.answer("'status':'ok','follows':true,'time':1800000000000");
         case "ping" -> {}
         default -> requests.add(request);
       }
