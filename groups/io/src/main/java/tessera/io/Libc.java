@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The few system calls of Linux that Java lacks. They need the foreign function interface of Java
@@ -51,10 +52,10 @@ final class Libc {
   /** Sets an option whose value is an integer, and returns whether the kernel took it. */
   static boolean setsockopt(int socket, int level, int option, int value) {
     var memory = ByteBuffer.allocateDirect(Integer.BYTES).order(ByteOrder.nativeOrder());
-    long address = addressOf(memory.putInt(0, value));
-    long result = call(Functions.SETSOCKOPT, socket, level, option, address, Integer.BYTES, 0);
-    Reference.reachabilityFence(memory);
-    return (int) result == 0;
+    return withAddressOf(
+            memory.putInt(0, value),
+            address -> call(Functions.SETSOCKOPT, socket, level, option, address, Integer.BYTES, 0))
+        == 0;
   }
 
   static long sendmsg(int socket, long message) {
@@ -69,8 +70,8 @@ final class Libc {
   static boolean fallocate(Path path, int bytes) {
     byte[] name = path.toString().getBytes(UTF_8);
     var memory = ByteBuffer.allocateDirect(name.length + 1).put(0, name);
-    int file = (int) call(Functions.OPEN, addressOf(memory), O_WRONLY, 0, 0, 0, 0);
-    Reference.reachabilityFence(memory);
+    int file =
+        withAddressOf(memory, address -> call(Functions.OPEN, address, O_WRONLY, 0, 0, 0, 0));
     if (file < 0) {
       return false;
     }
@@ -95,6 +96,14 @@ final class Libc {
       return (long) segment.getMethod("address").invoke(memory);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot find a buffer's address", e);
+    }
+  }
+
+  private static int withAddressOf(ByteBuffer memory, LongUnaryOperator function) {
+    try {
+      return (int) function.applyAsLong(addressOf(memory));
+    } finally {
+      Reference.reachabilityFence(memory);
     }
   }
 
