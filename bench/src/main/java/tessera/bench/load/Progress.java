@@ -1,5 +1,6 @@
 package tessera.bench.load;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
@@ -48,7 +49,7 @@ public final class Progress {
 
     void onConfirmed(long waitNanos, List<OperationMix.Part> parts) {
       unconfirmed.decrement();
-      if (waitNanos > slowest.get().waitNanos()) {
+      if (waitNanos > requireNonNull(slowest.get()).waitNanos()) {
         slowest.accumulateAndGet(new SlowEdit(waitNanos, parts), SlowEdit::slower);
       }
       waitsMicros.recordValue(NANOSECONDS.toMicros(waitNanos));
