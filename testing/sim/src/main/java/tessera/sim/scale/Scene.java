@@ -14,6 +14,8 @@ enum Scene {
   LINKS,
   /** One zone is cut off from the others and from the clients, and then reconnected. */
   HEAL,
+  /** One zone reaches only the clients. Meanwhile a server of another is killed, and restarts. */
+  AWAY,
   /** All machines lose power, and then restart within 5 s of each other. */
   POWER,
   /** The load triples, and then returns to normal. */

@@ -15,6 +15,7 @@ import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.client.Counters;
 import tessera.sim.check.Violation;
+import tessera.sim.scale.SimulatedMachine.Reach;
 import tessera.sim.scale.SimulatedMachine.State;
 
 /**
@@ -28,6 +29,8 @@ final class SceneRun {
   private static final double LOSS = 0.01;
   private static final int SURGE_FACTOR = 3;
   private static final long PAUSE_NANOS = 3 * SECONDS;
+  private static final long KILL_AFTER_NANOS = 3 * SECONDS;
+  private static final long DOWN_NANOS = 7 * SECONDS;
   private static final long FOUNDING_DELAY_NANOS = 5 * SECONDS;
   private static final long WARM_UP_NANOS = 2 * SECONDS;
   private static final long FOUNDING_TIMEOUT_MILLIS = 5_000;
@@ -230,7 +233,7 @@ final class SceneRun {
     switch (options.scene) {
       case KILL -> {
         output.accept("The busiest board's sequencer loses power.");
-        busiestSequencer().become(State.DEAD);
+        busiestSequencer().losePower();
       }
       case PAUSE -> pauseRepeatedly(busiestSequencer());
       case LOSS -> {
@@ -242,7 +245,8 @@ final class SceneRun {
               options.brokenLinks + " links break.",
               this::breakLinks,
               () -> fleet.machines().forEach(SimulatedMachine::repairLinks));
-      case HEAL -> during("A zone is cut off.", () -> cutOffZone(true), () -> cutOffZone(false));
+      case HEAL -> during("A zone is cut off.", () -> setReachOfZone(Reach.OWN_SIDE), this::heal);
+      case AWAY -> during("A zone is cut off, and a server restarts.", this::restartBesideLostZone, this::heal);
       case POWER -> during("All machines lose power.", this::cutPower, this::restorePower);
       case SURGE ->
           during(
@@ -288,10 +292,21 @@ final class SceneRun {
         .orElse(workload.boards().get(0).preferred());
   }
 
-  private void cutOffZone(boolean isCutOff) {
+  private void restartBesideLostZone() {
+    setReachOfZone(Reach.OWN_SIDE_AND_CLIENTS);
+    SimulatedMachine victim = fleet.machines().get(0);
+    fleet.timeline().after(KILL_AFTER_NANOS, () -> victim.become(State.DEAD));
+    fleet.timeline().after(KILL_AFTER_NANOS + DOWN_NANOS, () -> restart(victim));
+  }
+
+  private void heal() {
+    setReachOfZone(Reach.ALL);
+  }
+
+  private void setReachOfZone(Reach reach) {
     fleet.machines().stream()
         .filter(machine -> machine.zone().equals("zone-2"))
-        .forEach(machine -> machine.cutOff(isCutOff));
+        .forEach(machine -> machine.setReach(reach));
   }
 
   private void breakLinks() {
@@ -306,14 +321,17 @@ final class SceneRun {
   }
 
   private void cutPower() {
-    fleet.machines().forEach(machine -> machine.become(State.DEAD));
+    fleet.machines().forEach(SimulatedMachine::losePower);
   }
 
   private void restorePower() {
     for (SimulatedMachine machine : fleet.machines()) {
-      Runnable restart = () -> machine.restart(costsOf(machine), fleet.timeline().nanos());
-      fleet.timeline().after(random.nextLong(options.startSeconds * SECONDS), restart);
+      fleet.timeline().after(random.nextLong(options.startSeconds * SECONDS), () -> restart(machine));
     }
+  }
+
+  private void restart(SimulatedMachine machine) {
+    machine.restart(costsOf(machine), fleet.timeline().nanos());
   }
 
   private void startCharging(boolean isCold) {

@@ -34,6 +34,13 @@ final class SimulatedMachine {
   /** A core is saturated by 5,000 datagrams a second each way. */
   private static final long DATAGRAM_NANOS = 200_000;
 
+  /** Whom a machine can talk to. Machines of the same reach are on the same side. */
+  enum Reach {
+    ALL,
+    OWN_SIDE_AND_CLIENTS,
+    OWN_SIDE
+  }
+
   enum State {
     RUNNING,
     PAUSED,
@@ -53,7 +60,7 @@ final class SimulatedMachine {
   private final SplittableRandom faultRandom;
   private Node node;
   private State state = State.RUNNING;
-  private boolean isCutOff;
+  private Reach reach = Reach.ALL;
   private long bornNanos;
   private long timerNanos;
   private long received;
@@ -132,7 +139,12 @@ final class SimulatedMachine {
     firstPacketDelay = delay;
   }
 
-  /** Restarts after a loss of power, with a cold JVM and without the unsynced writes. */
+  void losePower() {
+    become(State.DEAD);
+    disk.bootMark().onPowerLost();
+  }
+
+  /** Restarts with a cold JVM, and without the unsynced writes. */
   void restart(CostModel costs, long nanos) {
     disk.crash();
     while (diskWork.step(nanos)) {
@@ -147,9 +159,8 @@ final class SimulatedMachine {
     startCharging(costs, nanos, true);
   }
 
-  /** Machines that are cut off can reach each other, but neither the rest nor any client. */
-  void cutOff(boolean isCutOff) {
-    this.isCutOff = isCutOff;
+  void setReach(Reach reach) {
+    this.reach = reach;
   }
 
   /** Drops all datagrams from that machine to this one, until {@link #repairLinks}. */
@@ -163,7 +174,7 @@ final class SimulatedMachine {
 
   /** Whether clients' packets reach the machine's kernel. */
   boolean isReachable() {
-    return state != State.DEAD && !isCutOff;
+    return state != State.DEAD && reach != Reach.OWN_SIDE;
   }
 
   ServerId id() {
@@ -198,7 +209,7 @@ final class SimulatedMachine {
 
   /** Queues a client's request for the next turn. */
   void post(Consumer<Service> request) {
-    if (state == State.DEAD || isCutOff) {
+    if (!isReachable()) {
       return;
     }
     if (eventLoop != null) {
@@ -359,7 +370,7 @@ final class SimulatedMachine {
   private void onDatagram(SimulatedMachine sender, byte[] bytes) {
     Address from = sender.config.advertised();
     if (state == State.DEAD
-        || sender.isCutOff != isCutOff
+        || sender.reach != reach
         || unheard.contains(sender)
         || (loss > 0 && faultRandom.nextDouble() < loss)) {
       return;

@@ -19,7 +19,7 @@ public final class SimulatedBootMark implements BootMark {
     place = other;
   }
 
-  void onPowerLost() {
+  public void onPowerLost() {
     marks.remove(place);
   }
 
