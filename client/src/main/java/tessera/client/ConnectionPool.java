@@ -244,7 +244,8 @@ final class ConnectionPool implements ServerLink.Owner {
     if (link.isSilent()) {
       return 0;
     }
-    return (link.hasRefusedLately() ? 1 : 3) + (routingTable.holds(link.server(), board) ? 1 : 0);
+    boolean mayRefuse = link.hasRefusedLately() || link.server().seemsCutOff(environment.nanos());
+    return (mayRefuse ? 1 : 3) + (routingTable.holds(link.server(), board) ? 1 : 0);
   }
 
   private ServerLink connect(ServerHealth server) {

@@ -135,6 +135,10 @@ abstract class RetryingRequest implements ServerLink.Call {
       }
       case ServerLink.UNREACHABLE -> pool.routes.moveOn(board, link.server(), nowNanos);
       default -> {
+        boolean lacksMajority = setback.reason.equals("no_majority");
+        if (lacksMajority) {
+          link.server().onNoMajority(nowNanos);
+        }
         link.onRefused();
         pool.routes.moveOn(board, link.server(), nowNanos);
         if (setbacks() == 0) {
@@ -147,7 +151,7 @@ abstract class RetryingRequest implements ServerLink.Call {
         if (failingMillis() > ATTEMPT_MILLIS) {
           pool.redialIfBalanced(link);
         }
-        if (setback.reason.equals("no_majority")
+        if (lacksMajority
             && failingMillis() > ATTEMPT_MILLIS
             && setbacks() % SETBACKS_PER_OUTSIDER == 0) {
           pool.routes.tryOutsider(board, nowNanos);

@@ -149,13 +149,17 @@ final class RoutingTable {
   /** Returns the next server on the board's roster, and skips suspected ones if it can. */
   ServerHealth after(ServerHealth failed, String board, long nowNanos) {
     List<ServerHealth> roster = roster(board);
-    ServerHealth next = nextUnsuspected(failed, roster, nowNanos);
+    ServerHealth next = nextToTry(failed, roster, nowNanos);
     return next != null ? next : roster.get((roster.indexOf(failed) + 1) % roster.size());
   }
 
-  static @Nullable ServerHealth nextUnsuspected(
+  /** Returns the next server that is not suspected. One that seems cut off comes last. */
+  static @Nullable ServerHealth nextToTry(
       ServerHealth from, List<ServerHealth> ring, long nowNanos) {
-    return next(from, ring, server -> !server.isSuspected(nowNanos));
+    Predicate<ServerHealth> isUp = server -> !server.isSuspected(nowNanos);
+    ServerHealth connected =
+        next(from, ring, isUp.and(server -> !server.equals(from) && !server.seemsCutOff(nowNanos)));
+    return connected != null ? connected : next(from, ring, isUp);
   }
 
   static @Nullable ServerHealth next(

@@ -20,6 +20,9 @@ final class ServerHealth {
 
   private static final long REMEMBER_MISTAKE_NANOS = SECONDS.toNanos(30);
 
+  /** This spans several of the longest backoffs. */
+  private static final long CUT_OFF_NANOS = SECONDS.toNanos(10);
+
   private final URI url;
   private final Distance distance = new Distance();
   private volatile boolean heard;
@@ -32,6 +35,8 @@ final class ServerHealth {
   private volatile boolean leaving;
   private volatile boolean hasFailed;
   private volatile boolean inQuestion;
+  private volatile boolean lacksMajority;
+  private volatile long noMajorityAtNanos;
 
   ServerHealth(URI url) {
     this.url = url;
@@ -109,9 +114,22 @@ final class ServerHealth {
 
   /** Notes that the server has served a request, or that another has recommended it. */
   void onWorking(long nowNanos) {
+    if (lacksMajority) {
+      lacksMajority = false;
+    }
     if (hasFailed && !isSuspected(nowNanos)) {
       hasFailed = false;
     }
+  }
+
+  void onNoMajority(long nowNanos) {
+    noMajorityAtNanos = nowNanos;
+    lacksMajority = true;
+  }
+
+  /** Whether the server lately found no majority for a board, and has served no other since. */
+  boolean seemsCutOff(long nowNanos) {
+    return lacksMajority && nowNanos - noMajorityAtNanos < CUT_OFF_NANOS;
   }
 
   boolean wasLatelyMistakenForDead(long nowNanos) {

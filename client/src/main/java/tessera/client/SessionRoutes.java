@@ -34,6 +34,10 @@ final class SessionRoutes {
     ServerHealth server;
     @Nullable ServerHealth overloaded;
     long overloadedAtNanos;
+
+    /** The search of the roster goes on from here when an outsider has failed. */
+    ServerHealth lastMember;
+
     @Nullable ServerHealth lastOutsider;
     boolean wasRefused;
     long refusedAtNanos;
@@ -43,6 +47,7 @@ final class SessionRoutes {
 
     Route(ServerHealth server) {
       this.server = server;
+      this.lastMember = server;
     }
   }
 
@@ -67,7 +72,7 @@ final class SessionRoutes {
   ServerHealth serverFor(String board, long nowNanos) {
     Route route = routeOf(board);
     if (route.server.isSuspected(nowNanos)) {
-      ServerHealth next = RoutingTable.nextUnsuspected(route.server, table.roster(board), nowNanos);
+      ServerHealth next = RoutingTable.nextToTry(route.server, table.roster(board), nowNanos);
       if (next != null) {
         route.server = next;
       } else if (!board.equals(RoutingTable.ANY_BOARD)) {
@@ -119,7 +124,10 @@ final class SessionRoutes {
       route.refusedAtNanos = nowNanos;
     }
     if (route.server.equals(failed)) {
-      route.server = table.after(failed, board, nowNanos);
+      if (table.holds(failed, board)) {
+        route.lastMember = failed;
+      }
+      route.server = table.after(route.lastMember, board, nowNanos);
       route.isLastResort = route.server.hasFailed();
     } else if (route.server.isSuspected(nowNanos) && !board.equals(RoutingTable.ANY_BOARD)) {
       moveOn(RoutingTable.ANY_BOARD, failed, nowNanos);
@@ -139,7 +147,7 @@ final class SessionRoutes {
           route.lastOutsider != null
               ? route.lastOutsider
               : outsiders.get(offset % outsiders.size());
-      ServerHealth next = RoutingTable.nextUnsuspected(from, outsiders, nowNanos);
+      ServerHealth next = RoutingTable.nextToTry(from, outsiders, nowNanos);
       if (next != null) {
         route.server = next;
         route.lastOutsider = next;

@@ -2,7 +2,11 @@ package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tessera.client.ScriptedEnvironment.Request;
@@ -24,6 +28,40 @@ final class FindingTheMajorityTest {
     }
 
     assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  @Test
+  void anOutsiderDoesNotSendTheSearchBackToTheRostersStart() {
+    var routes = new SessionRoutes(fiveMembersAndAnOutsider(), 0);
+    routes.moveOn("east", routes.serverFor("east", 0), 0);
+    routes.moveOn("east", routes.serverFor("east", 0), 0);
+    routes.tryOutsider("east", 0);
+    assertThat(routes.serverFor("east", 0).url()).hasHost("s6");
+
+    routes.moveOn("east", routes.serverFor("east", 0), 0);
+
+    assertThat(routes.serverFor("east", 0).url()).hasHost("s3");
+  }
+
+  @Test
+  void aMemberThatServesNoBoardIsPassedOverUntilItServesOne() {
+    RoutingTable table = fiveMembersAndAnOutsider();
+    List<ServerHealth> members = table.members("east");
+    members.get(1).onNoMajority(0);
+    assertThat(table.after(members.get(0), "east", 0).url()).hasHost("s3");
+
+    members.get(1).onWorking(0);
+
+    assertThat(table.after(members.get(0), "east", 0).url()).hasHost("s2");
+  }
+
+  private static RoutingTable fiveMembersAndAnOutsider() {
+    List<String> names = List.of("s1", "s2", "s3", "s4", "s5", "s6");
+    var urls = new LinkedHashMap<String, URI>();
+    names.forEach(name -> urls.put(name, URI.create("http://" + name + ":1")));
+    var table = new RoutingTable(List.copyOf(urls.values()), 0);
+    table.learn(new Placement(urls, Map.of("east", names.subList(0, 5))));
+    return table;
   }
 
   @Test

@@ -72,6 +72,16 @@ class CollapseTest {
   }
 
   @Test
+  void aServerThatRestartsWhileAZoneIsAwayLeavesNoEditWaitingForThatZone() {
+    List<Sample> samples =
+        run("--scene away --servers 12 --pipelined --load 0.2" + " --fault-seconds 24 --seconds 0 --every 4");
+
+    assertThat(samples).anyMatch(sample -> sample.longestMillis() > 7_000);
+    assertThat(samples).allMatch(sample -> sample.longestMillis() < 17_000);
+    assertThat(last(samples).waiting()).isLessThan(20);
+  }
+
+  @Test
   void theBacklogOfAPowerLossClearsWhileTheLoadGoesOn() {
     List<Sample> samples =
         run("--scene power --servers 9 --pipelined --load 0.4 --fault-seconds 10 --seconds 25");
