@@ -126,6 +126,11 @@ public final class GroupNode {
     }
   }
 
+  /** See {@link FailureDetector#setStarved}. */
+  public void setStarved(boolean isStarved) {
+    liveness.setStarved(isStarved);
+  }
+
   /**
    * Runs the timers that are due, and sends and writes what the turn has produced.
    *

@@ -12,7 +12,8 @@ import tessera.base.ServerId;
  * Decides whether this server is <em>slow</em>: alive, but too far behind for others to wait for
  * it. Only the servers that send to it can observe that, so they report it in their heartbeats (a
  * <em>complaint</em>), and this server announces its conclusion to all. All of a group's members
- * thus act on the same opinion, and one bad link does not make a server slow.
+ * thus act on the same opinion, and one bad link does not make a server slow. A server is also slow
+ * while it knows that it is about to fall behind, or has much to catch up with.
  */
 final class SlownessDetector {
   /**
@@ -45,6 +46,7 @@ final class SlownessDetector {
   private long sheddingUntilNanos = -RELAPSE_WINDOW_NANOS;
   private int relapses;
   private boolean isReturning;
+  private boolean isStarved;
   private boolean isSlow;
   private boolean mayComplain;
   private boolean isLeaving;
@@ -88,6 +90,10 @@ final class SlownessDetector {
     this.isReturning = isReturning;
   }
 
+  void setStarved(boolean isStarved) {
+    this.isStarved = isStarved;
+  }
+
   /** Re-evaluates whether this server is slow. Returns true if that changed. */
   boolean judge(Collection<HeartbeatMonitor> neighbours, long nowNanos) {
     // One troubled machine must not outvote the others by the number of its lanes.
@@ -106,7 +112,9 @@ final class SlownessDetector {
       }
       sheddingUntilNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
     }
-    if (isReturning) {
+    // If many are short of processor time, their work would only overload the rest.
+    if (isReturning
+        || (isStarved && countHosts(neighbours, HeartbeatMonitor::isSlow) <= hosts / 8)) {
       onWoken(nowNanos);
     }
     boolean wasSlow = isSlow;

@@ -339,6 +339,23 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void aStarvedServerIsSlowUnlessManyOthersAre() {
+    monitorEachOther();
+    b.detector.setStarved(true);
+    network.runMillis(500);
+    a.detector.setStarved(true);
+    network.runMillis(500);
+    assertThat(a.detector.isSlow(b.id)).isTrue();
+    assertThat(b.detector.isSlow(a.id)).isFalse();
+
+    b.detector.setStarved(false);
+    network.runMillis(4_000);
+
+    assertThat(a.detector.isSlow(b.id)).isFalse();
+    assertThat(b.detector.isSlow(a.id)).isTrue();
+  }
+
+  @Test
   void aDeadServerIsSuspectedAndLaterGone() {
     monitorEachOther();
     network.kill(b.server);

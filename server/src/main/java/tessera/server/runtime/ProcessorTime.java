@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** Measures for how long the processors that this server may use have been busy, on average. */
@@ -15,7 +17,9 @@ final class ProcessorTime {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The columns of user, nice, system, interrupt, soft interrupt and stolen time. */
-  private static final int[] BUSY_COLUMNS = {1, 2, 3, 6, 7, 8};
+  static final List<Integer> BUSY_COLUMNS = List.of(1, 2, 3, 6, 7, 8);
+
+  private static final List<Integer> STOLEN_COLUMNS = List.of(8);
 
   private ProcessorTime() {}
 
@@ -26,39 +30,41 @@ final class ProcessorTime {
    */
   static LongSupplier ofThisServer() {
     int processors = Runtime.getRuntime().availableProcessors();
-    if (processors == 1 && machineNanos() > 0) {
-      return new LongSupplier() {
-        private long latestNanos;
-
-        @Override
-        public long getAsLong() {
-          latestNanos = Math.max(latestNanos, machineNanos());
-          return latestNanos;
-        }
-      };
+    if (processors == 1 && machineNanos(BUSY_COLUMNS) > 0) {
+      return machineCounter(BUSY_COLUMNS);
     }
     return ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean system
         ? () -> system.getProcessCpuTime() / processors
         : () -> 0;
   }
 
-  private static long machineNanos() {
+  /** Returns the time that a hypervisor has withheld from a machine with one core, or else 0. */
+  static LongSupplier stolen() {
+    return machineNanos(BUSY_COLUMNS) > 0 ? machineCounter(STOLEN_COLUMNS) : () -> 0;
+  }
+
+  private static LongSupplier machineCounter(List<Integer> columns) {
+    var latestNanos = new AtomicLong();
+    return () -> latestNanos.accumulateAndGet(machineNanos(columns), Math::max);
+  }
+
+  private static long machineNanos(List<Integer> columns) {
     try (BufferedReader stat = Files.newBufferedReader(STAT)) {
-      return busyNanosOfOnlyCore(stat);
+      return nanosOfOnlyCore(stat, columns);
     } catch (IOException | NumberFormatException e) {
       return 0;
     }
   }
 
   /** Parses Linux's {@code /proc/stat}, and returns 0 unless it lists exactly one core. */
-  static long busyNanosOfOnlyCore(BufferedReader stat) throws IOException {
+  static long nanosOfOnlyCore(BufferedReader stat, List<Integer> columns) throws IOException {
     String[] total = String.valueOf(stat.readLine()).split(" +", -1);
     stat.readLine();
     if (total.length <= 8 || String.valueOf(stat.readLine()).startsWith("cpu")) {
       return 0;
     }
     long ticks = 0;
-    for (int column : BUSY_COLUMNS) {
+    for (int column : columns) {
       ticks += Long.parseLong(total[column]);
     }
     return ticks * TICK_NANOS;

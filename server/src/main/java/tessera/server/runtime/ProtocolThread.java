@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.BatchingPolicy;
+import tessera.admission.StolenTimeMonitor;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -60,6 +61,7 @@ final class ProtocolThread implements ServiceLane {
   private final int processors = Runtime.getRuntime().availableProcessors();
   private final boolean hasOwnCore;
   private final BatchingPolicy batching;
+  private final StolenTimeMonitor stolenTime = new StolenTimeMonitor(ProcessorTime.stolen());
   private final ThreadPacer pacer = new ThreadPacer();
   private final GroupServer server;
   private final TurnLimiter turns;
@@ -158,6 +160,7 @@ final class ProtocolThread implements ServiceLane {
       node.stack().clock().addBusyNanos(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
       batching.onTurn(datagrams + requests, clientWakeUps, turnNanos, endNanos);
       node.stack().links().setGap(batching.linkGapNanos());
+      node.stack().setStarved(stolenTime.isStarved(endNanos));
       if (gatewayIntervalNanos != batching.gatewayIntervalNanos()) {
         gatewayIntervalNanos = batching.gatewayIntervalNanos();
       }

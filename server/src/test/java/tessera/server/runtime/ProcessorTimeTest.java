@@ -12,7 +12,8 @@ final class ProcessorTimeTest {
       "cpu  1 2 4 5000 6000 8 16 32 0 0\ncpu0 1 2 4 5000 6000 8 16 32 0 0\n";
 
   private static long busyNanos(String stat) throws IOException {
-    return ProcessorTime.busyNanosOfOnlyCore(new BufferedReader(new StringReader(stat)));
+    return ProcessorTime.nanosOfOnlyCore(
+        new BufferedReader(new StringReader(stat)), ProcessorTime.BUSY_COLUMNS);
   }
 
   @Test

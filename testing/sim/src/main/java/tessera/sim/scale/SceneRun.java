@@ -246,7 +246,9 @@ final class SceneRun {
               this::breakLinks,
               () -> fleet.machines().forEach(SimulatedMachine::repairLinks));
       case HEAL -> during("A zone is cut off.", () -> setReachOfZone(Reach.OWN_SIDE), this::heal);
-      case AWAY -> during("A zone is cut off, and a server restarts.", this::restartBesideLostZone, this::heal);
+      case AWAY ->
+          during(
+              "A zone is cut off, and a server restarts.", this::restartBesideLostZone, this::heal);
       case POWER -> during("All machines lose power.", this::cutPower, this::restorePower);
       case SURGE ->
           during(
@@ -326,7 +328,9 @@ final class SceneRun {
 
   private void restorePower() {
     for (SimulatedMachine machine : fleet.machines()) {
-      fleet.timeline().after(random.nextLong(options.startSeconds * SECONDS), () -> restart(machine));
+      fleet
+          .timeline()
+          .after(random.nextLong(options.startSeconds * SECONDS), () -> restart(machine));
     }
   }
 

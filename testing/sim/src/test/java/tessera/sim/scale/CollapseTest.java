@@ -74,7 +74,9 @@ class CollapseTest {
   @Test
   void aServerThatRestartsWhileAZoneIsAwayLeavesNoEditWaitingForThatZone() {
     List<Sample> samples =
-        run("--scene away --servers 12 --pipelined --load 0.2" + " --fault-seconds 24 --seconds 0 --every 4");
+        run(
+            "--scene away --servers 12 --pipelined --load 0.2"
+                + " --fault-seconds 24 --seconds 0 --every 4");
 
     assertThat(samples).anyMatch(sample -> sample.longestMillis() > 7_000);
     assertThat(samples).allMatch(sample -> sample.longestMillis() < 17_000);
