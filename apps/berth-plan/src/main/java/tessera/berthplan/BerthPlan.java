@@ -193,12 +193,8 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
 
   @Override
   public boolean matchesItsHash() {
-    StateHash anew =
-        calls
-            .rehash()
-            .plus(PartHash.of(EquipmentKind.BERTH, berths.inOrder()))
-            .plus(PartHash.of(EquipmentKind.CRANE, cranes.inOrder()));
-    return hash().equals(anew.plus(PartHash.ofTimeZone(timeZone)));
+    StateHash quay = PartHash.ofQuay(berths.inOrder(), cranes.inOrder(), timeZone);
+    return hash().equals(calls.rehash().plus(quay));
   }
 
   @Override

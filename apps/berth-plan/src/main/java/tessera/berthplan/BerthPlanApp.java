@@ -1,5 +1,8 @@
 package tessera.berthplan;
 
+import static java.util.Objects.requireNonNullElse;
+import tessera.app.StateHash;
+import tessera.app.HashingApp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -12,7 +15,7 @@ import tessera.app.Rejection;
 import tessera.app.State;
 
 /** The app named {@code berth-plan}. */
-public final class BerthPlanApp implements PrefetchingApp {
+public final class BerthPlanApp implements HashingApp, PrefetchingApp {
   @Override
   public String name() {
     return "berth-plan";
@@ -30,6 +33,18 @@ public final class BerthPlanApp implements PrefetchingApp {
   public State restore(byte[] stateJson) {
     var plan = new BerthPlan();
     return plan.allowingOverflow(() -> fill(plan, Parser.plan(stateJson, "state", true)));
+  }
+
+  @Override
+  public StateHash hashOf(byte[] stateJson) {
+    Parser.Contents contents = Parser.plan(stateJson, "state", true);
+    Op.Equip quay = contents.equipment();
+    Utf8Text timeZone = requireNonNullElse(quay.timeZone(), Utf8Text.EMPTY);
+    StateHash sum = PartHash.ofQuay(quay.addBerths(), quay.addCranes(), timeZone);
+    for (Call call : contents.calls()) {
+      sum = sum.plus(PartHash.ofCall(PackedCall.of(call), 0, call.start(), call.end()));
+    }
+    return sum;
   }
 
   @Override

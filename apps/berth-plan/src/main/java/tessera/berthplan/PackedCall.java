@@ -33,6 +33,13 @@ final class PackedCall {
     return blank;
   }
 
+  /** Packs a call, without its hash. */
+  static byte[] of(Call call) {
+    byte[] packed = new byte[1 + call.id().length() + valueBytes(call)];
+    writeValue(call, packed, putName(packed, 0, call.id()));
+    return packed;
+  }
+
   static int valueOf(byte[] bytes, int call) {
     return afterName(bytes, call);
   }

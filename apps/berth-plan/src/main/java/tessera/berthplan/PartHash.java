@@ -53,8 +53,11 @@ final class PartHash {
     return begin(Utf8Text.of(kind.toString())).string(previous).string(name).finish();
   }
 
-  /** Returns the sum of the hashes of a whole list of berths or cranes. */
-  static StateHash of(EquipmentKind kind, List<Utf8Text> names) {
+  static StateHash ofQuay(List<Utf8Text> berths, List<Utf8Text> cranes, Utf8Text timeZone) {
+    return of(EquipmentKind.BERTH, berths).plus(of(EquipmentKind.CRANE, cranes)).plus(ofTimeZone(timeZone));
+  }
+
+  private static StateHash of(EquipmentKind kind, List<Utf8Text> names) {
     StateHash sum = StateHash.ZERO;
     for (int i = 0; i < names.size(); i++) {
       sum = sum.plus(of(kind, i == 0 ? Utf8Text.EMPTY : names.get(i - 1), names.get(i)));

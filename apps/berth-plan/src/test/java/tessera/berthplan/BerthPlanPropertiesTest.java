@@ -55,6 +55,7 @@ class BerthPlanPropertiesTest {
       State restored = app.restore(plan.toJson());
       assertThat(restored.hash()).isEqualTo(plan.hash());
       assertThat(plan.matchesItsHash()).isTrue();
+      assertThat(app.hashOf(plan.toJson())).isEqualTo(plan.hash());
 
       Optional<Rejection> rejection = plan.apply(ops, seq + 1);
 
