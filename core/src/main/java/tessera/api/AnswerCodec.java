@@ -36,10 +36,10 @@ public final class AnswerCodec {
 
   public static void write(Answer answer, Encoder out) {
     if (answer instanceof Answer.Confirmed confirmed) {
-      out.choice(Kind.CONFIRMED);
-      out.list(
-          new TreeMap<>(confirmed.seqs()).entrySet(),
-          (seq, to) -> to.string(seq.getKey()).number(seq.getValue()));
+      Map<String, Long> seqs = confirmed.seqs();
+      out.choice(Kind.CONFIRMED).number(seqs.size());
+      (seqs.size() == 1 || seqs instanceof TreeMap ? seqs : new TreeMap<>(seqs))
+          .forEach((board, seq) -> out.string(board).number(seq));
     } else if (answer instanceof Answer.Rejected rejected) {
       out.choice(Kind.REJECTED).string(rejected.board()).number(rejected.seq());
       out.string(rejected.reason()).string(rejected.message());

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,6 +22,9 @@ public final class ServerHeap {
   private final long bytes;
   private final int lanes;
   private final Map<Object, Long> totals;
+  /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
+  private volatile Object edition = new Object();
+
   private final long elasticBytes;
   private final long bytesForBoardsAndClients;
 
@@ -95,6 +99,8 @@ public final class ServerHeap {
     private final Object key;
     private long own;
     private long unpublished;
+    private @Nullable Object knownEdition;
+    private long knownTotal;
 
     private Count(Object key) {
       this.key = key;
@@ -106,6 +112,7 @@ public final class ServerHeap {
       if (unpublished != 0 && (own == 0 || Math.abs(unpublished) > bytes / STEPS)) {
         totals.merge(key, unpublished, (old, more) -> old + more == 0 ? null : old + more);
         unpublished = 0;
+        edition = new Object();
       }
     }
 
@@ -114,7 +121,15 @@ public final class ServerHeap {
     }
 
     public long total() {
-      return lanes == 1 ? own : published(key) + unpublished;
+      if (lanes == 1) {
+        return own;
+      }
+      Object latest = edition;
+      if (knownEdition != latest) {
+        knownEdition = latest;
+        knownTotal = published(key);
+      }
+      return knownTotal + unpublished;
     }
   }
 }

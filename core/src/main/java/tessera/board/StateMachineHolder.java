@@ -44,11 +44,11 @@ final class StateMachineHolder {
     countOutcomes(next == null ? 0 : next.dedupTable().entries());
   }
 
-  Answer deliver(BoardMessage message, long position) {
+  Answer deliver(BoardMessage message, long position, boolean isAwaited) {
     deliveries++;
     BoardStateMachine here = machine();
     long seqBefore = here.content().seq();
-    Answer answer = here.deliver(message, position);
+    Answer answer = here.deliver(message, position, isAwaited);
     counters.applied().add(here.content().seq() - seqBefore);
     counters.rejected().add(answer instanceof Answer.Rejected ? 1 : 0);
     counters.forgotten().add(here.dedupTable().takeForgotten());

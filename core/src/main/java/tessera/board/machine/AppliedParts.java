@@ -26,13 +26,13 @@ final class AppliedParts {
 
   /** Returns the part's {@code seq}, or {@link MultiBoardStep#NO_SEQ} if it is not remembered. */
   long seqOf(EditId id) {
-    EditOutcome outcome = dedupTable.find(ClientName.ofParts(id), id.n());
+    EditOutcome outcome = dedupTable.findPart(id);
     return outcome == null ? MultiBoardStep.NO_SEQ : outcome.seq();
   }
 
   /** Returns whether the part that has this name is a different edit's. */
   boolean knowsOtherEdit(EditId id, long fingerprint) {
-    EditOutcome outcome = dedupTable.find(ClientName.ofParts(id), id.n());
+    EditOutcome outcome = dedupTable.findPart(id);
     return outcome != null && outcome.isOfOtherEdit(fingerprint);
   }
 
@@ -43,7 +43,7 @@ final class AppliedParts {
   void remember(PreparedEdit applied, long settled, Timestamps timestamps) {
     EditId id = applied.part().id();
     dedupTable.advance(timestamps);
-    if (dedupTable.find(ClientName.ofParts(id), id.n()) == null && !isSettled(id)) {
+    if (dedupTable.findPart(id) == null && !isSettled(id)) {
       PreparedEdit.Decider decider = requireNonNull(applied.decider());
       dedupTable.remember(
           ClientName.ofParts(id),

@@ -99,7 +99,7 @@ public sealed interface BoardMessage {
     if (kind == Kind.STEP || (kind == Kind.CARRIER && in.number() > 0)) {
       return MultiBoardStep.seekId(in);
     }
-    return kind == Kind.EDIT || kind == Kind.DECIDE;
+    return kind == Kind.EDIT || kind == Kind.FOLLOWING_EDIT || kind == Kind.DECIDE;
   }
 
   static BoardMessage read(byte[] bytes) {

@@ -27,6 +27,7 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
   private static final int MAX_PACKED = 1 << 10;
 
   private static final int MAX_PACKED_BYTES = 256;
+  private static final int FEW_CLIENTS = 16;
 
   private record Aged(long tick, String name, ClientOutcomes client) {}
 
@@ -53,8 +54,19 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
   }
 
   @Nullable ClientOutcomes find(ClientName name) {
-    int position = positionOf(name);
+    int position = positionOf(name, name.hashCode());
     return position == ABSENT ? null : unpackAt(position);
+  }
+
+  /** Works like {@link #find}, but leaves a client packed, and returns a copy of it. */
+  @Nullable ClientOutcomes peek(ClientName name) {
+    Object value = get(name);
+    return value == null ? null : clientOf(value);
+  }
+
+  /** A few clients that pause between their edits are not worth packing each time. */
+  boolean hasManyUnpacked() {
+    return size() - packedCount > FEW_CLIENTS;
   }
 
   void enter(ClientOutcomes client) {

@@ -44,6 +44,10 @@ record ClientName(Kind kind, byte[] author, int authorHash) implements Comparabl
     return new ClientName(Kind.PARTS, edit.author(), edit.authorHash());
   }
 
+  ClientName as(Kind other) {
+    return new ClientName(other, author, authorHash);
+  }
+
   String subject() {
     return Author.subjectOf(author);
   }

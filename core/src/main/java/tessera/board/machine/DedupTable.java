@@ -42,8 +42,8 @@ public final class DedupTable {
    */
   private static final int MAX_AGING_TICKS = 1 << 14;
 
-  /** A client that is new, or has paused for this long, is not expected back soon. */
-  private static final long VISITOR_PAUSE_MILLIS = 10_000;
+  /** A client that has paused for this long is not expected back soon. */
+  private static final long VISITOR_PAUSE_MILLIS = 30_000;
 
   private final ClientIndex clients = new ClientIndex(this::count);
   private final ForgottenEdits forgottenEdits = new ForgottenEdits();
@@ -77,6 +77,24 @@ public final class DedupTable {
   @Nullable EditOutcome find(ClientName name, long n) {
     ClientOutcomes client = clients.find(name);
     return client == null ? null : client.find(n);
+  }
+
+  /**
+   * Returns the outcome of an {@linkplain AppliedParts applied part}. Each edit asks for that, so
+   * its own client, which is in the CPU cache, notes how far its parts go.
+   */
+  @Nullable EditOutcome findPart(EditId id) {
+    ClientName name = ClientName.ofParts(id);
+    if (clients.get(name.as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
+      if (editor.highestPart() == ClientOutcomes.UNKNOWN) {
+        ClientOutcomes parts = clients.peek(name);
+        editor.setHighestPart(parts == null ? Long.MIN_VALUE : parts.highest());
+      }
+      if (id.n() > editor.highestPart()) {
+        return null;
+      }
+    }
+    return find(name, id.n());
   }
 
   /**
@@ -373,7 +391,7 @@ public final class DedupTable {
     long bytesBefore = known == null ? 0 : known.bytes();
     outcomes -= client.size();
     digest -= known == null ? 0 : known.digest();
-    boolean isVisitor = atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS;
+    boolean isVisitor = known == null || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS && clients.hasManyUnpacked());
     client.add(n, outcome, atMillis, tick);
     if (isFormat6()) {
       client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
@@ -383,6 +401,9 @@ public final class DedupTable {
     outcomes += client.size();
     if (known == null) {
       clients.enter(client);
+    }
+    if (name.kind() == ClientName.Kind.PARTS && clients.get(name.as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
+      editor.setHighestPart(ClientOutcomes.UNKNOWN);
     }
     count(client, client.bytes() - bytesBefore - (isVisitor ? clients.pack(client) : 0));
   }

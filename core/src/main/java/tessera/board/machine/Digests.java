@@ -20,6 +20,11 @@ final class Digests {
     return stream().putString(id.subject()).putString(id.client()).putLong(id.n());
   }
 
+  /** It is quicker than {@link #streamOf}, which the older formats need. */
+  static long of(EditId id) {
+    return of(Hashing.komihash5_0().hashBytesToLong(id.author()), id.n(), 0);
+  }
+
   /** It is 0 for first eras, so an item of disk format 10 or earlier keeps its hash. */
   static long of(Eras eras) {
     if (eras.tags().isEmpty()) {

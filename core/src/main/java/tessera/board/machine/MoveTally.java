@@ -1,5 +1,6 @@
 package tessera.board.machine;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.api.EditId;
@@ -57,9 +58,23 @@ public final class MoveTally {
     List<Run> runs() {
       var runs = new ArrayList<>(earlier);
       if (count != 0) {
-        runs.add(new Run(ownEra, partnerEra, count, sum, firstSeq, lastSeq));
+        runs.add(last());
       }
       return runs;
+    }
+
+    void write(Encoder out) {
+      out.string(name).number(earlier.size() + (count == 0 ? 0L : 1L));
+      for (int i = 0; i < earlier.size(); i++) {
+        earlier.get(i).write(out);
+      }
+      if (count != 0) {
+        last().write(out);
+      }
+    }
+
+    Run last() {
+      return new Run(ownEra, partnerEra, count, sum, firstSeq, lastSeq);
     }
 
     void append(Run run) {
@@ -106,7 +121,7 @@ public final class MoveTally {
   private boolean hadLossBeforeCounting;
 
   public static long hashOf(EditId id) {
-    return Digests.streamOf(id).getAsLong();
+    return Digests.of(id);
   }
 
   /** In the order of their names. */
@@ -153,17 +168,23 @@ public final class MoveTally {
 
   /** Notes a partner, if there is room. */
   void meet(String partner) {
-    if (byPartner.get(partner) == null && takeEntry()) {
-      byPartner.insert(new Partner(partner));
+    var unused = partnerNamed(partner);
+  }
+
+  private @Nullable Partner partnerNamed(String name) {
+    Partner partner = byPartner.get(name);
+    if (partner == null && takeEntry()) {
+      partner = new Partner(name);
+      byPartner.insert(partner);
     }
+    return partner;
   }
 
   void onApplied(String board, EditPart part, Eras eras, long seq) {
     long hash = hashOf(part.id());
     long ownEra = eras.of(board);
     for (String name : part.with()) {
-      meet(name);
-      Partner partner = byPartner.get(name);
+      Partner partner = partnerNamed(name);
       if (partner == null) {
         continue;
       }
@@ -192,7 +213,7 @@ public final class MoveTally {
 
   void write(Encoder out) {
     out.flag(hasOverflowed).flag(lacksOldEdits).flag(hadLossBeforeCounting);
-    out.list(byPartner, (partner, to) -> to.string(partner.name).list(partner.runs(), Run::write));
+    out.list(byPartner, Partner::write);
   }
 
   void read(Decoder in) {

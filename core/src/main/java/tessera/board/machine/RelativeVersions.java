@@ -33,6 +33,19 @@ final class RelativeVersions {
    * @param seqOfN gives 0 for an edit that is not known to be applied
    */
   static byte @Nullable [] resolve(byte[] json, LongUnaryOperator seqOfN) {
+    return mayHaveNegativeValue(json) ? rewrite(json, seqOfN) : json;
+  }
+
+  private static boolean mayHaveNegativeValue(byte[] json) {
+    for (int at = 1; at < json.length; at++) {
+      if (json[at] == '-' && json[at - 1] == ':') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte @Nullable [] rewrite(byte[] json, LongUnaryOperator seqOfN) {
     ByteArrayOutputStream resolved = null;
     int copied = 0;
     int depth = 0;
