@@ -19,6 +19,9 @@ abstract class Arena {
   private static final int HEADER_BYTES = 6;
 
   private byte[] bytes = new byte[0];
+  /** The array's own length is in its header, which would be a further cache miss. */
+  private int capacity;
+
   private int top;
   private int liveBytes;
 
@@ -36,6 +39,10 @@ abstract class Arena {
    */
   byte[] bytes() {
     return bytes;
+  }
+
+  int capacity() {
+    return capacity;
   }
 
   int offsetOf(int slot) {
@@ -155,6 +162,7 @@ abstract class Arena {
       from += size;
     }
     bytes = target;
+    capacity = target.length;
     top = to;
   }
 }

@@ -206,7 +206,7 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
   /** A restored plan has a quarter to spare, and one that has shrunk may have more. */
   @Override
   public long memoryBytes() {
-    long arenas = (long) calls.bytes().length + berths.bytes().length + cranes.bytes().length;
+    long arenas = (long) calls.capacity() + berths.capacity() + cranes.capacity();
     return EMPTY_BYTES
         + Math.max(arenas, jsonBytes + jsonBytes / 4)
         + (holds == null ? 0 : holds.memoryBytes());

@@ -24,24 +24,33 @@ public final class PendingRequests {
   /** Beyond this many in flight on one board, new work is refused. */
   public static final int MAX_IN_FLIGHT = 16_384;
 
-  /**
-   * A message that awaits its delivery.
-   *
-   * @param again whether it was multicast before, under a ticket that is no longer valid
-   */
-  private record InFlight(
-      long ticket,
-      BoardMessage message,
-      Consumer<Answer> answer,
-      boolean again,
-      List<LazySteps.Step> carried) {}
+  /** A message that awaits its delivery. */
+  private static final class InFlight {
+    final BoardMessage message;
+    final Consumer<Answer> answer;
+    long ticket;
+    List<LazySteps.Step> carried = List.of();
+
+    /** Whether it was multicast before, under a ticket that is no longer valid. */
+    boolean again;
+
+    @Nullable InFlight next;
+
+    InFlight(BoardMessage message, Consumer<Answer> answer) {
+      this.message = message;
+      this.answer = answer;
+    }
+  }
 
   private final Group group;
   private final ActiveFormat format;
   private final Clock clock;
 
-  /** The queue is in ticket order, which is also the order of delivery. */
-  private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(1);
+  // The queue is in ticket order, which is also the order of delivery. It is linked, because a
+  // collection's own objects would cost each edit two cache misses.
+  private @Nullable InFlight first;
+  private @Nullable InFlight last;
+  private int count;
 
   /** It does not exist until this replica has a part in a multi-board edit. */
   private @Nullable LazySteps lazySteps;
@@ -57,11 +66,11 @@ public final class PendingRequests {
   }
 
   boolean isFull() {
-    return inFlight.size() >= MAX_IN_FLIGHT;
+    return count >= MAX_IN_FLIGHT;
   }
 
   public void multicast(BoardMessage message, Consumer<Answer> answer) {
-    multicast(message, answer, false);
+    multicast(new InFlight(message, answer));
   }
 
   /** See {@link LazySteps}. */
@@ -83,20 +92,21 @@ public final class PendingRequests {
   }
 
   public void onDelivered(long ticket, Answer answer) {
-    if (inFlight.isEmpty() || ticket < inFlight.element().ticket()) {
+    InFlight waiting = first;
+    if (waiting == null || ticket < waiting.ticket) {
       return; // It was abandoned.
     }
 
-    InFlight waiting = inFlight.remove();
-    invariant(waiting.ticket() == ticket, "a replica's messages are delivered in the order sent");
+    removeFirst(waiting);
+    invariant(waiting.ticket == ticket, "a replica's messages are delivered in the order sent");
 
     // These promise that this attempt had no effect, but its first copy may have had one.
     boolean inDoubt =
-        waiting.again() && (answer instanceof Answer.Invalid || answer instanceof Answer.Refused);
+        waiting.again && (answer instanceof Answer.Invalid || answer instanceof Answer.Refused);
 
-    waiting.answer().accept(inDoubt ? new Answer.Unknown("its outcome is forgotten") : answer);
-    for (int i = 0; i < waiting.carried().size(); i++) {
-      waiting.carried().get(i).onDelivered().run();
+    waiting.answer.accept(inDoubt ? new Answer.Unknown("its outcome is forgotten") : answer);
+    for (int i = 0; i < waiting.carried.size(); i++) {
+      waiting.carried.get(i).onDelivered().run();
     }
   }
 
@@ -107,14 +117,15 @@ public final class PendingRequests {
   public void onRestored(BoardStateMachine machine) {
     for (InFlight waiting : takeAll()) {
       Answer outcome =
-          waiting.message() instanceof BoardMessage.Edit edit
+          waiting.message instanceof BoardMessage.Edit edit
               ? machine.outcomeOf(edit.id(), edit.fingerprint())
               : null;
       // The first copy may have been applied and forgotten before another edit took its name.
       if (outcome != null && !BoardRefusals.saysReused(outcome)) {
-        waiting.answer().accept(outcome);
+        waiting.answer.accept(outcome);
       } else {
-        multicast(waiting.message(), waiting.answer(), true);
+        waiting.again = true;
+        multicast(waiting);
       }
     }
   }
@@ -127,25 +138,43 @@ public final class PendingRequests {
     if (lazySteps != null) {
       lazySteps.clear();
     }
-    takeAll().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
+    takeAll().forEach(waiting -> waiting.answer.accept(new Answer.Unknown(why)));
   }
 
-  private void multicast(BoardMessage message, Consumer<Answer> answer, boolean again) {
+  private void multicast(InFlight waiting) {
     List<LazySteps.Step> carried = lazySteps == null ? List.of() : lazySteps.take();
-    BoardMessage entry = message;
+    BoardMessage entry = waiting.message;
     if (!carried.isEmpty()) {
       var steps = new ArrayList<BoardMessage.Asked>(carried.size());
       carried.forEach(step -> steps.add(step.asked()));
-      entry = new BoardMessage.Carrier(steps, message);
+      entry = new BoardMessage.Carrier(steps, waiting.message);
     }
-    long ticket = group.multicast(entry.toBytes(format.number()));
-    inFlight.add(new InFlight(ticket, message, answer, again, carried));
+    waiting.carried = carried;
+    waiting.ticket = group.multicast(entry.toBytes(format.number()));
+    if (last == null) {
+      first = waiting;
+    } else {
+      last.next = waiting;
+    }
+    last = waiting;
+    count++;
+  }
+
+  private void removeFirst(InFlight waiting) {
+    first = waiting.next;
+    waiting.next = null;
+    if (--count == 0) {
+      last = null;
+    }
   }
 
   /** An answer's callback may multicast again, so the queue is emptied before any is given. */
   private List<InFlight> takeAll() {
-    var all = List.copyOf(inFlight);
-    inFlight.clear();
+    var all = new ArrayList<InFlight>(count);
+    while (first != null) {
+      all.add(first);
+      removeFirst(first);
+    }
     return all;
   }
 }
