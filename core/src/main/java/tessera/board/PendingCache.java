@@ -33,7 +33,7 @@ final class PendingCache {
   /** A part that fails to apply is pending again, without any of those signs. */
   void onChanged(BoardStateMachine machine) {
     clock = -1;
-    if (!machine.timestampQueue().hasWaiting()) {
+    if (!pending.isEmpty() && !machine.timestampQueue().hasWaiting()) {
       clear();
     }
   }

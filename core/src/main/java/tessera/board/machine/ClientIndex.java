@@ -166,8 +166,10 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
     if (ticks == null) {
       ticks = new MinimumTree(capacity(), this::tickAt);
     }
-    for (int oldest; tickAt(oldest = ticks.indexOfLeast()) != ticks.least(); ) {
+    int oldest = ticks.indexOfLeast();
+    while (tickAt(oldest) != ticks.least()) {
       ticks.set(oldest, tickAt(oldest));
+      oldest = ticks.indexOfLeast();
     }
     return ticks;
   }

@@ -202,7 +202,7 @@ public final class DecisionTable {
   void ratify(PreparedEdit own, boolean hasVoterCommitted) {
     CommitRecord commitRecord = requireNonNull(find(own.part().id()));
     if (hasVoterCommitted || !timestampQueue.isFromBeforeJump(own.vote())) {
-      timestampQueue.commit(own.vote(), commitRecord.timestamp(), commitRecord.eras());
+      timestampQueue.commit(own, commitRecord.timestamp(), commitRecord.eras());
     } else if (commitRecord.earlyVote() == null) {
       drop(own);
     }
@@ -272,7 +272,7 @@ public final class DecisionTable {
             new TreeMap<>());
     add(commitRecord);
     if (decide.isOfFormat7()) {
-      timestampQueue.commit(ownVote, commitRecord.timestamp(), null);
+      timestampQueue.commit(requireNonNull(timestampQueue.find(ownVote, edit.id())), commitRecord.timestamp(), null);
     }
     return commitRecord.verdict();
   }

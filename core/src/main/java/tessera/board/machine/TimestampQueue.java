@@ -1,5 +1,7 @@
 package tessera.board.machine;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.TreeMap;
@@ -51,12 +53,11 @@ public final class TimestampQueue {
         }
       };
 
-  // These two have only the entries that are not applied yet.
-  private final TreeMap<Long, PreparedEdit> byVote = new TreeMap<>();
-  private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
-
-  /** The size of those two, which every edit asks for. */
-  private int waitingCount;
+  /**
+   * It is null while it would be empty. Lists that lived as long as the board would cost each move
+   * cache misses, and work for the garbage collector.
+   */
+  private @Nullable WaitingEdits waiting;
 
   private long clock;
   private long clockAtJump;
@@ -91,7 +92,7 @@ public final class TimestampQueue {
 
   /** Whether some entry has yet to be applied or dropped. */
   public boolean hasWaiting() {
-    return waitingCount > 0;
+    return waiting != null;
   }
 
   public int size() {
@@ -166,7 +167,11 @@ public final class TimestampQueue {
    * The edits that hold something here, oldest first. One that is just being applied is left out.
    */
   public Stream<PreparedEdit> pending() {
-    return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
+    return byVote().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
+  }
+
+  private List<PreparedEdit> byVote() {
+    return waiting == null ? List.of() : waiting.byVote();
   }
 
   void onJump() {
@@ -180,7 +185,8 @@ public final class TimestampQueue {
 
   /** The parts that this board has voted for, and whose outcome it has not heard, newest first. */
   public Stream<PreparedEdit> undecided() {
-    return byVote.descendingMap().values().stream()
+    List<PreparedEdit> byVote = byVote();
+    return IntStream.range(0, byVote.size()).mapToObj(i -> byVote.get(byVote.size() - 1 - i))
         .filter(prepared -> prepared.decider() != null && !prepared.isCommitted());
   }
 
@@ -258,9 +264,8 @@ public final class TimestampQueue {
    * Sets an entry's final timestamp. Advancing the clock orders every later vote, and so every
    * later edit, after this one.
    */
-  void commit(long vote, long timestamp, @Nullable Eras eras) {
-    PreparedEdit prepared = byVote.get(vote);
-    if (prepared != null && !prepared.isCommitted()) {
+  void commit(PreparedEdit prepared, long timestamp, @Nullable Eras eras) {
+    if (waiting != null && !prepared.isCommitted()) {
       waiting.remove(prepared);
       entriesDigest -= prepared.digest();
       prepared.commit(timestamp, eras);
@@ -302,8 +307,11 @@ public final class TimestampQueue {
   }
 
   private void restore(PreparedEdit prepared) {
-    if (contains(prepared.id())) {
-      throw new MalformedException("an edit is prepared twice");
+    
+    if (contains(prepared.id())
+        || prepared.vote() > clock
+        || (waiting != null && waiting.hasVoteOf(prepared))) {
+      throw new MalformedException("an edit is prepared twice, or its vote is not its own");
     }
     add(prepared);
   }
@@ -331,8 +339,9 @@ public final class TimestampQueue {
     byId.insert(prepared);
     count(prepared, 1);
     if (prepared.seq() == 0) {
-      waitingCount++;
-      byVote.put(prepared.vote(), prepared);
+      if (waiting == null) {
+        waiting = new WaitingEdits();
+      }
       waiting.add(prepared);
     }
   }
@@ -343,11 +352,12 @@ public final class TimestampQueue {
    * default read shows this board without it.
    */
   public boolean isStuck() {
-    return isDue();
+    return nextDue() != null;
   }
 
-  private boolean isDue() {
-    return hasWaiting() && waiting.first().isCommitted();
+  private @Nullable PreparedEdit nextDue() {
+    PreparedEdit first = waiting == null ? null : waiting.inTurn().get(0);
+    return first != null && first.isCommitted() ? first : null;
   }
 
   /**
@@ -355,8 +365,7 @@ public final class TimestampQueue {
    * its state.
    */
   void applyInTurn() {
-    while (isDue()) {
-      PreparedEdit prepared = waiting.first();
+    for (PreparedEdit prepared = nextDue(); prepared != null; prepared = nextDue()) {
       if (!prepared.applyTo(content, isSealed)) {
         return;
       }
@@ -378,9 +387,11 @@ public final class TimestampQueue {
   }
 
   private void withdraw(PreparedEdit prepared) {
-    if (hasWaiting() && byVote.remove(prepared.vote()) != null) {
-      waitingCount--;
+    if (waiting != null) {
       waiting.remove(prepared);
+      if (waiting.byVote().isEmpty()) {
+        waiting = null;
+      }
     }
     count(prepared, -1);
   }

@@ -77,7 +77,9 @@ public final class ReceiptCollector {
   public void close() {
     timer.cancel();
     writtenOff.clear();
-    openLastTime = Set.of();
+    if (!openLastTime.isEmpty()) { // Storing a reference makes work for the garbage collector.
+      openLastTime = Set.of();
+    }
   }
 
   /** Whether all open commits lack only voters that are written off, and fit the directory. */
