@@ -1,9 +1,9 @@
 package tessera.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the heap of one process by its {@link HeapShare}s, and keeps the counts that its lanes
@@ -22,6 +22,7 @@ public final class ServerHeap {
   private final long bytes;
   private final int lanes;
   private final Map<Object, Long> totals;
+
   /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
   private volatile Object edition = new Object();
 

@@ -1,6 +1,5 @@
 package tessera.archive;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -11,7 +10,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The entries that are not in a pack yet, of all streams and in the order of their arrival. Each
- * is linked to the one before it in its stream. So adding one writes memory that is in the processor's
+ * points to the one before it in its stream. So adding one writes memory that is in the processor's
  * cache, however many streams there are, and allocates nothing.
  *
  * <p>While nothing is added, two threads may read it.
@@ -27,17 +26,11 @@ final class WriteBuffer {
   private static final int CHUNK_BYTES = 128 << 10;
 
   // The fields that precede an entry's content.
-  private static final int ORDINAL = 0;
-  private static final int MILLIS = 8;
-  private static final int LENGTH = 16;
-  private static final int HEADER_BYTES = 20;
-
-  private static final int MIN_ENTRIES = 16;
-
-  /** About the size of a usual entry. */
-  private static final int PREFETCHED_BYTES = 256;
-
-  private static final int LINE_BYTES = 64;
+  private static final int PREVIOUS = 0;
+  private static final int ORDINAL = 8;
+  private static final int MILLIS = 16;
+  private static final int LENGTH = 24;
+  private static final int HEADER_BYTES = 28;
 
   private final List<ByteBuffer> chunks = new ArrayList<>();
 
@@ -48,26 +41,12 @@ final class WriteBuffer {
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private long closedBytes;
 
-  // By address, the entry before it in its stream, and its chunk and offset. These stay in the
-  // processor's cache, so a walk along a stream does not wait for each entry in turn.
-  private int[] previous = new int[MIN_ENTRIES];
-  private long[] places = new long[MIN_ENTRIES];
-  private int count;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-  private int prefetched;
-
   void add(long stream, long ordinal, long millis, byte[] bytes, int offset, int length) {
     if (chunk.remaining() < HEADER_BYTES + length) {
       addChunk(HEADER_BYTES + length);
     }
-    if (count == places.length) {
-      previous = Arrays.copyOf(previous, 2 * count);
-      places = Arrays.copyOf(places, 2 * count);
-    }
-    previous[count] = (int) newest.put(stream, count);
-    places[count++] = (long) (chunks.size() - 1) << Integer.SIZE | chunk.position();
-    chunk.putLong(ordinal).putLong(millis).putInt(length);
+    long address = (long) (chunks.size() - 1) << Integer.SIZE | chunk.position();
+    chunk.putLong(newest.put(stream, address)).putLong(ordinal).putLong(millis).putInt(length);
     chunk.put(bytes, offset, length);
   }
 
@@ -107,11 +86,10 @@ final class WriteBuffer {
    * order and each once. They are valid until the buffer is cleared.
    */
   List<Entry> entriesOf(long stream, long beyondAddress, long after, long last) {
-    int latest = (int) newest.get(stream);
-    var found = new ArrayList<Entry>(prefetch(latest, beyondAddress));
-    for (int address = latest; address > beyondAddress; address = previous[address]) {
-      ByteBuffer in = chunkOf(address);
-      int at = (int) places[address];
+    var found = new ArrayList<Entry>();
+    for (long address = newest.get(stream); address > beyondAddress; ) {
+      ByteBuffer in = chunks.get((int) (address >>> Integer.SIZE));
+      int at = (int) address;
       long ordinal = in.getLong(at + ORDINAL);
       if (after < ordinal && ordinal <= last) {
         long millis = in.getLong(at + MILLIS);
@@ -123,7 +101,7 @@ final class WriteBuffer {
                 in.arrayOffset() + at + HEADER_BYTES,
                 in.getInt(at + LENGTH)));
       }
-      
+      address = in.getLong(at + PREVIOUS);
     }
     // The sort is stable, so the latest copy of an entry comes first.
     found.sort(Comparator.comparingLong(Entry::ordinal));
@@ -136,28 +114,7 @@ final class WriteBuffer {
     return found.subList(0, kept);
   }
 
-  /** Loads a stream's entries into the cache, and counts them. */
-  private int prefetch(int latest, long beyondAddress) {
-    int entries = 0;
-    int sum = 0;
-    for (int address = latest; address > beyondAddress; address = previous[address]) {
-      byte[] bytes = chunkOf(address).array();
-      int at = Math.min((int) places[address], bytes.length - PREFETCHED_BYTES - 1);
-      for (int offset = 0; offset <= PREFETCHED_BYTES; offset += LINE_BYTES) {
-        sum += bytes[at + offset];
-      }
-      entries++;
-    }
-    prefetched = sum;
-    return entries;
-  }
-
-  private ByteBuffer chunkOf(int address) {
-    return chunks.get((int) (places[address] >>> Integer.SIZE));
-  }
-
   void clear() {
-    count = 0;
     spare.clear();
     chunks.stream().filter(used -> used.capacity() == CHUNK_BYTES).forEach(spare::add);
     chunks.clear();

@@ -19,6 +19,7 @@ abstract class Arena {
   private static final int HEADER_BYTES = 6;
 
   private byte[] bytes = new byte[0];
+
   /** The array's own length is in its header, which would be a further cache miss. */
   private int capacity;
 

@@ -1,18 +1,18 @@
 package tessera.berthplan;
 
-import static java.util.Objects.requireNonNullElse;
-import tessera.app.StateHash;
-import tessera.app.HashingApp;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
+import tessera.app.HashingApp;
 import tessera.app.PrefetchingApp;
 import tessera.app.Rejection;
 import tessera.app.State;
+import tessera.app.StateHash;
 
 /** The app named {@code berth-plan}. */
 public final class BerthPlanApp implements HashingApp, PrefetchingApp {

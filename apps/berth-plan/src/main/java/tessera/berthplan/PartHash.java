@@ -54,7 +54,9 @@ final class PartHash {
   }
 
   static StateHash ofQuay(List<Utf8Text> berths, List<Utf8Text> cranes, Utf8Text timeZone) {
-    return of(EquipmentKind.BERTH, berths).plus(of(EquipmentKind.CRANE, cranes)).plus(ofTimeZone(timeZone));
+    return of(EquipmentKind.BERTH, berths)
+        .plus(of(EquipmentKind.CRANE, cranes))
+        .plus(ofTimeZone(timeZone));
   }
 
   private static StateHash of(EquipmentKind kind, List<Utf8Text> names) {

@@ -272,7 +272,8 @@ public final class DecisionTable {
             new TreeMap<>());
     add(commitRecord);
     if (decide.isOfFormat7()) {
-      timestampQueue.commit(requireNonNull(timestampQueue.find(ownVote, edit.id())), commitRecord.timestamp(), null);
+      timestampQueue.commit(
+          requireNonNull(timestampQueue.find(ownVote, edit.id())), commitRecord.timestamp(), null);
     }
     return commitRecord.verdict();
   }

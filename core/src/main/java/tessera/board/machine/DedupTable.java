@@ -391,7 +391,10 @@ public final class DedupTable {
     long bytesBefore = known == null ? 0 : known.bytes();
     outcomes -= client.size();
     digest -= known == null ? 0 : known.digest();
-    boolean isVisitor = known == null || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS && clients.hasManyUnpacked());
+    boolean isVisitor =
+        known == null
+            || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS
+                && clients.hasManyUnpacked());
     client.add(n, outcome, atMillis, tick);
     if (isFormat6()) {
       client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
@@ -402,7 +405,8 @@ public final class DedupTable {
     if (known == null) {
       clients.enter(client);
     }
-    if (name.kind() == ClientName.Kind.PARTS && clients.get(name.as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
+    if (name.kind() == ClientName.Kind.PARTS
+        && clients.get(name.as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
       editor.setHighestPart(ClientOutcomes.UNKNOWN);
     }
     count(client, client.bytes() - bytesBefore - (isVisitor ? clients.pack(client) : 0));

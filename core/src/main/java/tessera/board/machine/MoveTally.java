@@ -1,8 +1,8 @@
 package tessera.board.machine;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Eras;
 import tessera.base.Decoder;

@@ -1,12 +1,10 @@
 package tessera.board.machine;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -186,7 +184,8 @@ public final class TimestampQueue {
   /** The parts that this board has voted for, and whose outcome it has not heard, newest first. */
   public Stream<PreparedEdit> undecided() {
     List<PreparedEdit> byVote = byVote();
-    return IntStream.range(0, byVote.size()).mapToObj(i -> byVote.get(byVote.size() - 1 - i))
+    return IntStream.range(0, byVote.size())
+        .mapToObj(i -> byVote.get(byVote.size() - 1 - i))
         .filter(prepared -> prepared.decider() != null && !prepared.isCommitted());
   }
 
@@ -307,7 +306,7 @@ public final class TimestampQueue {
   }
 
   private void restore(PreparedEdit prepared) {
-    
+
     if (contains(prepared.id())
         || prepared.vote() > clock
         || (waiting != null && waiting.hasVoteOf(prepared))) {

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-
 /** The entries of a {@link TimestampQueue} that are not applied yet. There is usually just one. */
 final class WaitingEdits {
   private static final Comparator<PreparedEdit> BY_VOTE =

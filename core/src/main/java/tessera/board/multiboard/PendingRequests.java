@@ -2,7 +2,6 @@ package tessera.board.multiboard;
 
 import static tessera.base.Invariants.invariant;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
