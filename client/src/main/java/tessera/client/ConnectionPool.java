@@ -109,6 +109,24 @@ final class ConnectionPool implements ServerLink.Owner {
   }
 
   /**
+   * Like {@link #linkFor}, but uses a working link while the route's own is being opened. That takes
+   * three round trips, for which every edit of a pipeline would wait.
+   */
+  @Nullable ServerLink linkForPipeline(String board) {
+    ServerLink routed = linkFor(board);
+    if (routed != null && !routed.wasGreeted() && pinned == null) {
+      for (ServerLink other : open.values()) {
+        if (other.takesEarlyEdits()
+            && !other.hasRefusedLately()
+            && !other.server().isSuspected(environment.nanos())) {
+          return other;
+        }
+      }
+    }
+    return routed;
+  }
+
+  /**
    * Returns a link to one of the board's members if it can. The sequencer is among them, or the
    * loss of one of three members would put all watchers on one server. Watches leave half of the
    * session's connections for edits.

@@ -120,6 +120,12 @@ final class EditSubmission extends RetryingRequest {
   }
 
   @Override
+  @Nullable ServerLink chooseLink() {
+    boolean beginsPipeline = orderedBoards.size() == 1 && setbacks() == 0;
+    return beginsPipeline ? pool.linkForPipeline(board) : super.chooseLink();
+  }
+
+  @Override
   void sendOn(ServerLink link) {
     super.sendOn(link);
     if (setbacks() == 0) {

@@ -111,6 +111,17 @@ final class PipelineTest {
   }
 
   @Test
+  void editsDoNotWaitForAConnectionWhileAnotherWorks() {
+    world.server("s3").roundTripMillis = 50;
+    var unused = submit(1);
+    world.next().answer("'status':'confirmed','seqs':{'east':2},'try':'s3'");
+
+    unused = submit(2);
+
+    assertThat(sent()).map(Request::server).containsExactly("s1", "s1");
+  }
+
+  @Test
   void onlyAnEditThatWasNeverSentIsReplaced() {
     var outcomes = new ArrayList<CompletableFuture<Outcome>>();
     outcomes.add(session.editLatest("ship", edit(0)));
