@@ -28,7 +28,9 @@ function harbour(seed = 1) {
   cluster.create("north", berthPlan, { berths: ["B"], cranes: [], calls: { c: SHIP } });
   cluster.orderMillis = () => 100;
   const starts = () =>
-    cluster.board("north").events.map(({ ops }) => (ops as [{ set: Call }])[0].set.start);
+    cluster
+      .board("north")
+      .events.flatMap(({ ops }) => ops.map((op) => (op as { set: Call }).set.start));
   return { world, cluster, starts };
 }
 
@@ -100,6 +102,7 @@ test("an edit whose rejection is forgotten is not tried again behind its success
 test("a drag that was in flight when a long outage began is applied after it", async () => {
   const { world, cluster, starts } = harbour();
   const { drag, finish } = await join(world);
+  const north = cluster.board("north");
   cluster.fate = () => "lost";
   upTo(5).map(drag);
   await world.run(2);
@@ -107,10 +110,31 @@ test("a drag that was in flight when a long outage began is applied after it", a
   await world.run(400_000);
 
   cluster.fate = () => "served";
+  for (const n of upTo(20))
+    north.apply({ subject: "omar", client: "x", n, board: "north", ops: [], with: [] });
   for (const server of SERVERS) cluster.set(server, "up");
   await finish();
 
   expect(starts()).toEqual(upTo(5));
+  expect(cluster.requests("history").filter(({ after }) => after === 10)).toHaveLength(1);
+});
+
+test("the search for an expired move begins on each board at that board's own seq", async () => {
+  const { world, cluster } = harbour();
+  cluster.create("south", berthPlan, { berths: ["B"], cranes: [], calls: { c: SHIP } });
+  const disk = new ModelDisk(world);
+  const { client, drag, finish } = await join(world, { store: disk.open() });
+  upTo(5).map(drag);
+  await finish();
+  client.edit(...["north", "south"].map((board) => ({ board, ops: [setStart(6)] })));
+  await world.run(50);
+  client.close();
+  await world.run(3_600_000);
+
+  const [move] = (await world.connect("ines", { store: disk.open() })).unanswered.current();
+  await world.run(5_000);
+
+  expect(move?.state).toEqual({ status: "confirmed", seqs: { north: 6, south: 1 } });
 });
 
 test("whatever befalls a drag, reloads included, every step applies once and in order", async () => {
@@ -183,6 +207,30 @@ test("editLatest keeps an edit that is sent, or on which another builds", async 
   await finish();
 
   expect(starts()).toEqual(upTo(5));
+});
+
+test("a replaced edit is not stored again when the edit that it built on ends", async () => {
+  const { world, cluster, starts } = harbour();
+  const disk = new ModelDisk(world);
+  const { client, board, ship, drag, finish } = await join(world, { store: disk.open() });
+  const latest = (start: number) =>
+    client.editLatest("c", () => board.part(amend(ship(), { start })));
+  // The first edit's rejection does not arrive, so the watch shows the second before its turn.
+  cluster.tamper = (it) => (it.status === "rejected" ? { ...it, status: "unknown" } : it);
+  cluster.watchLagMillis = 100;
+  board.edit(DOOMED);
+  drag(1);
+  await world.run(120);
+
+  latest(2);
+  await world.until(() => board.current().seq === 1);
+  latest(3);
+  cluster.tamper = (it) => it;
+  await finish();
+  await world.run(10);
+
+  expect(starts()).toEqual([1, 3]);
+  expect(disk.edits.size).toBe(0);
 });
 
 test("a loop that reads the state after each edit checks each edit once", async () => {

@@ -289,7 +289,7 @@ export class Outbox implements Names {
     if (!edit.isPending() || edit.isDecided) return;
     edit.isDecided = true;
     if (outcome.status === "confirmed") this.#remember(edit, outcome.seqs);
-    const dependents = [...edit.dependents];
+    const dependents = [...edit.dependents].filter((it) => !it.isReplaced);
     // Those that were sent early name a version which will never exist.
     const isVoid = outcome.status === "rejected" || outcome.status === "failed";
     const voided = isVoid ? dependents.map((dependent) => this.#unname(dependent)) : [];

@@ -1,7 +1,7 @@
 import type { Fleet } from "./fleet.ts";
 import type { Link } from "./link.ts";
 import type { LocalEdit } from "./local-edit.ts";
-import { attempt, type Names } from "./submission.ts";
+import { attempt, type Names, type Successors } from "./submission.ts";
 
 const MAX_WINDOW = 1_024;
 /** The early edits together delay a ping on a slow link about as much as the largest edit does. */
@@ -24,8 +24,9 @@ const MAX_AGE_MILLIS = 60_000;
  * the window by one, and each outcome widens it by one, so a board that keeps holding or refusing
  * edits gets about one such resend for each outcome.
  */
-export class Pipeline {
+export class Pipeline implements Successors {
   first: LocalEdit;
+  readonly clearSeqs = new Map<string, number>();
 
   readonly #fleet: Fleet;
   readonly #names: Names;

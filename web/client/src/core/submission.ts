@@ -35,10 +35,15 @@ export interface Names {
   isStalled(edit: LocalEdit): boolean;
 }
 
-/** Is told whether other edits may be sent behind the one that is being submitted. */
+/** The edits that wait behind the one that is being submitted, if that has only one board. */
 export interface Successors {
   onFirstSent(): void;
   rewind(): void;
+  /**
+   * For each client id, the `seq` up to which a search has shown that history lacks them. Otherwise
+   * each would read the same history again.
+   */
+  readonly clearSeqs: Map<string, number>;
 }
 
 /** Sends an edit once. */
@@ -144,7 +149,14 @@ export async function submit(
       name = undefined;
       await retries.pause();
     } else if (answer.reason === "expired") {
-      const outcome = await searchHistory(fleet, names, edit, name, answer);
+      const outcome = await searchHistory(
+        fleet,
+        names,
+        edit,
+        name,
+        answer,
+        successors()?.clearSeqs,
+      );
       if (outcome?.status === "failed" && edit.isKept) {
         // The edit expired in an outage, or while no client was running. Its old name can never be
         // applied.
@@ -156,7 +168,14 @@ export async function submit(
       await retries.pause();
     } else if (hasFormerName(client, names.client) && !hasPatience(answer)) {
       // It cannot be resent, so no server says that it has expired, and its absence proves nothing.
-      const outcome = await searchHistory(fleet, names, edit, name, answer);
+      const outcome = await searchHistory(
+        fleet,
+        names,
+        edit,
+        name,
+        answer,
+        successors()?.clearSeqs,
+      );
       if (outcome) return outcome.status === "confirmed" ? outcome : ended("unknown", answer);
       await retries.pause();
     } else {
@@ -183,6 +202,7 @@ async function searchHistory(
   edit: LocalEdit,
   name: Name,
   why: Denial,
+  clearSeqs: Map<string, number> | undefined,
 ): Promise<Outcome | undefined> {
   const cannotTell = (no: Denial) => (isRetryable(no) ? undefined : ended("unknown", no));
   const seqs: Record<string, number> = {};
@@ -190,13 +210,13 @@ async function searchHistory(
   for (const [index, board] of edit.boards.entries()) {
     const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
     if (head.status !== "ok") return cannotTell(head);
-    const start = name.after[index] ?? 0;
+    const start = Math.max(name.after[index] ?? 0, clearSeqs?.get(name.client) ?? 0);
     // A restore that keeps `seq`s takes a board back, so the edit may lie before the start.
     if (head.seq < start) return ended("unknown", why);
     let found: Applied<unknown> | undefined;
     // `seq` jumps at an accepted loss, and the edit may be among those that were lost.
     let hasJumped = false;
-    for (let after = start; found === undefined && after < head.seq; ) {
+    for (let after = start; !found && !isOvertaken && after < head.seq; ) {
       const request = { type: "history", board, after } as const;
       const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
       if (page.status !== "ok") return cannotTell(page);
@@ -208,8 +228,10 @@ async function searchHistory(
         (event) =>
           event.subject === names.subject && event.client === name.client && event.n === name.n,
       );
-      isOvertaken ||= page.events.some((it) => it.client === name.client && names.find(it));
+      const open = found ?? page.events.find((it) => it.client === name.client && names.find(it));
+      isOvertaken = open !== found;
       after = last.seq;
+      if (!hasJumped) clearSeqs?.set(name.client, open ? open.seq - 1 : after);
     }
     if (found !== undefined) seqs[board] = found.seq;
     else if (hasJumped) return ended("unknown", why);

@@ -109,8 +109,8 @@ final class ConnectionPool implements ServerLink.Owner {
   }
 
   /**
-   * Like {@link #linkFor}, but uses a working link while the route's own is being opened. That takes
-   * three round trips, for which every edit of a pipeline would wait.
+   * Like {@link #linkFor}, but uses a working link while the route's own is being opened. That
+   * takes three round trips, for which every edit of a pipeline would wait.
    */
   @Nullable ServerLink linkForPipeline(String board) {
     ServerLink routed = linkFor(board);

@@ -88,17 +88,11 @@ final class EditQueue {
     return true;
   }
 
-  void onFirstAttempt(EditSubmission submission, ServerLink link) {
-    if (submission.orderedBoards().size() == 1) {
-      pipelineOf(submission.board).onFirstSent(link);
-    }
-  }
-
   void rewindTo(EditSubmission submission) {
     submission.orderedBoards().forEach(board -> pipelineOf(board).rewind());
   }
 
-  private Pipeline pipelineOf(String board) {
+  Pipeline pipelineOf(String board) {
     return requireNonNull(pipelines.get(board));
   }
 
@@ -137,6 +131,10 @@ final class EditQueue {
   long nextN() {
     unsettled.add(++lastN);
     return lastN;
+  }
+
+  boolean isOpen(long n) {
+    return unsettled.contains(n);
   }
 
   void settle(long n) {

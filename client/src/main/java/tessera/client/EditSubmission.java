@@ -121,16 +121,20 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   @Nullable ServerLink chooseLink() {
-    boolean beginsPipeline = orderedBoards.size() == 1 && setbacks() == 0;
-    return beginsPipeline ? pool.linkForPipeline(board) : super.chooseLink();
+    return mayBeFollowed() ? pool.linkForPipeline(board) : super.chooseLink();
   }
 
   @Override
   void sendOn(ServerLink link) {
     super.sendOn(link);
-    if (setbacks() == 0) {
-      edits.onFirstAttempt(this, link);
+    if (mayBeFollowed()) {
+      edits.pipelineOf(board).onFirstSent(link);
     }
+  }
+
+  /** After a setback the edit goes alone, as a probe. */
+  private boolean mayBeFollowed() {
+    return orderedBoards.size() == 1 && setbacks() == 0;
   }
 
   private boolean isInDoubt() {
@@ -263,13 +267,10 @@ final class EditSubmission extends RetryingRequest {
     sendAfterBackoff(answer);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void onInvalid(ServerLink link, ServerMessage answer) {
     edits.rewindTo(this);
     if (isInDoubt() && answer.reason.equals("expired")) {
-      new HistorySearch(edits.queries, link.subject(), edits.client, n)
-          .outcome(boards(), seqsBefore)
-          .thenAccept(this::finish);
+      searchHistory(link.subject());
     } else if (isInDoubt() && hasPatience()) {
       // An earlier attempt may have been valid, since the fault may lie with this server's clock
       // or the token.
@@ -282,6 +283,24 @@ final class EditSubmission extends RetryingRequest {
     } else {
       giveUp(answer.reason, answer.message);
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
+  private void searchHistory(String subject) {
+    var search = new HistorySearch(edits, subject, n);
+    Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
+    if (pipeline != null) {
+      seqsBefore[0] = Math.max(seqsBefore[0], pipeline.clearSeq);
+    }
+    search
+        .outcome(boards(), seqsBefore)
+        .thenAccept(
+            outcome -> {
+              if (pipeline != null) {
+                pipeline.clearSeq = Math.max(pipeline.clearSeq, search.clearSeq());
+              }
+              finish(outcome);
+            });
   }
 
   private void onTimeRefreshed(long serverMillis, ServerMessage answer) {

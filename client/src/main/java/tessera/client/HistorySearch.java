@@ -18,9 +18,9 @@ import java.util.function.Consumer;
 final class HistorySearch {
   private static final int PAGE_EVENTS = 1_000;
 
+  private final EditQueue edits;
   private final Queries queries;
   private final String subject;
-  private final String client;
   private final long n;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
@@ -31,10 +31,13 @@ final class HistorySearch {
   /** Whether {@code seq} has jumped. The edit may then be among those whose loss was accepted. */
   private boolean isPastGap;
 
-  HistorySearch(Queries queries, String subject, String client, long n) {
-    this.queries = queries.untilClosed();
+  private long clearSeq;
+  private boolean isPastOpenEdit;
+
+  HistorySearch(EditQueue edits, String subject, long n) {
+    this.edits = edits;
+    this.queries = edits.queries.untilClosed();
     this.subject = subject;
-    this.client = client;
     this.n = n;
   }
 
@@ -42,6 +45,14 @@ final class HistorySearch {
   CompletableFuture<Outcome> outcome(List<String> boards, long[] seqsBefore) {
     searchNextBoard(boards, seqsBefore);
     return outcome;
+  }
+
+  /**
+   * After a search of one board, returns the seq up to which it met none of the session's other
+   * open edits. Otherwise each edit of a pipeline would read the same history again.
+   */
+  long clearSeq() {
+    return clearSeq;
   }
 
   private void searchNextBoard(List<String> boards, long[] seqsBefore) {
@@ -84,7 +95,12 @@ final class HistorySearch {
           isPastGap |= !page.isEmpty() && page.get(0).seq() != afterSeq + 1;
           for (Event.Applied edit : page) {
             // Another subject may use the same client and number.
-            if (edit.n() == n && edit.client().equals(client) && edit.subject().equals(subject)) {
+            boolean isOwn = edit.client().equals(edits.client) && edit.subject().equals(subject);
+            isPastOpenEdit |= isOwn && edit.n() != n && edits.isOpen(edit.n());
+            if (!isPastOpenEdit && !isPastGap) {
+              clearSeq = edit.seq();
+            }
+            if (isOwn && edit.n() == n) {
               seqs.put(board, edit.seq());
               onSearched.run();
               return;

@@ -43,6 +43,9 @@ final class Pipeline {
 
   private long routedNanos;
 
+  /** See {@link HistorySearch#clearSeq}. */
+  long clearSeq;
+
   Pipeline(ConnectionPool pool, String board, EditSubmission first) {
     this.pool = pool;
     this.board = board;

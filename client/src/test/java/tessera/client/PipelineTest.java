@@ -122,6 +122,27 @@ final class PipelineTest {
   }
 
   @Test
+  void editsThatExpiredTogetherReadOtherClientsHistoryOnce() {
+    var outcomes = submit(3);
+    sent().get(0).fail("unknown", "no_outcome");
+    var searches = new ArrayList<String>();
+    String others = "{'seq':2,'client':'x','n':1},";
+    String own = "{'seq':3,'client':'me','n':3},";
+
+    for (String events : List.of(others + own, own, "")) {
+      world.next().fail("invalid", "expired");
+      List<Request> sent = sent();
+      sent.get(sent.size() - 1).answer("'board':'east','seq':4");
+      Request page = world.next();
+      searches.add(page.text().replaceAll(".*(after=\\d+).*", "$1"));
+      page.answer("'events':[" + events + "{'seq':4,'client':'x','n':2}]");
+    }
+
+    assertThat(searches).containsExactly("after=1", "after=2", "after=3");
+    assertThat(kinds(outcomes)).containsExactly("Failed", "Confirmed", "Failed");
+  }
+
+  @Test
   void onlyAnEditThatWasNeverSentIsReplaced() {
     var outcomes = new ArrayList<CompletableFuture<Outcome>>();
     outcomes.add(session.editLatest("ship", edit(0)));
