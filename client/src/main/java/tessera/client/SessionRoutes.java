@@ -80,14 +80,15 @@ final class SessionRoutes {
         table.markStale();
         return serverFor(RoutingTable.ANY_BOARD, nowNanos);
       }
-    } else if (route.server.distance().mayBeFar()
-        && (!route.wasRefused || nowNanos - route.refusedAtNanos > SETTLE_NANOS)) {
-      route.server = nearest(route.server, table.members(board), nowNanos);
     }
     if (route.server.hasFailed() && !route.isLastResort) {
       ServerHealth next =
           RoutingTable.next(route.server, table.roster(board), it -> !it.hasFailed());
       route.server = next != null ? next : route.server;
+    }
+    if (route.server.distance().mayBeFar()
+        && (!route.wasRefused || nowNanos - route.refusedAtNanos > SETTLE_NANOS)) {
+      route.server = nearest(route.server, table.members(board), nowNanos);
     }
     return route.server;
   }
