@@ -244,13 +244,19 @@ public final class Archive {
       return;
     }
     isWriting = true;
+    // Full buffers follow each other quickly, so a merge soon compresses them again.
+    boolean isBrief =
+        buffer.bytes() >= settings.bufferBytes()
+            && Merge.takes(buffer.bytes(), settings, upkeep.room());
+    PackStore.Job<Long> job =
+        () -> store.add(buffer, isBrief ? BlockCodec.QUICK_LEVEL : BlockCodec.LEVEL);
     if (log.isDiskFull()) {
       // A pack would take the room of a segment that the log has freed in order to make a new one.
       onFailure(new IOException("the disk is full"));
     } else if (hasStarted) {
-      store.submit(() -> store.add(buffer), unused -> onWritten(), this::onFailure);
+      store.submit(job, unused -> onWritten(), this::onFailure);
     } else {
-      store.attempt(() -> store.add(buffer), unused -> onWritten(), this::onFailure).run();
+      store.attempt(job, unused -> onWritten(), this::onFailure).run();
     }
   }
 

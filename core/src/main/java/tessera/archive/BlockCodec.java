@@ -19,36 +19,55 @@ final class BlockCodec {
   /** No block is larger, whether compressed or not. */
   static final int MAX_BYTES = 64 << 20;
 
+  static final int LEVEL = 1;
+
+  /** This level takes two fifths of the time, and two fifths more room. */
+  static final int QUICK_LEVEL = -5;
+
   private static final int HEADER_BYTES = 8;
-  private static final int LEVEL = 1;
+  private static final int MAX_KEPT_BYTES = 1 << 20;
+
+  /** Reads a block's content, which is valid only during the call. */
+  interface Parser<T> {
+    T parse(byte[] content, int length);
+  }
 
   private @Nullable ZstdCompressCtx compressor;
   private @Nullable ZstdDecompressCtx decompressor;
+
+  /**
+   * Has a block's content and then its stored form. The library pins the arrays that it works on,
+   * and a new array that is pinned makes a garbage collection slower.
+   */
   private byte[] scratch = new byte[0];
 
   /** Appends a block to {@code out}. Each part of its content is compressed by itself. */
-  void encode(List<Encoder> parts, int place, Encoder out) {
+  void encode(List<Encoder> parts, int level, int place, Encoder out) {
     if (compressor == null) {
-      compressor = new ZstdCompressCtx().setLevel(LEVEL);
+      compressor = new ZstdCompressCtx();
     }
+    compressor.setLevel(level);
     int contentBytes = parts.stream().mapToInt(Encoder::size).sum();
-    int room = contentBytes + contentBytes / 128 + 128 * parts.size();
-    if (scratch.length < HEADER_BYTES + room) {
-      scratch = new byte[HEADER_BYTES + room + room / 4];
-    }
-    int length = HEADER_BYTES;
+    makeRoom(2 * contentBytes + contentBytes / 128 + 128 * parts.size() + HEADER_BYTES);
+    int end = contentBytes + HEADER_BYTES;
     for (Encoder part : parts) {
-      length +=
-          compressor.compressByteArray(
-              scratch, length, scratch.length - length, part.buffer(), 0, part.size());
+      System.arraycopy(part.buffer(), 0, scratch, 0, part.size());
+      end +=
+          compressor.compressByteArray(scratch, end, scratch.length - end, scratch, 0, part.size());
     }
-    var header = ByteBuffer.wrap(scratch).putInt(Integer.BYTES, contentBytes);
-    header.putInt(0, checksumOf(scratch, length, place));
-    out.raw(scratch, 0, length);
+    var header = ByteBuffer.wrap(scratch).putInt(contentBytes + Integer.BYTES, contentBytes);
+    header.putInt(contentBytes, checksumOf(scratch, contentBytes, end, place));
+    out.raw(scratch, contentBytes, end - contentBytes);
   }
 
-  /** Returns a block's content, or throws a {@link MalformedException} if it is damaged. */
-  byte[] decode(byte[] block, int place) {
+  private void makeRoom(int bytes) {
+    if (scratch.length < bytes) {
+      scratch = new byte[bytes + bytes / 4];
+    }
+  }
+
+  /** Parses a block's content, or throws a {@link MalformedException} if it is damaged. */
+  <T> T decode(byte[] block, int place, Parser<T> parser) {
     if (!isSound(block, place)) {
       throw new MalformedException("a block fails its checksum");
     }
@@ -59,11 +78,13 @@ final class BlockCodec {
     if (decompressor == null) {
       decompressor = new ZstdDecompressCtx();
     }
+    makeRoom(length + block.length);
+    System.arraycopy(block, 0, scratch, length, block.length);
     try {
-      byte[] content = new byte[length];
-      decompressor.decompressByteArray(
-          content, 0, length, block, HEADER_BYTES, block.length - HEADER_BYTES);
-      return content;
+      int read =
+          decompressor.decompressByteArray(
+              scratch, 0, length, scratch, length + HEADER_BYTES, block.length - HEADER_BYTES);
+      return parser.parse(scratch, read);
     } catch (ZstdException e) {
       throw new MalformedException("a block cannot be decompressed: " + e.getMessage());
     }
@@ -71,7 +92,7 @@ final class BlockCodec {
 
   static boolean isSound(byte[] block, int place) {
     return block.length >= HEADER_BYTES
-        && ByteBuffer.wrap(block).getInt() == checksumOf(block, block.length, place);
+        && ByteBuffer.wrap(block).getInt() == checksumOf(block, 0, block.length, place);
   }
 
   /** Frees the library's memory, which the garbage collector does not. The codec stays usable. */
@@ -79,6 +100,8 @@ final class BlockCodec {
     if (compressor != null) {
       compressor.close();
       compressor = null;
+    }
+    if (scratch.length > MAX_KEPT_BYTES) {
       scratch = new byte[0];
     }
     if (decompressor != null) {
@@ -87,9 +110,9 @@ final class BlockCodec {
     }
   }
 
-  private static int checksumOf(byte[] block, int length, int place) {
+  private static int checksumOf(byte[] bytes, int block, int end, int place) {
     var crc = new CRC32C();
-    crc.update(block, Integer.BYTES, length - Integer.BYTES);
+    crc.update(bytes, block + Integer.BYTES, end - block - Integer.BYTES);
     return (int) crc.getValue() ^ place;
   }
 }

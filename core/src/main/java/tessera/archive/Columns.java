@@ -22,28 +22,35 @@ public final class Columns {
 
   Columns() {}
 
-  /**
-   * Returns the parts that {@link #join} takes as one array. They are valid until the next call.
-   */
-  List<Encoder> split(Encoder entries) {
-    List<Encoder> parts = List.of(sizes.clear(), noise.clear(), heads.clear(), bodies.clear());
-    byte[] bytes = entries.buffer();
-    for (var in = new Decoder(bytes, 0, entries.size()); in.remaining() > 0; ) {
-      heads.number(in.number());
-      int length = in.skipBytes();
-      int end = in.offset();
-      int head = end - length + Math.min(length, NOISE_BYTES);
-      int body = head + headBytes(bytes, head, end - head);
-      noise.raw(bytes, end - length, Math.min(length, NOISE_BYTES));
-      heads.number(length).raw(bytes, head, body - head);
-      bodies.raw(bytes, body, end - body);
-    }
-    sizes.number(noise.size()).number(heads.size());
-    return parts;
+  /** Appends an entry. In a run's first, the previous time is 0. */
+  void add(Entry entry, long previousMillis) {
+    byte[] bytes = entry.bytes();
+    int end = entry.offset() + entry.length();
+    int head = entry.offset() + Math.min(entry.length(), NOISE_BYTES);
+    int body = head + headBytes(bytes, head, end - head);
+    noise.raw(bytes, entry.offset(), head - entry.offset());
+    heads.number(entry.millis() - previousMillis).number(entry.length());
+    heads.raw(bytes, head, body - head);
+    bodies.raw(bytes, body, end - body);
   }
 
-  static byte[] join(byte[] columns) {
-    var sizes = new Decoder(columns);
+  /** Returns the size of the entries when they are joined. */
+  int size() {
+    return noise.size() + heads.size() + bodies.size();
+  }
+
+  /** Returns the parts that {@link #join} takes as one array. They are valid until a change. */
+  List<Encoder> parts() {
+    return List.of(sizes.clear().number(noise.size()).number(heads.size()), noise, heads, bodies);
+  }
+
+  void clear() {
+    parts().forEach(Encoder::clear);
+  }
+
+  /** Appends the entries in the first bytes of the array, as {@link Run#entriesIn} reads them. */
+  static Encoder join(byte[] columns, int bytes, Encoder out) {
+    var sizes = new Decoder(columns, 0, bytes);
     int noiseBytes = sizes.int31();
     int headsBytes = sizes.int31();
     if ((long) noiseBytes + headsBytes > sizes.remaining()) {
@@ -52,7 +59,6 @@ public final class Columns {
     int noise = sizes.offset();
     int end = noise + noiseBytes + headsBytes;
     int body = end;
-    var out = new Encoder(columns.length + NOISE_BYTES);
     for (int head = noise + noiseBytes; head < end; ) {
       var in = new Decoder(columns, head, end - head);
       out.number(in.number());
@@ -63,7 +69,10 @@ public final class Columns {
       head = copy(columns, in.offset(), headBytes, out);
       body = copy(columns, body, rest - headBytes, out);
     }
-    return out.toBytes();
+    if (noise > bytes || body > bytes) {
+      throw new MalformedException("a column ends beyond its block");
+    }
+    return out;
   }
 
   private static int headBytes(byte[] bytes, int start, int available) {

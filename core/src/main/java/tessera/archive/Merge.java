@@ -31,7 +31,8 @@ final class Merge implements Task {
     this.packs = List.copyOf(packs);
     this.floors = floors;
     long lastBatch = packs.get(packs.size() - 1).name().lastBatch();
-    this.writer = store.writer(new PackName(packs.get(0).name().firstBatch(), lastBatch));
+    this.writer =
+        store.writer(new PackName(packs.get(0).name().firstBatch(), lastBatch), BlockCodec.LEVEL);
   }
 
   /**
@@ -40,7 +41,7 @@ final class Merge implements Task {
    */
   static Optional<Merge> due(PackStore store, ArchiveSettings settings, Room room)
       throws IOException {
-    long maxBytes = Math.min(settings.packBytes(), room.mergeBytes());
+    long maxBytes = maxBytes(settings, room);
     var alike = new ArrayList<Pack>();
     long bytes = 0;
     int generation = 0;
@@ -48,7 +49,7 @@ final class Merge implements Task {
       if (pack.isDamaged() && room.affordsCopyOf(pack.bytes())) {
         return Optional.of(new Merge(store, List.of(pack), stream -> 0));
       }
-      boolean isSmall = pack.bytes() < maxBytes / 4;
+      boolean isSmall = takes(pack.bytes(), settings, room);
       if (!isSmall || pack.name().generation(settings.fanIn()) != generation) {
         alike.clear();
         bytes = 0;
@@ -64,6 +65,15 @@ final class Merge implements Task {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether a pack of this size is small enough to be merged. */
+  static boolean takes(long packBytes, ArchiveSettings settings, Room room) {
+    return packBytes < maxBytes(settings, room) / 4;
+  }
+
+  private static long maxBytes(ArchiveSettings settings, Room room) {
+    return Math.min(settings.packBytes(), room.mergeBytes());
   }
 
   @Override

@@ -86,15 +86,15 @@ final class Pack {
     int length = ByteBuffer.wrap(folder.read(file, end, Integer.BYTES)).getInt();
     return read(
         new Block(end - length, length),
-        content -> {
-          var in = new Decoder(content);
+        (content, size) -> {
+          var in = new Decoder(content, 0, size);
           Formats.requireReadable("the archive's file " + file, in.number());
           return in.list(Page::read);
         });
   }
 
   List<Run> runsOn(Page page) throws IOException {
-    return read(page.block(), content -> new Decoder(content).list(Run::read));
+    return read(page.block(), (content, size) -> new Decoder(content, 0, size).list(Run::read));
   }
 
   /** Returns the stream's runs that overlap the range, in ascending order. */
@@ -129,20 +129,26 @@ final class Pack {
     private @Nullable Block block;
 
     /** Is empty if the block is damaged. */
-    private List<byte[]> content = List.of();
+    private List<Encoder> content = List.of();
 
+    private final Encoder buffer = new Encoder(0);
+
+    /** The entries are valid until the next call. */
     List<Entry> entriesOf(Run run) throws IOException {
       if (!run.block().equals(block)) {
-        content = read(run.block(), columns -> List.<byte[]>of(Columns.join(columns)));
+        content =
+            read(
+                run.block(),
+                (columns, size) -> List.of(Columns.join(columns, size, buffer.clear())));
         block = run.block();
       }
       return content.isEmpty() ? List.of() : parse(content.get(0), run::entriesIn);
     }
   }
 
-  private <T> List<T> read(Block block, Function<byte[], List<T>> parser) throws IOException {
+  private <T> List<T> read(Block block, BlockCodec.Parser<List<T>> parser) throws IOException {
     return parse(
-        bytesOf(block), stored -> parser.apply(codec.decode(stored, name.placeOf(block.offset))));
+        bytesOf(block), stored -> codec.decode(stored, name.placeOf(block.offset), parser));
   }
 
   /** Verifies a block's checksum. */
@@ -158,7 +164,7 @@ final class Pack {
     return isInFile ? folder.read(file, block.offset, block.length) : new byte[0];
   }
 
-  private <T> List<T> parse(byte[] input, Function<byte[], List<T>> parser) {
+  private <I, T> List<T> parse(I input, Function<I, List<T>> parser) {
     try {
       return parser.apply(input);
     } catch (MalformedException e) {

@@ -98,9 +98,9 @@ final class PackStore {
   }
 
   /** Writes the buffer as the newest pack, and returns that pack's size. */
-  long add(WriteBuffer buffer) throws IOException {
+  long add(WriteBuffer buffer, int level) throws IOException {
     List<Pack> all = packs();
-    PackWriter writer = writer(new PackName(lastBatch + 1, lastBatch + 1));
+    PackWriter writer = writer(new PackName(lastBatch + 1, lastBatch + 1), level);
     try {
       for (long stream : buffer.streams()) {
         for (Entry entry : buffer.entriesOf(stream)) {
@@ -116,8 +116,8 @@ final class PackStore {
     }
   }
 
-  PackWriter writer(PackName name) {
-    return new PackWriter(folder, codec, name, blockBytes);
+  PackWriter writer(PackName name, int level) {
+    return new PackWriter(folder, codec, name, blockBytes, level);
   }
 
   /** Puts a pack, or none, in the place of consecutive packs, and deletes their files. */

@@ -36,6 +36,7 @@ final class PackWriter {
   private final BlockCodec codec;
   private final PackName name;
   private final int blockBytes;
+  private final int level;
   private final Encoder content = new Encoder();
   private final Columns columns = new Columns();
   private final List<OpenRun> openRuns = new ArrayList<>();
@@ -45,7 +46,8 @@ final class PackWriter {
   private long writtenBytes;
   private ArchiveFolder.@Nullable NewFile file;
 
-  PackWriter(ArchiveFolder folder, BlockCodec codec, PackName name, int blockBytes) {
+  PackWriter(ArchiveFolder folder, BlockCodec codec, PackName name, int blockBytes, int level) {
+    this.level = level;
     this.folder = folder;
     this.codec = codec;
     this.name = name;
@@ -55,14 +57,14 @@ final class PackWriter {
   void add(long stream, Entry entry) throws IOException {
     OpenRun run = openRuns.isEmpty() ? null : openRuns.get(openRuns.size() - 1);
     if (run == null || run.stream != stream || run.after + run.count + 1 != entry.ordinal()) {
-      run = new OpenRun(stream, entry.ordinal() - 1, content.size());
+      run = new OpenRun(stream, entry.ordinal() - 1, columns.size());
       openRuns.add(run);
     }
-    Run.writeEntry(entry, run.lastMillis, content);
+    columns.add(entry, run.lastMillis);
     run.count++;
     run.lastMillis = entry.millis();
-    run.end = content.size();
-    if (content.size() >= blockBytes) {
+    run.end = columns.size();
+    if (run.end >= blockBytes) {
       endRuns();
     }
   }
@@ -93,8 +95,9 @@ final class PackWriter {
     if (openRuns.isEmpty()) {
       return;
     }
-    long contentBytes = content.size();
-    Pack.Block block = endBlock(columns.split(content));
+    long contentBytes = columns.size();
+    Pack.Block block = endBlock(columns.parts());
+    columns.clear();
     for (OpenRun run : openRuns) {
       long share = (long) block.length() * (run.end - run.start) / contentBytes;
       int stored = (int) share + INDEX_BYTES_PER_RUN;
@@ -119,7 +122,7 @@ final class PackWriter {
 
   private Pack.Block endBlock(List<Encoder> parts) throws IOException {
     int start = unwritten.size();
-    codec.encode(parts, name.placeOf(writtenBytes + start), unwritten);
+    codec.encode(parts, level, name.placeOf(writtenBytes + start), unwritten);
     content.clear();
     var block = new Pack.Block(writtenBytes + start, unwritten.size() - start);
     if (unwritten.size() >= blockBytes) {

@@ -31,20 +31,14 @@ record Run(
     return Ranges.of(after, last());
   }
 
-  /** Appends an entry to a block's content. In a run's first, the previous time is 0. */
-  static void writeEntry(Entry entry, long previousMillis, Encoder content) {
-    content.number(entry.millis() - previousMillis).number(entry.length());
-    content.raw(entry.bytes(), entry.offset(), entry.length());
-  }
-
-  List<Entry> entriesIn(byte[] content) {
-    var entries = new ArrayList<Entry>(Math.min(count, content.length));
-    var in = new Decoder(content, start, content.length - start);
+  List<Entry> entriesIn(Encoder content) {
+    var entries = new ArrayList<Entry>(Math.min(count, content.size()));
+    var in = new Decoder(content.buffer(), start, content.size() - start);
     long millis = 0;
     for (int i = 0; i < count; i++) {
       millis += in.number();
       int length = in.skipBytes();
-      entries.add(new Entry(after + 1 + i, millis, content, in.offset() - length, length));
+      entries.add(new Entry(after + 1 + i, millis, content.buffer(), in.offset() - length, length));
     }
     return entries;
   }

@@ -71,6 +71,11 @@ final class Upkeep {
     surveyDueNanos = Math.min(surveyDueNanos, clock.nanos() + settings.upkeepNanos());
   }
 
+  /** Returns what the last look has shown. */
+  Room room() {
+    return room;
+  }
+
   void wake() {
     if (!isBusy) {
       isBusy = true;

@@ -20,10 +20,10 @@ public final class PackTarget implements Target {
     Ranges.of(0, 3).plus(Ranges.of(7, 9)).write(out);
     out.list(List.of(new Pack.Page(5, 3, block)), Pack.Page::write);
     out.list(List.of(new Run(5, 3, 2, 11, block, 0, 30)), Run::write);
-    var entries = new Encoder();
-    Run.writeEntry(new Entry(4, 10, new byte[30]), 0, entries);
-    Run.writeEntry(new Entry(5, 11, new byte[1]), 10, entries);
-    new Columns().split(entries).forEach(part -> out.raw(part.buffer(), 0, part.size()));
+    var entries = new Columns();
+    entries.add(new Entry(4, 10, new byte[30]), 0);
+    entries.add(new Entry(5, 11, new byte[1]), 10);
+    entries.parts().forEach(part -> out.raw(part.buffer(), 0, part.size()));
     return List.of(out.toBytes());
   }
 
@@ -34,7 +34,8 @@ public final class PackTarget implements Target {
       Ranges ranges = Ranges.read(in);
       in.list(Pack.Page::read);
       List<Run> runs = in.list(Run::read);
-      byte[] content = Columns.join(in.rest());
+      byte[] columns = in.rest();
+      Encoder content = Columns.join(columns, columns.length, new Encoder());
       for (Run run : runs) {
         Ranges found = Ranges.of(run.entriesIn(content));
         check(found.equals(run.ordinals()), "a run has the entries that the index names");
