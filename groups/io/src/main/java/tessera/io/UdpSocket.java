@@ -58,7 +58,7 @@ final class UdpSocket implements Network, Closeable {
   private final Supplier<Address> ownAddress;
 
   /** Formats the latest source on demand, because a datagram within a session does not need it. */
-  private final Supplier<Address> latestSource = () -> AddressResolver.addressOf(source());
+  private final Supplier<Address> latestSource = this::formatSource;
 
   private final Queue<HandedOver> inbox = new MpscArrayQueue<>(MAX_HANDED_OVER);
   private final Set<UdpSocket> siblingsToWake = new HashSet<>();
@@ -223,6 +223,10 @@ final class UdpSocket implements Network, Closeable {
     source = (InetSocketAddress) channel.receive(arriving.clear());
     arriving.get(0, arrived, 0, arriving.position());
     return source == null ? -1 : arriving.position();
+  }
+
+  private Address formatSource() {
+    return AddressResolver.addressOf(source());
   }
 
   private InetSocketAddress source() {
