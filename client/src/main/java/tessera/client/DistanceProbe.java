@@ -5,7 +5,7 @@ final class DistanceProbe implements Environment.Listener {
   private static final int PINGS = 3;
   private static final long PATIENCE_MILLIS = 5_000;
 
-  private final Distance distance;
+  private final ServerHealth server;
   private final Environment environment;
   private final Environment.Connection connection;
   private long quickestNanos = Long.MAX_VALUE;
@@ -14,7 +14,7 @@ final class DistanceProbe implements Environment.Listener {
   private boolean isOver;
 
   private DistanceProbe(ServerHealth server, Environment environment) {
-    this.distance = server.distance();
+    this.server = server;
     this.environment = environment;
     this.connection = environment.connect(server.url(), this);
   }
@@ -43,7 +43,8 @@ final class DistanceProbe implements Environment.Listener {
       connection.send(ServerLink.ping(ServerLink.HELLO_REF + pings));
     } else {
       end();
-      distance.onMeasured(quickestNanos);
+      server.distance().onMeasured(quickestNanos);
+      server.onWorking(environment.nanos());
     }
   }
 
@@ -54,7 +55,7 @@ final class DistanceProbe implements Environment.Listener {
   public void onClosed(String why) {
     if (!isOver) {
       end();
-      distance.onFailure();
+      server.distance().onFailure();
     }
   }
 
