@@ -233,6 +233,21 @@ test("a replaced edit is not stored again when the edit that it built on ends", 
   expect(disk.edits.size).toBe(0);
 });
 
+test("a board that is opened again does not show an applied edit as pending", async () => {
+  const { world, cluster } = harbour();
+  const { client, board, drag } = await join(world);
+  cluster.tamper = (it) => (it.status === "rejected" ? { ...it, status: "unknown" } : it);
+  const unanswered = board.edit(DOOMED);
+  drag(1);
+  await world.run(120);
+
+  board.close();
+  const again = client.open("north", berthPlan);
+  await world.run(50);
+
+  expect(again.current().pending.map(({ edit }) => edit.id)).toEqual([unanswered.id]);
+});
+
 test("a loop that reads the state after each edit checks each edit once", async () => {
   const { world } = harbour();
   let checks = 0;

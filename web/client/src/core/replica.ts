@@ -23,6 +23,8 @@ export class Replica<State, Op> {
   readonly #model: Model<State, Op>;
   #agreed: Copy<State, Op>;
   readonly #overlay = new Set<LocalEdit>();
+  /** Those of the overlay that have their `seq`. */
+  readonly #confirmed: LocalEdit[] = [];
   /** Edits that had already been sent when a snapshot arrived, and so may be included in it. */
   readonly #unsure = new WeakSet<LocalEdit>();
   /** The agreed state as it was at `seq`, with confirmed edits on top. */
@@ -51,6 +53,8 @@ export class Replica<State, Op> {
     for (const edit of this.#overlay) {
       const sentAfter = edit.name?.after[edit.boards.indexOf(this.#board)];
       if (sentAfter !== undefined && sentAfter < snapshot.seq) this.#unsure.add(edit);
+      // An earlier copy of the board may have seen it applied behind an edit that is still pending.
+      if ((edit.seqs.get(this.#board) ?? Infinity) <= snapshot.seq) this.#overlay.delete(edit);
     }
     this.#arriveAt(snapshot, this.#agreed.hash() === snapshot.hash);
   }
@@ -80,6 +84,8 @@ export class Replica<State, Op> {
     const isNew = !this.#overlay.has(edit) && !this.#isOver(edit) && edit.seqs.size === 0;
     this.#overlay.add(edit);
     if (this.#isOver(edit)) this.#overlay.delete(edit);
+    else if (edit.seqs.has(this.#board) && edit.id > (this.#confirmed.at(-1)?.id ?? 0))
+      this.#confirmed.push(edit);
     if (isNew && this.#rebased?.pending.length) this.#added.push(edit);
     else this.#rebased = undefined;
   }
@@ -90,19 +96,13 @@ export class Replica<State, Op> {
    * latest state in which they did fit stays on show, so that no confirmed edit disappears.
    */
   showConfirmed(): boolean {
-    const confirmed: LocalEdit[] = [];
-    for (const edit of this.#overlay) {
-      if (this.seq < 0 || !edit.seqs.has(this.#board)) break;
-      confirmed.push(edit);
-    }
-    if (confirmed.length === 0) {
+    if (this.seq < 0 || this.#confirmed.length === 0) {
       this.#ahead = undefined;
       return true;
     }
     const kept = this.#ahead?.seq === this.seq ? this.#ahead : undefined;
     const ahead = kept ?? { seq: this.seq, copy: this.#agreed.fork(), edits: new Set() };
-    const misfit = confirmed.find((edit) => {
-      if (ahead.edits.has(edit)) return false;
+    const misfit = this.#confirmed.slice(ahead.edits.size).find((edit) => {
       if (this.#put(edit, ahead.copy)) return true;
       ahead.edits.add(edit);
       return false;
@@ -181,6 +181,7 @@ export class Replica<State, Op> {
       if (!this.#isOver(edit)) break;
       this.#overlay.delete(edit);
     }
+    while (this.#confirmed[0] && this.#isOver(this.#confirmed[0])) this.#confirmed.shift();
   }
 
   /**
