@@ -22,7 +22,7 @@ test("a reload keeps unanswered edits, and each is applied once", async ({ open 
   const ada = await open("ada", [board], { prepare: tap.prepare });
   tap.deafTo = SERVERS;
 
-  // The first is applied, but the page can't know. The second waits behind it.
+  // The first is applied, but the page can't know. The second follows it.
   await ada.shift("Aurora", 2);
   await expectCall(board, "a", { start: hour(6) });
   await ada.shift("Petrel", 5);
@@ -52,9 +52,10 @@ test("a closed tab's edits go on in the next tab, and an open tab keeps its own"
   tap.deafTo = SERVERS;
 
   // The first edit is applied unbeknown to the page. The second builds on it, and the third will
-  // lose to a colleague's.
+  // lose to a colleague's. Neither gets from this page to a server.
   await ada.shift("Aurora", 2);
   await expectCall(board, "a", { start: hour(6) });
+  tap.delayEdits();
   await ada.shift("Aurora", 1);
   await ada.shift("Petrel", 5);
   await expect.poll(() => stored(ada.page)).toBe(3);
