@@ -120,6 +120,9 @@ final class Planners implements AutoCloseable {
       planner.get();
     }
     for (String board : BOARDS) {
+      JsonNode shown = cluster.server("s1").http.insist("GET", "/v1/boards/" + board + "/replicas", "").json();
+      List<String> roster = shown.at("/entry/roster").valueStream().map(JsonNode::asString).toList();
+      assertThat(roster).hasSize(3);
       for (ProcessCluster.Server server : cluster.servers) {
         JsonNode read = server.http.insist("GET", "/v1/boards/" + board, "").json();
         Map<String, Long> versions =
@@ -129,6 +132,9 @@ final class Planners implements AutoCloseable {
                         Map.Entry::getKey, c -> c.getValue().path("version").asLong()));
         assertThat(versions).isEqualTo(confirmed.get(board));
         assertThat(Set.copyOf(versions.values())).hasSize(read.path("seq").asInt());
+        if (!roster.contains(server.name)) {
+          continue;
+        }
         Await.until(
             server.name + "'s own replica of " + board + " is a level member",
             () -> {
