@@ -120,8 +120,10 @@ final class Planners implements AutoCloseable {
       planner.get();
     }
     for (String board : BOARDS) {
-      JsonNode shown = cluster.server("s1").http.insist("GET", "/v1/boards/" + board + "/replicas", "").json();
-      List<String> roster = shown.at("/entry/roster").valueStream().map(JsonNode::asString).toList();
+      JsonNode shown =
+          cluster.server("s1").http.insist("GET", "/v1/boards/" + board + "/replicas", "").json();
+      List<String> roster =
+          shown.at("/entry/roster").valueStream().map(JsonNode::asString).toList();
       assertThat(roster).hasSize(3);
       for (ProcessCluster.Server server : cluster.servers) {
         JsonNode read = server.http.insist("GET", "/v1/boards/" + board, "").json();

@@ -98,25 +98,31 @@ final class LiveUpgradeTest extends FleetScenario {
 
   /** The directory's disks hold the command up between its survey and its commit. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOldBuildThatStartsDuringTheCommandIsStopped(boolean isNewServer) {
-    begin(4, 6);
+  @ValueSource(strings = {"new server", "member", "member without the directory"})
+  void anOldBuildThatStartsDuringTheCommandIsStopped(String kind) {
+    boolean isCutOff = kind.equals("member without the directory");
+    begin(4, 6, isCutOff ? 1 : FleetSettings.DEFAULT.keepers());
     SimulatedBoard north = fleet.createBoard("north", D, E, F);
     upgradeAll();
     fleet.seeds().forEach(seed -> fleet.server(seed).stallDisk(true));
     Submission finalization = fleet.order(FINALIZE, E, 1);
     fleet.runFor(Duration.ofMillis(30));
 
-    SimulatedServer late = isNewServer ? fleet.addServer() : fleet.server(F);
+    SimulatedServer late = kind.equals("new server") ? fleet.addServer() : fleet.server(F);
     late.install(THIS);
     late.start();
     keepEditing(north, D);
     fleet.runFor(Duration.ofMillis(100));
     fleet.heal();
+    if (isCutOff) {
+      fleet.seeds().forEach(seed -> fleet.network().cut(F, seed));
+    }
     fleet.runUntil(finalization::isAnswered);
 
     assertThat(finalization.lastAnswer()).isInstanceOf(Report.Accepted.class);
+    fleet.runFor(LONG_ENOUGH);
     assertNoEditFailed();
+    fleet.heal();
     assertIsStoppedAndUpgraded(late.id(), "the cluster has finalized");
   }
 
