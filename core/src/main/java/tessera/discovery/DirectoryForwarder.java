@@ -30,6 +30,12 @@ public final class DirectoryForwarder {
    */
   private static final int MAX_FALLBACK_KEEPERS = 6;
 
+  /**
+   * After this long, no further keeper is asked to locate a board. On a partition's minority side
+   * each would search for the directory in vain, while the client should move to the other side.
+   */
+  private static final long LOOKUP_NANOS = MILLISECONDS.toNanos(1_500);
+
   private final Siblings<DirectoryForwarder> lanes;
   private final MirrorSubscriber mirrorSubscriber;
   private final DirectoryMirror mirror;
@@ -58,6 +64,10 @@ public final class DirectoryForwarder {
    */
   public void refer(Request request, long deadlineNanos, Consumer<Answer> answer) {
     referred.increment();
+    long fallbackEndNanos =
+        request instanceof Command.Locate
+            ? Math.min(deadlineNanos, clock.nanos() + LOOKUP_NANOS)
+            : deadlineNanos;
     List<ServerId> feeder = mirrorSubscriber.feeders();
     ask(
         feeder,
@@ -66,8 +76,8 @@ public final class DirectoryForwarder {
         first -> {
           if (first instanceof Answer.Refused refused
               && refused.reason() != Answer.Refused.Reason.OVERLOADED
-              && hasTimeUntil(deadlineNanos)) {
-            askOthers(feeder, refused, request, deadlineNanos, answer);
+              && hasTimeUntil(fallbackEndNanos)) {
+            askOthers(feeder, refused, request, fallbackEndNanos, answer);
           } else {
             answer.accept(first);
           }

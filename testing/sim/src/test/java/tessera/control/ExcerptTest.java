@@ -109,6 +109,25 @@ class ExcerptTest extends FleetScenario {
   }
 
   @Test
+  void aServerThatIsCutOffWithManyKeepersDoesNotAskThemAllBeforeItRefuses() {
+    begin(9, 15, 15);
+    await(() -> fleet.servers().stream().allMatch(server -> server.isReady()));
+    var leaf = fleet.addServer();
+    await(() -> leaf.isReady());
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.isolate(A, B, C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    for (int i = 0; i < 8; i++) {
+      long askedNanos = fleet.world().nanos();
+      assertThat(ask(READ_NORTH, leaf.id())).isInstanceOf(Answer.Refused.class);
+      assertThat(Duration.ofNanos(fleet.world().nanos() - askedNanos))
+          .isLessThan(Duration.ofSeconds(2));
+      fleet.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
   void withTheDirectoryDownARestartedServerFindsABoardThatItNeverKnew() {
     beginWithSixKeepers(2);
     var board = fleet.createBoard("north", F, H, I);
