@@ -39,6 +39,10 @@ public final class RateReporter {
    */
   private static final int DWARFING_FACTOR = 4;
 
+  // A new rate has lasted once it accounts for this share of the board's edits, or these windows.
+  private static final double LASTING_SHARE_OF_HISTORY = 0.25;
+  private static final int LASTING_WINDOWS = 18;
+
   private static final int WINDOWS_PER_CALM = 4;
   private static final long MIN_WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_RATES = 512;
@@ -56,6 +60,9 @@ public final class RateReporter {
     long sampledNanos = -1;
     long deliveries;
     int previousRate = -1;
+
+    /** For how many windows in a row the rate has been far from the one on record. */
+    long windowsOfNews;
 
     /** Negative at first, so that no rate is steady until two whole windows have been measured. */
     int rate = -1;
@@ -171,12 +178,24 @@ public final class RateReporter {
     nextQuietRates += meter.quietRate;
     int rate = quietRates > (double) DWARFING_FACTOR * meter.rate ? 0 : meter.rate;
     Group group = board.group();
-    if (meter.isSteady()
+    meter.windowsOfNews = isNews(group.id(), rate) ? meter.windowsOfNews + 1 : 0;
+    if (meter.windowsOfNews > 0
+        && meter.isSteady()
+        && hasLasted(meter, board)
         && group.isSequencer()
-        && news.size() < MAX_RATES
-        && isNews(group.id(), rate)) {
+        && news.size() < MAX_RATES) {
       news.add(new ReportRates.Rate(group.id(), rate));
     }
+  }
+
+  /**
+   * A replica that moves takes its board's history along. The longer that is, the longer a new rate
+   * must last, so that a surge or a backlog moves nothing while the servers have least time.
+   */
+  private boolean hasLasted(Meter meter, Board board) {
+    double seconds = (double) meter.windowsOfNews * windowNanos / SECONDS.toNanos(1);
+    return meter.windowsOfNews >= LASTING_WINDOWS
+        || meter.rate * seconds >= LASTING_SHARE_OF_HISTORY * board.seq();
   }
 
   private boolean isNews(GroupId group, int rate) {

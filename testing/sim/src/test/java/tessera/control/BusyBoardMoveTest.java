@@ -64,6 +64,22 @@ class BusyBoardMoveTest extends FleetScenario {
   }
 
   @Test
+  void aSurgeIsNotReportedForABoardWithALongHistory() {
+    begin(4, 3);
+    SimulatedBoard board = makeBoards(1).get(0);
+    load(board, 150);
+    fleet.runFor(CALM.multipliedBy(25));
+
+    load(board, 300);
+    fleet.runFor(CALM.multipliedBy(3).dividedBy(2));
+    assertThat(recordedRate(board)).isZero();
+
+    await(() -> recordedRate(board) > 0);
+    isLoaded = false;
+    fleet.settle();
+  }
+
+  @Test
   void aBoardIsNotPlacedByLoadWhileManyQuietOnesDwarfIt() {
     begin(3, 3);
     List<SimulatedBoard> boards = makeBoards(8);
