@@ -165,7 +165,7 @@ final class BoardAccount {
    * room for the existing boards to grow.
    */
   boolean reserveNew(long bytes) {
-    long leftFree = Math.min(memory.states().used() / 4, LARGEST_STATE_BYTES);
+    long leftFree = Math.min(memory.states().used() / 5, LARGEST_STATE_BYTES);
     boolean fits = memory.states().hasRoomOn(group, bytes + leftFree);
     memory.states().reserve(fits ? bytes : 0);
     return fits;

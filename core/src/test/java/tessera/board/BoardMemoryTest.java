@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
@@ -244,8 +245,8 @@ class BoardMemoryTest {
 
   @Test
   void boardsStopGrowingBeforeTheHeapIsFullAndSmallOnesGoOn() {
-    for (int board = 0; board < 5; board++) {
-      fill(neighbour("0"), n -> edit("s", "c", n, n - 1, MEGABYTE));
+    for (ScriptedReplica board : Stream.generate(() -> neighbour("0")).limit(5).toList()) {
+      fill(board, n -> edit("s", "c", n, n - 1, MEGABYTE));
     }
 
     assertThat(replica.metric("board_state_bytes")).isBetween(HEAP / 3, HEAP / 5 * 2);
