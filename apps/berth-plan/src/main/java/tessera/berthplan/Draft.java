@@ -212,11 +212,15 @@ final class Draft {
     List<Call> replaced = replaced();
     berths.commit(replaced, superseded);
     cranes.commit(replaced, superseded);
+    var booked = new ArrayList<Call>();
     for (Change change : changes.values()) {
       if (change.before != null && change.after == null) {
         plan.calls().remove(change.slot);
+      } else if (change.before == null && change.after != null) {
+        booked.add(change.after);
       }
     }
+    plan.calls().reserveFor(booked);
     List<Call> written = written();
     var slots = new int[written.size()];
     int index = 0;
