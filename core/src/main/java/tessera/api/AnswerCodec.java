@@ -38,8 +38,10 @@ public final class AnswerCodec {
     if (answer instanceof Answer.Confirmed confirmed) {
       Map<String, Long> seqs = confirmed.seqs();
       out.choice(Kind.CONFIRMED).number(seqs.size());
-      (seqs.size() == 1 || seqs instanceof TreeMap ? seqs : new TreeMap<>(seqs))
-          .forEach((board, seq) -> out.string(board).number(seq));
+      boolean isSorted = seqs.size() == 1 || seqs instanceof TreeMap;
+      for (var seq : (isSorted ? seqs : new TreeMap<>(seqs)).entrySet()) {
+        out.string(seq.getKey()).number(seq.getValue());
+      }
     } else if (answer instanceof Answer.Rejected rejected) {
       out.choice(Kind.REJECTED).string(rejected.board()).number(rejected.seq());
       out.string(rejected.reason()).string(rejected.message());

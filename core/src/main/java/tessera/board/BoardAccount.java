@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +19,7 @@ import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
+import tessera.board.multiboard.CommitParticipant;
 import tessera.group.api.EraAware;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
@@ -248,8 +248,10 @@ final class BoardAccount {
       BoardStateMachine current,
       BoardMessage.Edit edit,
       Consumer<Answer> answer,
-      BiConsumer<BoardMessage, Consumer<Answer>> submit) {
-    if (runIfRoomFor(current, edit.opsJson(), false, answer, done -> submit.accept(edit, done))) {
+      CommitParticipant participant) {
+    Reservation reservation = tryToReserve(current, edit.opsJson(), false, answer);
+    if (reservation != null) {
+      participant.submit(edit, reservation);
       return;
     }
     var trial = new Trial(edit.id(), Arrays.hashCode(edit.opsJson()), current.content().seq());
@@ -259,7 +261,7 @@ final class BoardAccount {
     }
     isTrying = true;
     reserve(0, 0, false, 1);
-    submit.accept(
+    participant.submit(
         edit.withoutGrowth(),
         given -> {
           isTrying = false;
@@ -286,14 +288,16 @@ final class BoardAccount {
       byte[] opsJson,
       Consumer<Answer> answer,
       Consumer<Consumer<Answer>> action,
-      BiConsumer<BoardMessage, Consumer<Answer>> multicast) {
-    if (runIfRoomFor(current, opsJson, true, answer, action)) {
+      CommitParticipant participant) {
+    Reservation reservation = tryToReserve(current, opsJson, true, answer);
+    if (reservation != null) {
+      action.accept(reservation);
       return;
     }
     if (mayTry(current) && isRebaseDue((GuardedState) current.content().state())) {
       isTrying = true;
       nextRebaseNanos = clock.nanos() + REBASE_PAUSE_NANOS;
-      multicast.accept(new BoardMessage.Rebase(), unused -> isTrying = false);
+      participant.multicast(new BoardMessage.Rebase(), unused -> isTrying = false);
     }
     answer.accept(refuseGrowth());
   }
@@ -303,12 +307,29 @@ final class BoardAccount {
     return state.keepsManyEdits() || (state.keepsUntriedEdit() && clock.nanos() >= nextRebaseNanos);
   }
 
-  private boolean runIfRoomFor(
-      BoardStateMachine current,
-      byte[] opsJson,
-      boolean isHeld,
-      Consumer<Answer> answer,
-      Consumer<Consumer<Answer>> action) {
+  /** The room of an edit in flight, which its answer frees. */
+  private final class Reservation implements Consumer<Answer> {
+    private final long growth;
+    private final long hold;
+    private final boolean multiplies;
+    private final Consumer<Answer> answer;
+
+    Reservation(long growth, long hold, boolean multiplies, Consumer<Answer> answer) {
+      this.growth = growth;
+      this.hold = hold;
+      this.multiplies = multiplies;
+      this.answer = answer;
+    }
+
+    @Override
+    public void accept(Answer given) {
+      reserve(growth, hold, multiplies, -1);
+      answer.accept(given);
+    }
+  }
+
+  private @Nullable Reservation tryToReserve(
+      BoardStateMachine current, byte[] opsJson, boolean isHeld, Consumer<Answer> answer) {
     State state = current.content().state();
     long growth =
         state instanceof SizedState sized
@@ -324,15 +345,10 @@ final class BoardAccount {
         && !memory
             .states()
             .hasRoomOn(group, needed + leftFree + unseenGrowth(needed, multiplies))) {
-      return false;
+      return null;
     }
     reserve(growth, hold, multiplies, 1);
-    action.accept(
-        given -> {
-          reserve(growth, hold, multiplies, -1);
-          answer.accept(given);
-        });
-    return true;
+    return new Reservation(growth, hold, multiplies, answer);
   }
 
   /**

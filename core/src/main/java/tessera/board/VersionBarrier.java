@@ -13,12 +13,12 @@ import tessera.board.machine.BoardRefusals;
  * survived an accepted loss, it would apply both, and the version would match the wrong edit.
  */
 record VersionBarrier(Board board, AppRegistry apps) {
-  /** Runs the action, or else refuses. */
-  void pass(byte[] opsJson, Consumer<Answer> answer, Runnable action) {
-    if (apps.latestVersionNamedIn(board.app(), opsJson) <= board.seq()) {
-      action.run();
-      return;
-    }
+  boolean isOpenTo(byte[] opsJson) {
+    return apps.latestVersionNamedIn(board.app(), opsJson) <= board.seq();
+  }
+
+  /** Runs the action once the replica is up to date, or else refuses. */
+  void await(Consumer<Answer> answer, Runnable action) {
     board
         .group()
         .afterBarrier(

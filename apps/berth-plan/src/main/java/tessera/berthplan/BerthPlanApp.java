@@ -73,7 +73,7 @@ public final class BerthPlanApp implements HashingApp, PrefetchingApp {
   }
 
   private static State fill(BerthPlan plan, Parser.Contents contents) {
-    
+
     // Once the equipment is in the plan, the calls need no provisional numbers for it.
     commit(plan, draft -> draft.equip(contents.equipment()));
     commit(plan, draft -> draft.evaluate(contents.calls()));

@@ -84,7 +84,10 @@ record ClientName(Kind kind, byte[] author, int authorHash) implements Comparabl
         && Arrays.equals(author, name.author);
   }
 
-  /** A client's two kinds of entries are neighbours in a table, and so share a cache line. A high bit tells them apart. */
+  /**
+   * A client's two kinds of entries are neighbours in a table, and so share a cache line. A high
+   * bit tells them apart.
+   */
   @Override
   public int hashCode() {
     return authorHash + kind.ordinal() * (1 << 30 | 1);

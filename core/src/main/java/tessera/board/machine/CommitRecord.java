@@ -97,7 +97,9 @@ public record CommitRecord(
   /** Returns a hash of what was decided. */
   long digest() {
     var stream = Digests.streamOf(id);
-    votes.forEach(vote -> stream.putString(vote.board()).putLong(vote.timestamp()));
+    for (Vote vote : votes) {
+      stream.putString(vote.board()).putLong(vote.timestamp());
+    }
     return stream.getAsLong() + Digests.of(Eras.orFirst(eras)) + fingerprint;
   }
 

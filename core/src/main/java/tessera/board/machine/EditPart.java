@@ -33,7 +33,9 @@ public record EditPart(EditId id, byte[] opsJson, List<String> with, long positi
 
   static EditPart of(BoardMessage.Decide decide, long position) {
     var with = new ArrayList<String>(decide.votes().size());
-    decide.votes().forEach(vote -> with.add(vote.board()));
+    for (Vote vote : decide.votes()) {
+      with.add(vote.board());
+    }
     return new EditPart(decide.own().id(), decide.own().opsJson(), with, position);
   }
 

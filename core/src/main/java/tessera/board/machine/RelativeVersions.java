@@ -26,17 +26,8 @@ final class RelativeVersions {
 
   private RelativeVersions() {}
 
-  /**
-   * Returns the operations with absolute versions, which is the same array if they had no others.
-   * Returns null if one cannot be resolved.
-   *
-   * @param seqOfN gives 0 for an edit that is not known to be applied
-   */
-  static byte @Nullable [] resolve(byte[] json, LongUnaryOperator seqOfN) {
-    return mayHaveNegativeValue(json) ? rewrite(json, seqOfN) : json;
-  }
-
-  private static boolean mayHaveNegativeValue(byte[] json) {
+  /** Is a quick test, which may be true for operations without any. */
+  static boolean mayBeIn(byte[] json) {
     for (int at = 1; at < json.length; at++) {
       if (json[at] == '-' && json[at - 1] == ':') {
         return true;
@@ -45,7 +36,14 @@ final class RelativeVersions {
     return false;
   }
 
-  private static byte @Nullable [] rewrite(byte[] json, LongUnaryOperator seqOfN) {
+  /**
+   * Returns the operations with absolute versions, which is the same array if they had no others.
+   * Returns null if one cannot be resolved.
+   *
+   * @param seqOfN gives 0 for an edit that is not known to be applied
+   */
+  static byte @Nullable [] resolve(byte[] json, LongUnaryOperator seqOfN) {
+
     ByteArrayOutputStream resolved = null;
     int copied = 0;
     int depth = 0;

@@ -51,35 +51,43 @@ final class HoldCheck {
   }
 
   void submit(BoardMessage message, Consumer<Answer> answer) {
-    submit(message, clock.nanos() + PATIENCE_NANOS, answer);
+    participant.multicast(message, new Submission(message, answer));
   }
 
-  private void submit(BoardMessage message, long finalNanos, Consumer<Answer> answer) {
-    participant.multicast(
-        message,
-        given -> {
-          // A no vote is not recorded, so a request for a vote needs no tentative form.
-          if (given.equals(Answer.Verdict.WAIT)
-              || (message instanceof BoardMessage.Asked && queue().mayBeHeldInVain(given))) {
-            checkAndResubmit(message, finalNanos, answer);
-          } else {
-            answer.accept(given);
-          }
-        });
-  }
+  /**
+   * Takes the answer to a message, and sends the message again if a stale hold may have decided it.
+   */
+  private final class Submission implements Consumer<Answer> {
+    private final BoardMessage message;
+    private final Consumer<Answer> answer;
+    private final long finalNanos = clock.nanos() + PATIENCE_NANOS;
 
-  private void checkAndResubmit(BoardMessage message, long finalNanos, Consumer<Answer> answer) {
-    List<PreparedEdit> suspects = undecided();
-    awaitingRound.add(
-        () -> {
-          // If all were wanted, the message has collided with an edit that was under way.
-          if (clock.nanos() < finalNanos && suspects.stream().anyMatch(this::wasDropped)) {
-            submit(message, finalNanos, answer);
-          } else {
-            participant.multicast(message.asFinal(), answer);
-          }
-        });
-    beginRoundIfDue();
+    Submission(BoardMessage message, Consumer<Answer> answer) {
+      this.message = message;
+      this.answer = answer;
+    }
+
+    @Override
+    public void accept(Answer given) {
+      // A no vote is not recorded, so a request for a vote needs no tentative form.
+      if ((given instanceof Answer.Verdict && given.equals(Answer.Verdict.WAIT))
+          || (message instanceof BoardMessage.Asked && queue().mayBeHeldInVain(given))) {
+        List<PreparedEdit> suspects = undecided();
+        awaitingRound.add(() -> resubmit(suspects));
+        beginRoundIfDue();
+      } else {
+        answer.accept(given);
+      }
+    }
+
+    private void resubmit(List<PreparedEdit> suspects) {
+      // If all were wanted, the message has collided with an edit that was under way.
+      if (clock.nanos() < finalNanos && suspects.stream().anyMatch(HoldCheck.this::wasDropped)) {
+        participant.multicast(message, this);
+      } else {
+        participant.multicast(message.asFinal(), answer);
+      }
+    }
   }
 
   private void beginRoundIfDue() {

@@ -145,7 +145,9 @@ public final class PendingRequests {
     BoardMessage entry = waiting.message;
     if (!carried.isEmpty()) {
       var steps = new ArrayList<BoardMessage.Asked>(carried.size());
-      carried.forEach(step -> steps.add(step.asked()));
+      for (LazySteps.Step step : carried) {
+        steps.add(step.asked());
+      }
       entry = new BoardMessage.Carrier(steps, waiting.message);
     }
     waiting.carried = carried;
