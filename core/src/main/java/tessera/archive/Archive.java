@@ -270,7 +270,7 @@ public final class Archive {
     writeIfDue();
     tellRoomWaiters();
     if (hasStarted) {
-      upkeep.wake();
+      upkeep.onPackWritten();
     }
   }
 

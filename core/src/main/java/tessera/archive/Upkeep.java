@@ -3,6 +3,7 @@ package tessera.archive;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,8 @@ import tessera.runtime.Clock;
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
 
+  private static final int RESTS_PER_UPKEEP = 50;
+
   /** What a look at the packs has shown. */
   private record Look(Room room, long lastBatch, long damagedPacks, Optional<Merge> merge) {}
 
@@ -31,6 +34,7 @@ final class Upkeep {
   private Room room = Room.UNKNOWN;
   private long damagedPacks;
   private boolean isBusy;
+  private long packsDuringMerge;
   private long surveyDueNanos;
   private long scrubDueNanos;
   private @Nullable Scrub scrub;
@@ -76,7 +80,12 @@ final class Upkeep {
     return room;
   }
 
-  void wake() {
+  void onPackWritten() {
+    packsDuringMerge++;
+    wake();
+  }
+
+  private void wake() {
     if (!isBusy) {
       isBusy = true;
       look(true);
@@ -106,7 +115,8 @@ final class Upkeep {
     if (maySurvey && (room.isShort() || clock.nanos() >= surveyDueNanos)) {
       survey(look.lastBatch);
     } else if (look.merge.isPresent()) {
-      run(look.merge.get(), () -> look(true));
+      packsDuringMerge = 0;
+      run(look.merge.get(), this::restInMergeNanos, () -> look(true));
     } else if (scrub != null && clock.nanos() >= scrubDueNanos) {
       scrubDueNanos = clock.nanos() + settings.upkeepNanos();
       store.submit(scrub::step, this::onScrubbed, this::onFailure);
@@ -123,10 +133,11 @@ final class Upkeep {
     var survey = new Survey(store, asked.values(), lastBatch, targetBytes);
     run(
         survey,
+        () -> 0,
         () -> {
           asked.forEach(ArchiveStream::onSurveyed);
           onCut(survey.entriesCut());
-          run(new Sweep(store, survey, targetBytes), () -> look(false));
+          run(new Sweep(store, survey, targetBytes), () -> 0, () -> look(false));
         });
   }
 
@@ -146,14 +157,23 @@ final class Upkeep {
     look(false);
   }
 
-  private void run(Task task, Runnable then) {
+  /**
+   * A merge at full speed takes a core for seconds, which the server's clients may share. So it
+   * rests between its steps, and less as the packs for the next merge gather.
+   */
+  private long restInMergeNanos() {
+    long packsLeft = Math.max(0, settings.fanIn() * 3 / 4 - packsDuringMerge);
+    return settings.upkeepNanos() / RESTS_PER_UPKEEP * packsLeft / settings.fanIn();
+  }
+
+  private void run(Task task, LongSupplier restNanos, Runnable then) {
     store.submit(
         task::step,
         isFinished -> {
           if (isFinished) {
             then.run();
           } else {
-            run(task, then);
+            clock.timer(() -> run(task, restNanos, then)).setAfter(restNanos.getAsLong());
           }
         },
         this::onFailure);

@@ -81,11 +81,15 @@ final class ArchiveFixture {
       for (int i = 0; i < count; i++) {
         byte[] content = new byte[bytes];
         rig.random.nextBytes(content);
-        var entry = new Entry(entries.size() + 1, entries.size() + 1, content);
-        entries.add(entry);
-        append(entry);
-        rig.runFor(MILLISECONDS.toNanos(1));
+        append(content);
       }
+    }
+
+    void append(byte[] content) {
+      var entry = new Entry(entries.size() + 1, entries.size() + 1, content);
+      entries.add(entry);
+      append(entry);
+      rig.runFor(MILLISECONDS.toNanos(1));
     }
 
     private void append(Entry entry) {

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tessera.archive.ArchiveSettings;
 import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
 
@@ -46,6 +47,21 @@ final class ArchiveTest {
       owner.assertHoldsAllFrom(1);
     }
     assertThat(model.folder.names()).hasSizeLessThan(25);
+  }
+
+  @Test
+  void aLongMergeRestsBetweenItsSteps() {
+    var model = new ArchiveFixture(1, 1);
+    for (int pack = 0; pack < ArchiveSettings.small().fanIn(); pack++) {
+      model.awaitUpkeep();
+      model.owners.get(0).append(new byte[1 << 20]); // Each takes a step.
+    }
+    long start = model.rig.clock().nanos();
+
+    model.rig.runUntil(() -> model.folder.names().size() == 1);
+
+    assertThat(model.rig.clock().nanos() - start).isGreaterThan(3 * MILLISECONDS.toNanos(30));
+    model.owners.get(0).assertHoldsAllFrom(1);
   }
 
   @ParameterizedTest
