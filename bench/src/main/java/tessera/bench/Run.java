@@ -47,7 +47,7 @@ import tessera.client.TesseraClient;
 /** One load machine's run, from creating the boards to checking their final states. */
 final class Run {
   /** This is well below a thread's capacity, because a saturated thread sends late. */
-  private static final double EDITS_PER_THREAD = 18_750;
+  private static final double EDITS_PER_THREAD = 9_000;
 
   /** Beside pinned servers the generator's cores would otherwise be idle, so it uses more. */
   private static final double EDITS_PER_PINNED_THREAD = 7_500;
