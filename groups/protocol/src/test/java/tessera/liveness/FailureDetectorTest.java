@@ -8,6 +8,7 @@ import static tessera.liveness.Liveness.Verdict.SUSPECTED;
 import static tessera.liveness.Liveness.Verdict.UNKNOWN;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -413,6 +414,30 @@ final class FailureDetectorTest {
 
     assertThat(a.verdictsOn(b)).isEmpty();
     assertThat(b.verdictsOn(a)).isEmpty();
+  }
+
+  @Test
+  void aBounceMustQuoteADatagramOfTheSessionThatIsNotAcknowledged() {
+    monitorEachOther();
+    converse(100);
+    byte[] acknowledged = lastSentByA();
+    converse(200);
+    network.kill(b.server);
+    network.runMillis(200);
+    byte[] lost = lastSentByA();
+    byte[] ofOtherSession = lost.clone();
+    ofOtherSession[5] ^= 1;
+    byte[] neverSent = lost.clone();
+    neverSent[12] ^= 1;
+
+    assertThat(a.server.links.recipientOfBounced(Arrays.copyOf(lost, 18))).isNotNull();
+    assertThat(List.of(acknowledged, ofOtherSession, neverSent, Arrays.copyOf(lost, 17)))
+        .allMatch(quote -> a.server.links.recipientOfBounced(quote) == null);
+  }
+
+  private byte[] lastSentByA() {
+    var own = network.sent.stream().filter(datagram -> datagram.isFrom(a.server)).toList();
+    return own.get(own.size() - 1).bytes();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static tessera.fuzz.Target.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import tessera.base.ServerId;
 import tessera.fuzz.Target;
 
 /**
@@ -32,6 +33,8 @@ public final class UnauthenticatedDatagramTarget implements Target {
   @Override
   public boolean feed(byte[] datagram) {
     pair.sent.clear();
+    ServerId blamed = pair.links.recipientOfBounced(datagram);
+    check(blamed == null || blamed.equals(FuzzedLink.PEER.server()), "a bounce blames no stranger");
     pair.links.onDatagram(FuzzedLink.PEER_ADDRESS, datagram);
     check(pair.sessions == 1 && pair.messages == 1, "only the peer's own datagrams count, once");
     check(

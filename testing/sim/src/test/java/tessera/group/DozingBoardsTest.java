@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.group.api.Group.Status;
+import tessera.sim.fleet.SimulatedBoard;
 
 /** A server that leads many boards fails, and the idle ones put off their view changes. */
 final class DozingBoardsTest extends GroupScenario {
@@ -20,6 +21,9 @@ final class DozingBoardsTest extends GroupScenario {
     begin(THREE);
     for (int i = 0; i < 600; i++) {
       fleet.createBoard("quay-" + i, D, E, F);
+    }
+    for (SimulatedBoard each : fleet.boards()) {
+      fleet.runUntil(fleet.planner("omar").via(D).submit(each)::isConfirmed);
     }
     fleet.runFor(ofMillis(1_500));
   }

@@ -23,7 +23,6 @@ public abstract class StepTrigger {
   private boolean isSettled;
   private boolean isSequencer;
   private boolean wasHighPriority;
-  private boolean mayDoze;
 
   protected StepTrigger(Clock clock, StepScheduler scheduler) {
     this.clock = clock;
@@ -89,14 +88,14 @@ public abstract class StepTrigger {
     wake(wasHighPriority);
   }
 
-  /** Sets whether nobody here would notice that the replica has yet to learn of one failure. */
-  public final void setMayDoze(boolean mayDoze) {
-    this.mayDoze = mayDoze;
+  /** Whether nobody here would notice that the replica has yet to learn of one failure. */
+  protected boolean mayDoze() {
+    return false;
   }
 
   /** Works like {@link #wakeWithMany}, but an idle replica takes its step only when it is used. */
   public final void wakeUnlessIdle() {
-    if (mayDoze && !wasHighPriority) {
+    if (!wasHighPriority && mayDoze()) {
       isDisturbed = true;
     } else {
       wakeWithMany();
