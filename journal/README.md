@@ -223,6 +223,7 @@ system as it is now, and explains its terms.
 - [Dividing the heap once](dividing-the-heap.md). Pools for all lanes, and budgets for clients that shrink.
 - [Showing several lanes as one server](one-server-of-many-lanes.md). Who answers for the whole, and why each lane keeps its own cluster id.
 - [Lanes in an interrupted recovery](lanes-in-an-interrupted-recovery.md). A wiped server that fenced itself, and a directory that waited for a lane which only it could adopt.
+- [Upgrading without downtime, and going back](version-gate.md). One active format, and why no board is told to adopt it.
 - [What changed in each format](format-history.md). Disk formats 6 to 11.
 - [Disk format 8 is no longer read](unreleased-formats.md). Only releases keep their replay rules.
 

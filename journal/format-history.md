@@ -100,3 +100,5 @@ Disk format 11 and wire 8 came with [the eras that the directory issues](issued-
 - A server's ledger 7 names its last process and its lineage, and a replica's hard state says where [its proof](restart-beside-a-dead-server.md) is.
 - A data folder records its number of lanes, and a roster may name a lane.
 - A board's message has the time that a majority has reached, and may carry [steps of moves](cheaper-moves.md).
+- A board's message [names its format](version-gate.md), and has no optional ending. A hard state and a set-aside copy name theirs after the fields of format 10.
+- The directory records the active format, each server's build and a pause of replacement, with the changes `Finalize`, `RecordFormat` and `PauseReplacement`.

@@ -1,5 +1,7 @@
 # Detecting changes to the wire and disk formats
 
+[The active format](version-gate.md) has replaced the rule that a logged change takes two releases.
+
 **Decision:** All format versions are declared in `Formats`. A test encodes a sample of every record, found by
 reflection, and fails if the bytes differ from the latest release's while the version does not. **Commit:** `036bf32`.
 **Status:** still holds.
