@@ -45,6 +45,7 @@ final class WebSocketWriteBuffer {
   /** The charge for the write that filled the channel. */
   private long writtenCharge;
 
+  private int flushes;
   private boolean flushingSoon;
   private boolean flushingLater;
   private boolean flushingInBackground;
@@ -139,7 +140,7 @@ final class WebSocketWriteBuffer {
       flushSoon();
     } else {
       flushingLater = true;
-      loop.flusher.flushLater(this, delayNanos);
+      loop.flusher.flushLater(this, flushes, delayNanos);
     }
   }
 
@@ -164,9 +165,10 @@ final class WebSocketWriteBuffer {
     flush();
   }
 
-  void onDelayElapsed() {
-    flushingLater = false;
-    flush();
+  void onDelayElapsed(int flushesBefore) {
+    if (flushes == flushesBefore) {
+      flush();
+    }
   }
 
   void onBackgroundTurn() {
@@ -179,6 +181,8 @@ final class WebSocketWriteBuffer {
    * the background.
    */
   void flush() {
+    flushes++;
+    flushingLater = false;
     for (boolean isFirst = true; socket.isWritable(); isFirst = false) {
       releaseWritten(); // A writable channel holds almost nothing.
       if (first == null && partlySent == null) {

@@ -17,25 +17,29 @@ import java.util.function.LongSupplier;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timers are never cancelled.
 final class WriteFlusher {
-  /** Delayed events are written this often, so that an answer never waits behind many of them. */
-  private static final long ROUND_MICROS = 1_000;
+  /**
+   * Delayed events go out after each batch of answers, or this often: a wake-up costs as much as a
+   * write.
+   */
+  private static final long ROUND_MICROS = 3_000;
 
   /** Background writes delay a request or an answer by about this much at most. */
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(400);
 
   private static final long REST_NANOS = SLICE_NANOS / 2;
 
-  private record Delayed(WebSocketWriteBuffer writeBuffer, long dueNanos) {}
+  private record Delayed(WebSocketWriteBuffer writeBuffer, int flushes, long dueNanos) {}
 
   private final EventExecutor loop;
   private final LongSupplier pacingNanos;
 
-  // A buffer is in each of these queues at most once.
+  // A buffer is in each of these queues at most once between two of its flushes.
   private final Queue<WebSocketWriteBuffer> soon = new ArrayDeque<>();
   private final Queue<Delayed> later = new ArrayDeque<>();
   private final Queue<WebSocketWriteBuffer> background = new ArrayDeque<>();
 
   private final Runnable flushAllSoon = this::flushAllSoon;
+  private final Runnable endRound = this::endRound;
 
   private boolean isRoundUnderWay;
   private boolean isSliceDue;
@@ -53,8 +57,9 @@ final class WriteFlusher {
     soon.add(writeBuffer);
   }
 
-  void flushLater(WebSocketWriteBuffer writeBuffer, long delayNanos) {
-    later.add(new Delayed(writeBuffer, loop.ticker().nanoTime() + delayNanos));
+  /** Flushes the buffer after the delay, unless it has had more than so many flushes by then. */
+  void flushLater(WebSocketWriteBuffer writeBuffer, int flushes, long delayNanos) {
+    later.add(new Delayed(writeBuffer, flushes, loop.ticker().nanoTime() + delayNanos));
     beginRound();
   }
 
@@ -70,21 +75,27 @@ final class WriteFlusher {
     for (WebSocketWriteBuffer next = soon.poll(); next != null; next = soon.poll()) {
       next.onSoon();
     }
+    flushDue();
   }
 
   private void beginRound() {
     if (!isRoundUnderWay && !later.isEmpty()) {
       isRoundUnderWay = true;
 
-      loop.schedule(this::endRound, ROUND_MICROS, MICROSECONDS);
+      loop.schedule(endRound, ROUND_MICROS, MICROSECONDS);
+    }
+  }
+
+  private void flushDue() {
+    long nowNanos = loop.ticker().nanoTime();
+    while (!later.isEmpty() && nowNanos - later.element().dueNanos() >= 0) {
+      Delayed due = later.remove();
+      due.writeBuffer().onDelayElapsed(due.flushes());
     }
   }
 
   private void endRound() {
-    long nowNanos = loop.ticker().nanoTime();
-    while (!later.isEmpty() && nowNanos - later.element().dueNanos() >= 0) {
-      later.remove().writeBuffer().onDelayElapsed();
-    }
+    flushDue();
     isRoundUnderWay = false;
     beginRound();
   }
