@@ -6,7 +6,6 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import tessera.api.StallDetector;
 import tessera.server.gateway.connection.ArrivalClock;
 import tessera.server.gateway.connection.GatewayResources;
-import tessera.server.gateway.connection.ReceiveBuffers;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.connection.SlowReaderGuard;
@@ -30,7 +29,7 @@ final class ConnectionInitializer {
   private final ArrivalClock arrivals;
   private final WebSocketLoop webSockets;
   private final HttpRoutes routes;
-  private final ReceiveBuffers receiveBuffers = new ReceiveBuffers();
+
   final SlowSenderGuard slowSenders;
 
   ConnectionInitializer(
@@ -59,7 +58,6 @@ final class ConnectionInitializer {
     channel.pipeline().addFirst(arrivals.newHandler());
     var decoder = new HttpRequestReader();
     StallDetector.Stamper stamper = stalls.newStamper();
-    channel.config().setRecvByteBufAllocator(receiveBuffers);
     channel.config().setWriteBufferWaterMark(SlowReaderGuard.WATER_MARK);
     channel
         .pipeline()

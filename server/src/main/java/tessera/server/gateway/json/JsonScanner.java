@@ -2,10 +2,7 @@ package tessera.server.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,10 +23,6 @@ final class JsonScanner {
 
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private final byte[] in;
   private final int length;
@@ -222,11 +215,9 @@ final class JsonScanner {
 
   private void skipDigits(String expected) {
     require(isDigit(current()), expected);
-    int end = at + 1;
-    while (end < length && isDigit(in[end])) {
-      end++;
+    while (isDigit(current())) {
+      at++;
     }
-    at = end;
   }
 
   /** Skips a name and its colon, and returns the offset at which the name ended. */
@@ -248,7 +239,11 @@ final class JsonScanner {
     int start = at++;
     boolean ascii = true;
     while (true) {
-      at = endOfPlainAscii(at);
+      int plain = at;
+      while (plain < length && in[plain] >= ' ' && in[plain] != '"' && in[plain] != '\\') {
+        plain++;
+      }
+      at = plain;
       if (step('"')) {
         break;
       } else if (step('\\')) {
@@ -262,29 +257,6 @@ final class JsonScanner {
     if (!ascii) {
       requireUtf8(start);
     }
-  }
-
-  /** Finds the next quote, backslash, control character or other byte, eight bytes at a time. */
-  private int endOfPlainAscii(int from) {
-    int end = from;
-    for (; end <= length - Long.BYTES; end += Long.BYTES) {
-      long word = (long) WORDS.get(in, end);
-      // Each difference sets the top bit of the first byte that it is looking for, and of no
-      // earlier one.
-      long found =
-          word
-              | (word - ' ' * EACH_BYTE)
-              | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
-              | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
-      found &= EACH_BYTE << 7;
-      if (found != 0) {
-        return end + Long.numberOfTrailingZeros(found) / Byte.SIZE;
-      }
-    }
-    while (end < length && in[end] >= ' ' && in[end] != '"' && in[end] != '\\') {
-      end++;
-    }
-    return end;
   }
 
   private void skipEscape() {
