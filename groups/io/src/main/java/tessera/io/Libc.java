@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
 /**
- * The few system calls of Linux that Java lacks. They need the foreign function interface of Java
+ * The few socket calls of Linux that Java lacks. They need the foreign function interface of Java
  * 22, which is reached by reflection because this code also runs on Java 17.
  *
  * <p>On the supported processors the first six arguments go in registers, so one signature serves
@@ -25,16 +25,12 @@ import java.util.function.LongUnaryOperator;
  */
 final class Libc {
   private static final int ARGUMENTS = 6;
-  private static final int O_WRONLY = 1;
 
   /** Linking is slow, so it waits for the first use of this class. */
   private static final class Functions {
     static final MethodHandle SETSOCKOPT = link("setsockopt");
     static final MethodHandle SENDMSG = link("sendmsg");
     static final MethodHandle RECVMSG = link("recvmsg");
-    static final MethodHandle OPEN = link("open");
-    static final MethodHandle FALLOCATE = link("fallocate");
-    static final MethodHandle CLOSE = link("close");
   }
 
   private Libc() {}
@@ -64,20 +60,6 @@ final class Libc {
 
   static long recvmsg(int socket, long message, int flags) {
     return call(Functions.RECVMSG, socket, message, flags, 0, 0, 0);
-  }
-
-  /** Reserves a file's first bytes on the disk without writing them, and returns whether it did. */
-  static boolean fallocate(Path path, int bytes) {
-    byte[] name = path.toString().getBytes(UTF_8);
-    var memory = ByteBuffer.allocateDirect(name.length + 1).put(0, name);
-    int file =
-        withAddressOf(memory, address -> call(Functions.OPEN, address, O_WRONLY, 0, 0, 0, 0));
-    if (file < 0) {
-      return false;
-    }
-    int result = (int) call(Functions.FALLOCATE, file, 0, 0, bytes, 0, 0);
-    call(Functions.CLOSE, file, 0, 0, 0, 0, 0);
-    return result == 0;
   }
 
   static int descriptorOf(DatagramChannel channel) {

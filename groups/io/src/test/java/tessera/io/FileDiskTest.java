@@ -58,28 +58,6 @@ final class FileDiskTest {
   }
 
   @Test
-  void aSegmentThatIsMadeWhileBatchesAreLargeIsBlankAndTakesWrites() throws Exception {
-    byte[] large = new byte[SEGMENT_BYTES];
-    Arrays.fill(large, (byte) 1);
-    try (FileDisk disk = open()) {
-      create(disk, 6);
-      for (int i = 0; i < 40; i++) {
-        disk.write(6, 0, large, () -> results.add("synced"));
-        runUntil(() -> results.remove("synced"));
-      }
-      disk.create(7, SEGMENT_BYTES, new byte[2 * Disk.SECTOR_BYTES], made -> results.add("made"));
-      runUntil(() -> results.contains("made"));
-      writeWithMark(disk);
-    }
-
-    try (FileDisk disk = open()) {
-      assertThat(disk.readNow(7, 0, 1)).containsExactly(1);
-      assertThat(disk.readNow(7, 1, SEGMENT_BYTES - 1)).isEqualTo(new byte[SEGMENT_BYTES - 1]);
-      assertThat(disk.readNow(7, MARK.offset(), 3)).containsExactly(4, 5, 0);
-    }
-  }
-
-  @Test
   void aMarkGoesToTheTrailerAndToTheCopy() throws Exception {
     byte[] trailer = new byte[2 * Disk.SECTOR_BYTES];
     trailer[0] = 9;
