@@ -1,7 +1,6 @@
 package tessera.io;
 
 import static java.lang.invoke.MethodHandles.insertArguments;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
@@ -10,7 +9,6 @@ import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.DatagramChannel;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;

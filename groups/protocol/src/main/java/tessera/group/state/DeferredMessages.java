@@ -20,6 +20,7 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
 
   private final DeferredDeliveries shared;
   private final Application application;
+  private final Receiver receiver;
   private final Runnable onAgeLimit;
   private @Nullable Encoder batch;
 
@@ -31,7 +32,9 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
   private boolean hasDeadline;
 
   /** The listener must {@link #drain} the messages. */
-  DeferredMessages(DeferredDeliveries shared, Application application, Runnable onAgeLimit) {
+  DeferredMessages(
+      DeferredDeliveries shared, Application application, Receiver receiver, Runnable onAgeLimit) {
+    this.receiver = receiver;
     this.shared = shared;
     this.application = application;
     this.onAgeLimit = onAgeLimit;
@@ -100,15 +103,11 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
   }
 
   /** Removes all messages. The receiver finds this object empty already. */
-  void drain(Receiver receiver) {
-    Encoder drained = batch;
-    if (drained != null) {
-      byte[][] messages = unpack(drained);
-      batch = null;
-      unpacked = null;
-      count = 0;
-      shared.release(drained, messages.length);
+  void drain() {
+    if (batch != null) {
+      byte[][] messages = unpack(batch);
       long position = firstPosition;
+      discard();
       for (byte[] message : messages) {
         receiver.onMessage(position++, message);
       }
@@ -116,6 +115,11 @@ final class DeferredMessages implements DeferredDeliveries.Holder {
   }
 
   void discard() {
-    drain((position, message) -> {});
+    if (batch != null) {
+      shared.release(batch, count);
+      batch = null;
+      unpacked = null;
+      count = 0;
+    }
   }
 }
