@@ -304,7 +304,11 @@ public final class SimulatedNetwork {
     if (!datagram.isBounce()) {
       carry(
           requireNonNull(byEnds.get(List.of(wire.to, wire.from))),
-          new Datagram(datagram.toLane(), datagram.fromLane(), datagram.bytes(), true));
+          new Datagram(
+              /* fromLane= */ datagram.toLane(),
+              /* toLane= */ datagram.fromLane(),
+              datagram.bytes(),
+              true));
     }
   }
 
