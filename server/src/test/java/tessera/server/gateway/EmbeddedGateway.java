@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
@@ -34,6 +35,8 @@ final class EmbeddedGateway implements ServiceThread, AutoCloseable {
   final GatewayResources resources;
   final EmbeddedChannel loop = new EmbeddedChannel();
 
+  long microsPerWrite;
+
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Client> clients = new ArrayList<>();
   private final ConnectionInitializer initializer;
@@ -49,6 +52,7 @@ final class EmbeddedGateway implements ServiceThread, AutoCloseable {
         readBudget -= bytes.readableBytes();
         heard.append(bytes.toString(ISO_8859_1));
         unsent.remove();
+        loop.advanceTimeBy(microsPerWrite, TimeUnit.MICROSECONDS);
       }
     }
 

@@ -102,6 +102,29 @@ final class WatcherCrowdTest {
   }
 
   @Test
+  void aLargeAnswerIsSentWholeWhileACrowdStillWaitsForAnEvent() {
+    open(100, false);
+    edits(1, 10);
+    gateway.microsPerWrite = 100;
+    edits(1, 10);
+
+    Client reader = gateway.connect().greet(token).text("{'type':'read','ref':2,'board':'south'}");
+    var large = FakeServer.snapshot("1".repeat(1 << 20));
+    reads.remove(0).accept(new Reply(new Answer.Found(large), null));
+    gateway.turn();
+
+    assertThat(reader.heard.length()).isGreaterThan(1 << 20);
+    assertThat(screens)
+        .filteredOn(it -> it.client.heard.indexOf("\"seq\":2") < 0)
+        .hasSizeGreaterThan(50);
+    for (int slice = 0; slice < 100; slice++) {
+      gateway.loop.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+      gateway.turn();
+    }
+    assertThat(screens).allSatisfy(it -> assertThat(it.readAll()).isEqualTo("edit edit "));
+  }
+
+  @Test
   void oneLaggardInACrowdThatKeepsUpGetsEveryEdit() {
     Screen laggard = open(40, false).get(7).stop();
 

@@ -67,6 +67,10 @@ final class BoardFeed {
     return holds;
   }
 
+  boolean hasCrowd() {
+    return readers.size() > MAX_PROMPT_READERS;
+  }
+
   boolean hasReaders() {
     return !readers.isEmpty();
   }
@@ -99,7 +103,7 @@ final class BoardFeed {
   void mergeInto(BoardFeed other, Event event, byte[] json, FeedLink link) {
     other.share();
     end.leadTo(link);
-    wake(readers.size() + other.readers.size());
+    wake(hasCrowd() || other.hasCrowd());
     announce(event, json);
     for (FeedReader reader : readers) {
       reader.onMerged(other);
@@ -128,15 +132,15 @@ final class BoardFeed {
     }
     position += json.length;
     feeds.owe((long) json.length * readers.size());
-    wake(readers.size());
+    wake(hasCrowd());
   }
 
-  private void wake(int audience) {
+  private void wake(boolean isCrowd) {
     for (int i = 0; i < caughtUp; i++) {
       FeedReader reader = readers.get(i);
       WebSocketWriteBuffer socket = reader.sender.writeBuffer();
       socket.add(reader);
-      if (audience > MAX_PROMPT_READERS) {
+      if (isCrowd) {
         socket.flushInBackground();
       } else {
         socket.flushEvents();

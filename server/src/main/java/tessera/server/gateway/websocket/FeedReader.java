@@ -47,6 +47,11 @@ final class FeedReader extends MessageSource {
     skipTo(requireNonNull(sent.next), position + requireNonNull(sent.json).length);
   }
 
+  @Override
+  boolean isInCrowd() {
+    return feed != null && feed.hasCrowd();
+  }
+
   void skipTo(FeedLink next, long nextPosition) {
     requireNonNull(feed).feeds.owe(position - nextPosition);
     position = nextPosition;

@@ -20,4 +20,11 @@ abstract class MessageSource {
 
   /** Lets go of the message that {@link #peek} has returned. */
   abstract void advance();
+
+  /**
+   * Returns whether so many connections get its messages that they must wait for the background.
+   */
+  boolean isInCrowd() {
+    return false;
+  }
 }

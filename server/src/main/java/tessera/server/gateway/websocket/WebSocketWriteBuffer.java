@@ -36,6 +36,7 @@ final class WebSocketWriteBuffer {
   private @Nullable MessageSource first;
   private @Nullable MessageSource last;
   private int singleMessages;
+  private boolean servedCrowdLast;
 
   /** A large message whose frame has begun, so that nothing else may be written before its end. */
   private byte @Nullable [] partlySent;
@@ -153,11 +154,15 @@ final class WebSocketWriteBuffer {
   }
 
   void onWritable() {
-    if (singleMessages > 0) {
-      flushSoon();
-    } else {
+    if (mayWait()) {
       flushInBackground();
+    } else {
+      flushSoon();
     }
+  }
+
+  private boolean mayWait() {
+    return servedCrowdLast && singleMessages == 0;
   }
 
   void onSoon() {
@@ -177,8 +182,8 @@ final class WebSocketWriteBuffer {
   }
 
   /**
-   * Writes once, and on until the last answer, if the socket has room. Further events are left to
-   * the background.
+   * Writes what the socket has room for, but leaves a crowd's backlog to the background after one
+   * write.
    */
   void flush() {
     flushes++;
@@ -187,7 +192,7 @@ final class WebSocketWriteBuffer {
       releaseWritten(); // A writable channel holds almost nothing.
       if (first == null && partlySent == null) {
         return;
-      } else if (!isFirst && singleMessages == 0) {
+      } else if (!isFirst && mayWait()) {
         flushInBackground();
         return;
       } else if (partlySent == null) {
@@ -217,6 +222,7 @@ final class WebSocketWriteBuffer {
       }
       source.advance();
       served = source;
+      servedCrowdLast = source.isInCrowd();
     }
     if (served != null && served.equals(first)) {
       removeFirst(served);

@@ -11,9 +11,9 @@ import java.util.function.LongSupplier;
 /**
  * Decides when the {@link WebSocketWriteBuffer}s of one event loop are flushed. That loop owns it.
  *
- * <p>Answers go at once. The events of a crowd, and long backlogs, go in the background: in short
- * slices, between which the loop reads its sockets and leaves the core to other threads. The longer
- * a pass over them takes, the more events share each write.
+ * <p>Answers go at once. The events of a crowd go in the background: in short slices, between which
+ * the loop reads its sockets and leaves the core to other threads. The longer a pass over them
+ * takes, the more events share each write.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timers are never cancelled.
 final class WriteFlusher {
