@@ -51,13 +51,20 @@ record MessageDispatcher(
     }
   }
 
+  private void onStatus(GroupPeer from, MemberStatus status) {
+    components.reconfiguration().onMemberStatus(from, status);
+    if (status.isHighPriority() && status.activity().isSeeking() && status.workingView() != 0) {
+      components.peers().querySequencer();
+    }
+  }
+
   private void dispatch(GroupPeer from, GroupMessage message) {
     if (message instanceof MemberStatus memberStatus) {
-      components.reconfiguration().onMemberStatus(from, memberStatus);
+      onStatus(from, memberStatus);
     } else if (message instanceof MemberStatus.Update update) {
       // An update needs a full status to apply to. A new replica has already asked for one.
       if (from.isHeard()) {
-        components.reconfiguration().onMemberStatus(from, update.appliedTo(from.memberStatus()));
+        onStatus(from, update.appliedTo(from.memberStatus()));
       }
     } else if (message instanceof MemberStatus.Query) {
       from.queueFullStatus();
