@@ -65,3 +65,9 @@ Tracing such runs showed a second cause. A slow member sent its clients to the s
 - On seed 5 the p99 stays high, and we did not find out why. Watchers stay connected to a server that has left the roster, which may be the cause.
 - Neither change drains a heavy board's backlog faster after a surge or a loss of power.
 - Placement knows rates, and not the speeds of machines. A rate that never holds steady for two windows is never reported.
+
+## Moves under a rising load
+
+Nine servers later [installed 4 and 11 views](nine-servers-measured-again.md) with no fault, as their load rose. A suspicion would have changed thousands, whereas moving one replica of five installs 6 and then 5.
+In the directory's model, two reported boards of 533 edits a second or more made one of nine servers hot in two of four draws, although each server applies tens of thousands. With four or more reported boards, nothing moved.
+So we infer that the first rates to become steady caused a move. A sequencer now reports 0 for a board while its lane's quiet boards together have over four times that rate (`BusyBoardMoveTest`).
