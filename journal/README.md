@@ -252,6 +252,7 @@ system as it is now, and explains its terms.
 - [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md). No clear change up to 50,000 edits a second, and probably
   a tenth less at saturation.
 - [One sync for each batch](one-sync.md). The marks move into the segments, and a check of 1 µs turns out to cost a third wait for the disk.
+- [Where the time of a failover goes](short-failovers.md). Closed ports, dozing boards, the clients' windows, and cold code.
 - [Restarts that do not depend on the history](quick-restarts.md). The log's length, checkpoints by cost, the class archive, and rejoining many boards.
 
 ### Clients and the web page

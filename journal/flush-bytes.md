@@ -1,5 +1,7 @@
 # Reducing the network traffic of a failover
 
+Idle boards now [put off their view changes](short-failovers.md#dozing), which this entry had decided against.
+
 **Decision:** Members send changes to their status instead of the whole status, and a server batches the membership
 messages of all its boards into one stream for each peer (called *bulletins* here). The target of under one datagram a
 board is still missed. **Commit:** `6696327`, then `be9f2b5`. **Status:** still holds.
