@@ -18,8 +18,11 @@ public record Machine(int cores, long heapBytes, long freeDiskBytes, boolean isS
 
   private static final int MAX_LANES = 16;
 
-  /** Every lane has its own heartbeats and syncs, and gains nothing without a core to run on. */
-  private static final int MAX_LANES_IF_SHARED = 4;
+  /**
+   * Every further lane makes all batches smaller, and gains nothing without a core to run on. Nine
+   * servers on 32 cores carried half as much with four lanes each. See journal/full-machine.md.
+   */
+  private static final int MAX_LANES_IF_SHARED = 2;
 
   /** Measures this process's machine, and the disk of its data folder. */
   public static Machine around(Path data, boolean isShared) {

@@ -16,7 +16,7 @@ final class MachineTest {
     " 8,   990, 100000, false,  2",
     " 8,   256, 100000, false,  1",
     " 8,  4096,     96, false,  1",
-    "32,  4096, 100000, true,   4"
+    "32,  4096, 100000, true,   2"
   })
   void theScarcestResourceDecidesTheLanes(
       int cores, long heapMib, long diskMib, boolean isShared, int lanes) {
