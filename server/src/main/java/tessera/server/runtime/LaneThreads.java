@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -33,6 +35,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
 
   private final List<ProtocolThread> lanes = new ArrayList<>();
   private final List<Executor> threads = new ArrayList<>();
+  private final List<Long> threadIds = new CopyOnWriteArrayList<>();
   private final BoardLanes boards;
   private volatile List<Node> nodes = List.of();
   private @Nullable AuditLog auditLog;
@@ -64,7 +67,11 @@ public final class LaneThreads implements ServiceThread, Lanes {
     for (int each = 0; each < count; each++) {
       int lane = each;
       try {
-        lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores, turns));
+        LongSupplier processorNanos =
+            haveOwnCores
+                ? ProcessorTime.besideLanes(count, threadIds)
+                : ProcessorTime.ofThisServer();
+        lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores, processorNanos, turns));
       } catch (IOException e) {
         throw NettyTransport.cannotListen("UDP", listen, e);
       }
@@ -124,6 +131,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
     this.nodes = nodes;
     onEach(
         (lane, server) -> {
+          threadIds.add(Thread.currentThread().getId());
           lanes.get(lane).run(nodes.get(lane));
           return lane;
         });

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,24 @@ final class ProcessorTime {
     if (processors == 1 && machineNanos(BUSY_COLUMNS) > 0) {
       return machineCounter(BUSY_COLUMNS);
     }
+    return ofThisProcess(processors);
+  }
+
+  /**
+   * Measures the processors that are left beside one for each of the lanes.
+   *
+   * @param laneThreadIds has the ids of the lanes' threads once they have started
+   */
+  static LongSupplier besideLanes(int lanes, List<Long> laneThreadIds) {
+    int processors = Math.max(1, Runtime.getRuntime().availableProcessors() - lanes);
+    LongSupplier all = ofThisProcess(processors);
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return () ->
+        all.getAsLong()
+            - laneThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum() / processors;
+  }
+
+  private static LongSupplier ofThisProcess(int processors) {
     return ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean system
         ? () -> system.getProcessCpuTime() / processors
         : () -> 0;

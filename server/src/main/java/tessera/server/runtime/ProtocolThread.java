@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.BatchingPolicy;
@@ -26,7 +27,8 @@ import tessera.node.Node;
  *
  * <p>An idle server sleeps until something arrives or a timer is due. A busy one starts its turns
  * at the interval that the {@link BatchingPolicy} sets, or one after another if this thread has a
- * core to itself. Under still more load, turns get longer and batches grow.
+ * core to itself and the others are not full. Under still more load, turns get longer and batches
+ * grow.
  */
 final class ProtocolThread implements ServiceLane {
   private static final int MAX_WAITING_CALLS = 1 << 15;
@@ -67,19 +69,21 @@ final class ProtocolThread implements ServiceLane {
   private final TurnLimiter turns;
 
   private volatile long gatewayIntervalNanos;
+  private volatile boolean isPolling;
   private boolean wereCallsCutShort;
 
   /**
    * @param hasOwnCore whether no other thread will use its core, so that polling costs nobody
-   *     anything, and the use of the other cores is no reason to wait
+   *     anything
+   * @param processorNanos measures the cores that the gateway and the log run on
    */
-  ProtocolThread(GroupServer server, boolean hasOwnCore, TurnLimiter turns) {
+  ProtocolThread(
+      GroupServer server, boolean hasOwnCore, LongSupplier processorNanos, TurnLimiter turns) {
     this.turns = turns;
 
     this.server = server;
     this.hasOwnCore = hasOwnCore;
-    this.batching =
-        new BatchingPolicy(processors, hasOwnCore ? () -> 0 : ProcessorTime.ofThisServer());
+    this.batching = new BatchingPolicy(processors, processorNanos);
   }
 
   /** Returns the settings of the log that suit this thread's pacing. */
@@ -161,6 +165,9 @@ final class ProtocolThread implements ServiceLane {
       batching.onTurn(datagrams + requests, clientWakeUps, turnNanos, endNanos);
       node.stack().links().setGap(batching.linkGapNanos());
       node.stack().setStarved(stolenTime.isStarved(endNanos));
+      if (isPolling != polls()) {
+        isPolling = polls();
+      }
       if (gatewayIntervalNanos != batching.gatewayIntervalNanos()) {
         gatewayIntervalNanos = batching.gatewayIntervalNanos();
       }
@@ -190,8 +197,13 @@ final class ProtocolThread implements ServiceLane {
     }
   }
 
+  /** Short turns cost the other threads many syncs and wake-ups, so they need time to spare. */
+  private boolean polls() {
+    return hasOwnCore && batching.linkGapNanos() == 0;
+  }
+
   private long intervalNanos() {
-    return hasOwnCore ? 0 : batching.intervalNanos();
+    return polls() ? 0 : batching.intervalNanos();
   }
 
   private int runCalls(Service service) {
@@ -211,7 +223,7 @@ final class ProtocolThread implements ServiceLane {
     if (gate.isActive()) {
       return OVERLOADED_PACING_NANOS;
     }
-    return hasOwnCore ? 0 : gatewayIntervalNanos;
+    return isPolling ? 0 : gatewayIntervalNanos;
   }
 
   long eventDelayNanos() {
