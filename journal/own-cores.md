@@ -40,3 +40,8 @@ Every variant with our compiler options was saturated at 95,000/s. Its pinned st
 - **G1 stays.** With 640 MiB its pauses took 20 to 34 ms every five seconds, against 12.5 ms about every second, and the resident memory of these short runs was the same. The pauses still decide the tail.
   Generational Shenandoah had medians of 4 to 9 ms at 30,000/s where G1 had 3 to 5, on a very noisy host. We did not try ZGC, whose huge pages need a kernel setting that is off by default.
 - **Three cores for each of nine servers leave too few for the generator.** Its four threads were saturated at 75,000/s, and sent seconds late. So each server gets two cores, they share six, and the generator gets eight.
+
+## When the other cores are full
+
+With two polling lanes on each server's three cores, nine servers carried only 79,000 edits a second. The lanes were 70% busy, and sent 2.2 datagrams an edit. The third core was full, with about 100 µs an edit for the gateway, the archive, the log and the JVM.
+Polling makes batches grow only when the lane itself is the limit. So a pinned server now paces its lanes and its gateway while its other cores are over 70% busy (`a7589e6db`).
