@@ -20,7 +20,10 @@ A packet filter on loopback sees a train as one large packet, and may drop it fo
 The first version counted the padding in the congestion window, after the link had decided whether to ask for a prompt ack. `RetransmissionTest.repairEndsSoonAfterARejoin` then saw a late ack, and the window now leaves the padding out.
 
 Trains form only where a turn has over 1,400 bytes for one peer: for a heavy board, a state transfer, or long turns. With 20 saturated lanes on ten cores, trains took 2.9 µs an edit and single datagrams still 15.3.
-Their gain on servers was not measured by itself.
+With one busy group, sending took 6% of the servers' time in an earlier profile, and 2% with trains. Their gain was not timed by itself.
+
+Real servers with one busy group also ran at an MTU of 1,300, where the kernel refuses trains, and behind a filter that dropped packets over 1,500 bytes. Neither changed a view.
+The filter dropped 54 trains, and that run carried half as much as one beside it, on a machine that was far overloaded.
 
 ## Another cipher
 
