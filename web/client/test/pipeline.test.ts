@@ -80,6 +80,18 @@ test("a rejection takes with it only the edits that build on it", async () => {
   expect(starts()).toEqual([7, 4, 5]);
 });
 
+test("an edit of too many bytes is not sent early, however few its characters", async () => {
+  const { world, cluster } = harbour();
+  const { board, drag, finish } = await join(world);
+  const wide: PlanOp = { op: "amend", id: "c", set: { note: "港".repeat(1_000) } };
+
+  const edits = [drag(1), board.edit(...upTo(100).map(() => wide)), board.edit(setStart(2))];
+  await finish();
+
+  expect(results(edits)).toEqual(["confirmed", "too_large", "confirmed"]);
+  expect(cluster.requests("edit")).toHaveLength(2);
+});
+
 test("an edit whose rejection is forgotten is not tried again behind its successor", async () => {
   const { world, starts } = harbour();
   const disk = new ModelDisk(world);

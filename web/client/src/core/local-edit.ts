@@ -25,8 +25,8 @@ export class LocalEdit implements Edit {
   state: Edit["state"] = { status: "pending" };
   readonly outcome: Promise<Outcome>;
 
-  /** The length of its JSON when it was made. */
-  readonly chars: number;
+  /** The size of its JSON in UTF-8 when it was made. */
+  readonly bytes: number;
   /** See `Client.editLatest`. */
   key: string | undefined;
   name: Name | undefined;
@@ -63,7 +63,7 @@ export class LocalEdit implements Edit {
     this.id = id;
     this.standing = new Standing(id);
     this.parts = parts;
-    this.chars = JSON.stringify(parts).length;
+    this.bytes = new TextEncoder().encode(JSON.stringify(parts)).length;
     this.name = name;
     // A stored edit that already has a name may have been sent by the previous client.
     if (name) this.doubts.add(name);

@@ -5,7 +5,7 @@ import { attempt, type Names, type Successors } from "./submission.ts";
 
 const MAX_WINDOW = 1_024;
 /** The early edits together delay a ping on a slow link about as much as the largest edit does. */
-const MAX_EARLY_CHARS = 250_000;
+const MAX_EARLY_BYTES = 250_000;
 /**
  * No edit follows one that is older than this. By the time that a board forgets an outcome, the
  * edits behind it have therefore expired too, and its history is conclusive about all of them.
@@ -35,7 +35,7 @@ export class Pipeline implements Successors {
   readonly #sent: LocalEdit[] = [];
   readonly #waiting = new Set<LocalEdit>();
   #underWay = 0;
-  #chars = 0;
+  #bytes = 0;
   #window = MAX_WINDOW;
   /** The link on which more edits may follow those that are under way, if there is one. */
   #link: Link | undefined;
@@ -61,7 +61,7 @@ export class Pipeline implements Successors {
     this.first = next;
     if (this.#underWay > 0) {
       this.#underWay--;
-      this.#chars -= next.chars;
+      this.#bytes -= next.bytes;
     } else {
       this.#link = undefined;
     }
@@ -84,14 +84,14 @@ export class Pipeline implements Successors {
     for (const edit of this.#sent.slice(0, this.#underWay)) edit.early = undefined;
     this.#window = Math.max(1, this.#window - this.#underWay);
     this.#underWay = 0;
-    this.#chars = 0;
+    this.#bytes = 0;
     this.#link = undefined;
   }
 
   #fill(): void {
     while (this.#link && this.#underWay < this.#window) {
       const next = this.#sent[this.#underWay] ?? this.#waiting.values().next().value;
-      if (next === undefined || this.#chars + next.chars > MAX_EARLY_CHARS) return;
+      if (next === undefined || this.#bytes + next.bytes > MAX_EARLY_BYTES) return;
       const previous = (this.#sent[this.#underWay - 1] ?? this.first).name;
       const now = this.#fleet.time() ?? 0;
       const mayFollow =
@@ -102,7 +102,7 @@ export class Pipeline implements Successors {
       if (!mayFollow) return;
       if (this.#waiting.delete(next)) this.#sent.push(next);
       this.#underWay++;
-      this.#chars += next.chars;
+      this.#bytes += next.bytes;
       if (next.name === undefined) this.#names.rename(next, now);
       this.#sendEarly(next, this.#link, previous.n);
     }
