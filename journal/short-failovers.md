@@ -50,3 +50,19 @@ These are two runs each, with 20 boards on a starved host, so only the missing c
 | the training run's classes | 168; 128 | 4.2; 5.2 |
 | all classes, and their lambdas' classes | 179; 149 | 5.4; 4.6 |
 | **all classes, linked in advance (kept; Java 25)** | 124; 147, and no class was loaded | 3.5; 3.3 |
+
+## All changes together
+
+`7e172718` and `edc82e10` ran in turn, three times. The later commit also has other work that made edits cheaper, and we did not time the changes one by one.
+The host withheld 37 to 130 s of processor time from each run of about 70 s on eight cores, except the one in bold, from which it withheld none.
+
+| ms | before | after |
+| --- | --- | --- |
+| five one-core servers, kill: first suspicion | 204; 197; **171** | 34; 61; 48 |
+| longest wait | 634; 581; **239** | 136; 277; 673 |
+| pause: longest wait | 564; 531; **351** | 384; 458; 501 |
+| false suspicions in those runs, a count | 7; 1; **0** | 4; 11; 0 |
+| three busy two-core servers, kill: longest wait | 7,827; 6,179; 3,524 | 2,622; 2,865; 4,464 |
+| longest wait at its return | 8,553; 9,074; 2,399 | 1,216; 1,368; 3,321 |
+
+Our first runs of the failure workloads were void. The generator had three threads, and nine default servers applied 33,000 of 50,000 edits a second even before the fault.
