@@ -135,7 +135,7 @@ system as it is now, and explains its terms.
   application that schedules ships.
 - [A shorter path for a single edit](shorter-path.md). A fifth less garbage and 6% less CPU, and why the gateway and the rest stay as they are.
 - [Overlapping the cache misses of several groups](overlapping-misses.md). Tight loops take a fifth off the group layer, where a general queue gained nothing.
-- [Passing several datagrams through the kernel as one](datagram-trains.md). Segmentation offload, and why the cipher and the log's zeros stay.
+- [Passing several datagrams through the kernel as one](datagram-trains.md). Why segmentation offload went out again, and why the cipher and the log's zeros stay.
 - [A crowd of watchers shares one feed](crowds-of-watchers.md). Why answers no longer wait for 5,000 writes, and when a laggard gets a snapshot.
 - [What the gateway costs an edit](gateway-path.md). The kernel's floor, what was trimmed above it, and why io_uring did not help.
 - [Storing the berth plan in flat arrays](berth-plan-speed.md). Each optimisation measured, and a target that was

@@ -1,7 +1,7 @@
 # Passing several datagrams through the kernel as one
 
 **Decision:** On Linux with Java 22 or later, consecutive full datagrams for one peer share a system call at each end, through segmentation and receive offload. The cipher stays the JDK's, and segments are still filled with zeros.
-**Commit:** `2cdc8c05d`. **Status:** still holds.
+**Commit:** `2cdc8c05d`. **Status:** trains were removed again. By the figures below they save under 3% of a server at the reference load, and the one comparison on real servers showed no gain. They cost 220 lines and an item on the wire, and a packet filter saw packets above the MTU. The rest still holds.
 
 ## Trains
 

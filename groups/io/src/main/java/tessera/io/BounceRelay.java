@@ -9,7 +9,7 @@ import tessera.group.GroupNode;
 import tessera.link.LaneTag;
 
 /**
- * Takes {@linkplain LinuxSocket bounces} to the lanes of a port. The kernel gives a bounce to any
+ * Takes {@linkplain SocketErrors bounces} to the lanes of a port. The kernel gives a bounce to any
  * of their sockets, and only the lane that sent the datagram can check it. All lanes are then told,
  * because a machine sends another only a few bounces a second.
  */

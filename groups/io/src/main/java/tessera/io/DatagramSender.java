@@ -1,13 +1,13 @@
 package tessera.io;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,7 +16,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jctools.queues.SpscArrayQueue;
 import org.jspecify.annotations.Nullable;
-import tessera.link.LaneTag;
 import tessera.runtime.Network;
 
 /**
@@ -34,17 +33,9 @@ final class DatagramSender {
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   /** A reusable buffer that the kernel reads directly. There are at most {@link #MAX_WAITING}. */
-  static final class OutgoingDatagram {
+  private static final class OutgoingDatagram {
     final ByteBuffer bytes = ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES);
     @Nullable InetSocketAddress to;
-
-    /** A train stays with one lane, because the kernel picks the socket by its first datagram. */
-    boolean mayPull(OutgoingDatagram next) {
-      return bytes.limit() == Network.TRAIN_DATAGRAM_BYTES
-          && next.bytes.limit() <= bytes.limit()
-          && Objects.equals(to, next.to)
-          && bytes.get(LaneTag.RECIPIENT_OFFSET) == next.bytes.get(LaneTag.RECIPIENT_OFFSET);
-    }
   }
 
   private final DatagramChannel channel;
@@ -62,12 +53,9 @@ final class DatagramSender {
   /** The event loop uses this as a stack, so that it keeps to a few buffers even after a burst. */
   private final ArrayDeque<OutgoingDatagram> free = new ArrayDeque<>();
 
-  /** The datagrams that have left the queue and are to be sent together. The lock guards it. */
-  private final ArrayDeque<OutgoingDatagram> train = new ArrayDeque<>();
-
   private int buffers;
   private volatile boolean closed;
-  private volatile @Nullable LinuxSocket linux;
+  private volatile @Nullable SocketErrors errors;
 
   DatagramSender(DatagramChannel channel) {
     this.channel = channel;
@@ -75,8 +63,8 @@ final class DatagramSender {
     helper.start();
   }
 
-  void sendThrough(LinuxSocket linux) {
-    this.linux = linux;
+  void sendThrough(SocketErrors errors) {
+    this.errors = errors;
   }
 
   long unsent() {
@@ -119,7 +107,7 @@ final class DatagramSender {
   void close() {
     sending.lock();
     try {
-      linux = null;
+      errors = null;
       closed = true;
     } finally {
       sending.unlock();
@@ -142,15 +130,11 @@ final class DatagramSender {
       return false;
     }
     try {
-      LinuxSocket first = linux;
-      while (!train.isEmpty() || takeTrain(first)) {
-        boolean isSent = train.size() > 1 && first != null && first.trySend(train);
-        while (!train.isEmpty()) {
-          if (!isSent && !trySend(train.element(), first)) {
-            return false;
-          }
-          sent.add(train.remove());
+      for (OutgoingDatagram next = waiting.peek(); next != null; next = waiting.peek()) {
+        if (!trySend(next)) {
+          return false;
         }
+        sent.add(waiting.remove());
       }
       return true;
     } finally {
@@ -158,20 +142,10 @@ final class DatagramSender {
     }
   }
 
-  private boolean takeTrain(@Nullable LinuxSocket socket) {
-    int most = socket != null && socket.hasTrains() ? LinuxSocket.MAX_TRAIN_DATAGRAMS : 1;
-    OutgoingDatagram next;
-    while (train.size() < most
-        && (next = waiting.peek()) != null
-        && (train.isEmpty() || train.getLast().mayPull(next))) {
-      train.add(waiting.remove());
-    }
-    return !train.isEmpty();
-  }
-
-  private boolean trySend(OutgoingDatagram outgoing, @Nullable LinuxSocket first) {
+  private boolean trySend(OutgoingDatagram outgoing) {
+    SocketErrors first = errors;
     try {
-      return (first != null && first.trySend(List.of(outgoing)))
+      return (first != null && first.trySend(outgoing.bytes, requireNonNull(outgoing.to)))
           || channel.send(outgoing.bytes, outgoing.to) > 0;
     } catch (IOException | UnsupportedAddressTypeException noRoute) {
       unsent.increment();

@@ -27,7 +27,7 @@ final class Libc {
   /** Linking is slow, so it waits for the first use of this class. */
   private static final class Functions {
     static final MethodHandle SETSOCKOPT = link("setsockopt");
-    static final MethodHandle SENDMSG = link("sendmsg");
+    static final MethodHandle SENDTO = link("sendto");
     static final MethodHandle RECVMSG = link("recvmsg");
   }
 
@@ -52,8 +52,8 @@ final class Libc {
         == 0;
   }
 
-  static long sendmsg(int socket, long message) {
-    return call(Functions.SENDMSG, socket, message, 0, 0, 0, 0);
+  static long sendto(int socket, long bytes, int length, long address, int addressLength) {
+    return call(Functions.SENDTO, socket, bytes, length, 0, address, addressLength);
   }
 
   static long recvmsg(int socket, long message, int flags) {

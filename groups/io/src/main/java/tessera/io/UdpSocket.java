@@ -1,10 +1,11 @@
 package tessera.io;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketAddress;
+import java.net.SocketException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -36,6 +37,14 @@ final class UdpSocket implements Network, Closeable {
     void onDatagram(Supplier<Address> from, byte[] buffer, int length);
   }
 
+  /** Formats a source address on demand, because a datagram within a session does not need it. */
+  private record Source(InetSocketAddress socket) implements Supplier<Address> {
+    @Override
+    public Address get() {
+      return AddressResolver.addressOf(socket);
+    }
+  }
+
   private record HandedOver(Supplier<Address> from, byte[] datagram) {}
 
   /** Beyond this many, datagrams from other lanes are dropped and counted, as by a full socket. */
@@ -56,15 +65,10 @@ final class UdpSocket implements Network, Closeable {
   private final SharedPort port;
   private final int lane;
   private final Supplier<Address> ownAddress;
-
-  /** Formats the latest source on demand, because a datagram within a session does not need it. */
-  private final Supplier<Address> latestSource = this::formatSource;
-
   private final Queue<HandedOver> inbox = new MpscArrayQueue<>(MAX_HANDED_OVER);
   private final Set<UdpSocket> siblingsToWake = new HashSet<>();
   private volatile boolean isWaiting;
-  private @Nullable LinuxSocket linux;
-  private @Nullable InetSocketAddress source;
+  private @Nullable SocketErrors errors;
   private boolean isBacklogged;
   private long misdirected;
   private long notHandedOver;
@@ -88,18 +92,17 @@ final class UdpSocket implements Network, Closeable {
     sender = new DatagramSender(channel);
   }
 
-  /**
-   * Starts to use the features of a {@link LinuxSocket}. It needs a successful {@link Libc#load}.
-   */
-  void useLinux() {
-    linux = new LinuxSocket(channel);
-    sender.sendThrough(linux);
+  /** Starts to collect bounces. It needs a successful {@link Libc#load}. */
+  void collectBounces() {
+    errors = new SocketErrors(channel);
+    sender.sendThrough(errors);
+    errors.enable();
   }
 
   /** Passes on the quotes in the bounces that have come, which may be for any lane of the port. */
   void takeBounces(Consumer<byte[]> receiver) {
-    if (linux != null) {
-      linux.takeBounces(receiver);
+    if (errors != null) {
+      errors.takeBounces(receiver);
     }
   }
 
@@ -204,33 +207,30 @@ final class UdpSocket implements Network, Closeable {
   }
 
   private boolean receiveFromKernel(Receiver receiver) throws IOException {
-    int length = linux != null ? linux.receive(arrived) : receiveThroughJava();
-    if (length < 0) {
+    if (!(receiveNext() instanceof InetSocketAddress from)) {
       return false;
     }
+    int length = arriving.position();
+    arriving.get(0, arrived, 0, length);
     UdpSocket sibling = port.sibling(lane, LaneTag.recipientOf(arrived, length));
     if (sibling == null) {
-      receiver.onDatagram(latestSource, arrived, length);
+      receiver.onDatagram(new Source(from), arrived, length);
     } else {
       misdirected++;
-      InetSocketAddress from = source();
-      handOver(sibling, () -> AddressResolver.addressOf(from), arrived, length);
+      handOver(sibling, new Source(from), arrived, length);
     }
     return true;
   }
 
-  private int receiveThroughJava() throws IOException {
-    source = (InetSocketAddress) channel.receive(arriving.clear());
-    arriving.get(0, arrived, 0, arriving.position());
-    return source == null ? -1 : arriving.position();
-  }
-
-  private Address formatSource() {
-    return AddressResolver.addressOf(source());
-  }
-
-  private InetSocketAddress source() {
-    return linux != null ? linux.source() : requireNonNull(source);
+  private @Nullable SocketAddress receiveNext() throws IOException {
+    try {
+      return channel.receive(arriving.clear());
+    } catch (SocketException | ProtocolException ofEarlierDatagram) {
+      if (errors == null) {
+        throw ofEarlierDatagram;
+      }
+      return null;
+    }
   }
 
   private boolean receiveFromSibling(Receiver receiver) {
@@ -253,7 +253,7 @@ final class UdpSocket implements Network, Closeable {
   void await(long nanos) {
     isWaiting = true;
     try {
-      if (inbox.isEmpty() && (linux == null || !linux.hasUnreadDatagram())) {
+      if (inbox.isEmpty()) {
         selector.select(ready -> {}, TimeUnit.NANOSECONDS.toMillis(nanos - 1) + 1);
       }
     } catch (IOException e) {

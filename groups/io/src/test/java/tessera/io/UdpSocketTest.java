@@ -7,18 +7,12 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.base.Address;
-import tessera.link.LaneTag;
-import tessera.runtime.Network;
 
 @Timeout(120)
 class UdpSocketTest {
@@ -75,40 +69,6 @@ class UdpSocketTest {
     assertThat(socket.receive(256, 0, (from, datagram, length) -> {})).isOne();
     assertThat(socket.isBacklogged()).isTrue();
     assertThat(receive(1)).containsExactly(2);
-  }
-
-  @Test
-  void trainsArriveAsTheDatagramsThatWereSent() {
-    if (Libc.load()) {
-      socket.useLinux();
-    }
-    int full = Network.TRAIN_DATAGRAM_BYTES;
-    var lengths = new ArrayList<>(List.of(full, full, 40, full, full + 1, 1, full));
-    lengths.addAll(Collections.nCopies(2 * LinuxSocket.MAX_TRAIN_DATAGRAMS, full));
-    var random = new Random(1);
-    var sent = new ArrayList<ByteBuffer>();
-    for (int length : lengths) {
-      byte[] datagram = new byte[length];
-      random.nextBytes(datagram);
-      datagram[Math.min(LaneTag.RECIPIENT_OFFSET, length - 1)] = 0;
-      sent.add(ByteBuffer.wrap(datagram));
-      socket.send(address, datagram.clone());
-    }
-    socket.flush(false);
-
-    var arrived = new ArrayList<ByteBuffer>();
-    while (arrived.size() < sent.size() && !Thread.currentThread().isInterrupted()) {
-      socket.await(HOURS.toNanos(1));
-      socket.receive(
-          1,
-          Long.MAX_VALUE,
-          (from, datagram, length) -> {
-            assertThat(from.get()).isEqualTo(address);
-            arrived.add(ByteBuffer.wrap(Arrays.copyOf(datagram, length)));
-          });
-    }
-
-    assertThat(arrived).isEqualTo(sent);
   }
 
   private List<Integer> receive(int count) {

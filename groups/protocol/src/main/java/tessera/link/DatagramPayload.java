@@ -31,8 +31,7 @@ record DatagramPayload(
     ACK_NOW,
     GAP,
     ACK_SOON,
-    FORMAT,
-    PADDING
+    FORMAT
   }
 
   private static final Item[] ITEMS = Item.values();
@@ -56,7 +55,6 @@ record DatagramPayload(
         case ACK_SOON -> ackUrgency = AckUrgency.SOON;
         case GAP -> gapMicros = in.int31();
         case FORMAT -> format = in.int31();
-        case PADDING -> in.skipBytes();
       }
     }
     return new DatagramPayload(cluster, ack, frames, signal, ackUrgency, gapMicros, format);

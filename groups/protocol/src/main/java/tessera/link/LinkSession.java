@@ -423,18 +423,12 @@ final class LinkSession {
       writer.gap(endpoint.gapNanos);
     }
     announceFormat(writer);
-
     sentNanos = nowNanos;
     long number = nextNumber++;
     int length = writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES;
-    if (!scheduler.isIdle() && !window.hasLostRecently()) {
-      // More is to follow, and the path loses no trains. The window does not count the padding,
-      // which could fill it although this datagram has asked for no prompt ack.
-      writer.padForTrain();
-    }
     // A datagram that is withheld counts as lost.
     if (endpoint.maySend(address, length, silence, nowNanos)) {
-      endpoint.sendPayload(address, ciphers.get(0), number);
+      length = endpoint.sendPayload(address, ciphers.get(0), number);
     }
     if (writer.hasFrames()) {
       lossDetector.onSent(number, length, writer.frames(), urgency, nowNanos);

@@ -85,11 +85,12 @@ final class LocalEndpoint {
     return network.admitsProbe(stream, 0);
   }
 
-  /** Encrypts and sends what the {@link #writer} holds. */
-  void sendPayload(Address to, SessionCipher cipher, long number) {
+  /** Encrypts and sends what the {@link #writer} holds, and returns the datagram's length. */
+  int sendPayload(Address to, SessionCipher cipher, long number) {
     int length = writer.seal(cipher, number, sealed);
     count(length);
     network.sendCopy(to, tagged(sealed, length, to), length);
+    return length;
   }
 
   Address resolved(Address address) {

@@ -29,9 +29,6 @@ final class PayloadWriter {
   static final int MAX_FRAME_CONTENT_BYTES =
       MAX_BYTES - LEADER_BYTES - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
 
-  /** A datagram that had no room for another frame lacks less than this of a train's size. */
-  private static final int MAX_PADDING_BYTES = 60;
-
   private final byte[] buffer = new byte[MAX_BYTES];
   private int size;
 
@@ -112,18 +109,6 @@ final class PayloadWriter {
   void format(int format) {
     number(Item.FORMAT.ordinal());
     number(format);
-  }
-
-  /** Brings a nearly full datagram to {@link Network#TRAIN_DATAGRAM_BYTES}. */
-  void padForTrain() {
-    int missing = Network.TRAIN_DATAGRAM_BYTES - DatagramHeader.MIN_DATAGRAM_BYTES - size;
-    int zeros = missing - 2;
-    if (zeros >= 0 && missing <= MAX_PADDING_BYTES) {
-      number(Item.PADDING.ordinal());
-      number(zeros);
-      Arrays.fill(buffer, size, size + zeros, (byte) 0);
-      size += zeros;
-    }
   }
 
   int size() {

@@ -8,12 +8,6 @@ public interface Network {
   /** The largest payload that fits a 1,500-byte MTU with IPv6 and UDP headers. */
   int MAX_DATAGRAM_BYTES = 1452;
 
-  /**
-   * A datagram of exactly this size may share a system call with the next one to the same address.
-   * A filter or a full queue then drops them together.
-   */
-  int TRAIN_DATAGRAM_BYTES = 1400;
-
   /** Sends a datagram and takes ownership of the array, which the caller must not use again. */
   void send(Address to, byte[] datagram);
 
