@@ -57,6 +57,12 @@ public final class BatchingPolicy {
 
   private static final double FULL_BATCH = 1.5;
 
+  /**
+   * Processors have time to spare below the first utilisation, and none above the second. Between
+   * them the verdict stands, since pacing itself lowers the utilisation.
+   */
+  private static final Ramp SPARE = new Ramp(0.45, 0.6);
+
   private final Profile profile;
   private final LongSupplier processorNanos;
   private long windowStartNanos;
@@ -70,6 +76,7 @@ public final class BatchingPolicy {
   private long intervalNanos;
   private long gatewayIntervalNanos;
   private long linkGapNanos;
+  private boolean hasSpareProcessors = true;
 
   /**
    * Creates a policy that waits for nothing until it has seen load.
@@ -135,6 +142,12 @@ public final class BatchingPolicy {
     boolean areClientsBusy = clientWakeUps >= intervals / (gatewayIntervalNanos > 0 ? 2 : 1);
     gatewayIntervalNanos = areClientsBusy ? intervalNanos : 0;
     linkGapNanos = (long) (fullness * FULL_GAP_NANOS);
+    hasSpareProcessors = processorUtilisation < (hasSpareProcessors ? SPARE.to : SPARE.from);
+  }
+
+  /** Returns whether the processors can afford a wake-up for each edit. */
+  public boolean hasSpareProcessors() {
+    return hasSpareProcessors;
   }
 
   /** Returns the interval at which the protocol thread starts its turns, or 0 for no pacing. */

@@ -82,6 +82,19 @@ final class BatchingPolicyTest {
   }
 
   @Test
+  void theTimeThatPacingSavesDoesNotCountAsSpare() {
+    run(30, 9, 0.5, 0.5);
+    assertThat(policy.hasSpareProcessors()).isTrue();
+
+    run(30, 9, 0.5, 0.65);
+    run(30, 9, 0.5, 0.5);
+    assertThat(policy.hasSpareProcessors()).isFalse();
+
+    run(30, 9, 0.5, 0.3);
+    assertThat(policy.hasSpareProcessors()).isTrue();
+  }
+
+  @Test
   void aCoreThatIsFullWithoutInputsDoesNotPoll() {
     run(0, 0, 0, 1);
 

@@ -1,5 +1,6 @@
 package tessera.server.runtime;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -53,9 +54,10 @@ public final class CpuAffinity {
     return new CpuAffinity(cpus);
   }
 
-  /** Returns whether each of so many lanes will have a core to itself. */
-  public boolean reservesCores(int lanes) {
-    return new ThreadPlacement(cpus, lanes).reservesCores();
+  /** Returns the cores that so many lanes leave to other threads, or null if all share all. */
+  public @Nullable CpuList coresBeside(int lanes) {
+    var placement = new ThreadPlacement(cpus, lanes);
+    return placement.reservesCores() ? placement.otherCores() : null;
   }
 
   /** Starts to pin threads. Call it after everything that asks how many cores there are. */

@@ -35,7 +35,6 @@ public final class LaneThreads implements ServiceThread, Lanes {
 
   private final List<ProtocolThread> lanes = new ArrayList<>();
   private final List<Executor> threads = new ArrayList<>();
-  private final List<Long> threadIds = new CopyOnWriteArrayList<>();
   private final BoardLanes boards;
   private volatile List<Node> nodes = List.of();
   private @Nullable AuditLog auditLog;
@@ -53,10 +52,11 @@ public final class LaneThreads implements ServiceThread, Lanes {
   /**
    * Binds the lanes' sockets.
    *
-   * @param haveOwnCores whether each lane will have a core that no other thread uses
+   * @param otherCores those of all other threads, if each lane will have a core to itself
    */
   public LaneThreads(
-      InetSocketAddress listen, Address advertised, int count, boolean haveOwnCores) {
+      InetSocketAddress listen, Address advertised, int count, @Nullable CpuList otherCores) {
+    boolean haveOwnCores = otherCores != null;
     boards = new BoardLanes(count);
     // A pinned thread would count only its own core.
     var turns =
@@ -68,8 +68,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
       int lane = each;
       try {
         LongSupplier processorNanos =
-            haveOwnCores
-                ? ProcessorTime.besideLanes(count, threadIds)
+otherCores != null ? ProcessorTime.of(otherCores)
                 : ProcessorTime.ofThisServer();
         lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores, processorNanos, turns));
       } catch (IOException e) {
@@ -131,7 +130,6 @@ public final class LaneThreads implements ServiceThread, Lanes {
     this.nodes = nodes;
     onEach(
         (lane, server) -> {
-          threadIds.add(Thread.currentThread().getId());
           lanes.get(lane).run(nodes.get(lane));
           return lane;
         });

@@ -22,6 +22,11 @@ final class ProcessorTime {
 
   private static final List<Integer> STOLEN_COLUMNS = List.of(8);
 
+  /** Finds one time in {@code /proc/stat}. */
+  private interface Figure {
+    long in(BufferedReader stat) throws IOException;
+  }
+
   private ProcessorTime() {}
 
   /**
@@ -34,27 +39,14 @@ final class ProcessorTime {
     if (processors == 1 && machineNanos(BUSY_COLUMNS) > 0) {
       return machineCounter(BUSY_COLUMNS);
     }
-    return ofThisProcess(processors);
-  }
-
-  /**
-   * Measures the processors that are left beside one for each of the lanes.
-   *
-   * @param laneThreadIds has the ids of the lanes' threads once they have started
-   */
-  static LongSupplier besideLanes(int lanes, List<Long> laneThreadIds) {
-    int processors = Math.max(1, Runtime.getRuntime().availableProcessors() - lanes);
-    LongSupplier all = ofThisProcess(processors);
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    return () ->
-        all.getAsLong()
-            - laneThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum() / processors;
-  }
-
-  private static LongSupplier ofThisProcess(int processors) {
     return ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean system
         ? () -> system.getProcessCpuTime() / processors
         : () -> 0;
+  }
+
+  /** Measures these cores whoever uses them, since several pinned servers may share them. */
+  static LongSupplier of(CpuList cores) {
+    return counter(stat -> meanBusyNanos(stat, cores));
   }
 
   /** Returns the time that a hypervisor has withheld from a machine with one core, or else 0. */
@@ -63,13 +55,21 @@ final class ProcessorTime {
   }
 
   private static LongSupplier machineCounter(List<Integer> columns) {
+    return counter(stat -> nanosOfOnlyCore(stat, columns));
+  }
+
+  private static LongSupplier counter(Figure figure) {
     var latestNanos = new AtomicLong();
-    return () -> latestNanos.accumulateAndGet(machineNanos(columns), Math::max);
+    return () -> latestNanos.accumulateAndGet(read(figure), Math::max);
   }
 
   private static long machineNanos(List<Integer> columns) {
+    return read(stat -> nanosOfOnlyCore(stat, columns));
+  }
+
+  private static long read(Figure figure) {
     try (BufferedReader stat = Files.newBufferedReader(STAT)) {
-      return nanosOfOnlyCore(stat, columns);
+      return figure.in(stat);
     } catch (IOException | NumberFormatException e) {
       return 0;
     }
@@ -82,9 +82,25 @@ final class ProcessorTime {
     if (total.length <= 8 || String.valueOf(stat.readLine()).startsWith("cpu")) {
       return 0;
     }
+    return nanosIn(total, columns);
+  }
+
+  static long meanBusyNanos(BufferedReader stat, CpuList cores) throws IOException {
+    long nanos = 0;
+    stat.readLine();
+    for (String line; (line = stat.readLine()) != null && line.startsWith("cpu"); ) {
+      int core = Integer.parseInt(line, "cpu".length(), line.indexOf(' '), 10);
+      if (cores.cores().contains(core)) {
+        nanos += nanosIn(line.split(" ", -1), BUSY_COLUMNS);
+      }
+    }
+    return nanos / cores.size();
+  }
+
+  private static long nanosIn(String[] row, List<Integer> columns) {
     long ticks = 0;
     for (int column : columns) {
-      ticks += Long.parseLong(total[column]);
+      ticks += Long.parseLong(row[column]);
     }
     return ticks * TICK_NANOS;
   }

@@ -161,8 +161,9 @@ final class ProtocolThread implements ServiceLane {
       }
       long endNanos = turnEndNanos + System.nanoTime() - beganNanos;
       long turnNanos = endNanos - turnStartNanos;
-      node.stack().clock().addBusyNanos(turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0);
-      batching.onTurn(datagrams + requests, clientWakeUps, turnNanos, endNanos);
+      long busyNanos = turnNanos > EMPTY_TURN_NANOS ? turnNanos : 0;
+      node.stack().clock().addBusyNanos(busyNanos);
+      batching.onTurn(datagrams + requests, clientWakeUps, busyNanos, endNanos);
       node.stack().links().setGap(batching.linkGapNanos());
       node.stack().setStarved(stolenTime.isStarved(endNanos));
       if (isPolling != polls()) {
@@ -184,11 +185,11 @@ final class ProtocolThread implements ServiceLane {
 
     /**
      * A thread that is not paced sends at once, since another would have to be woken first. So does
-     * one whose processors are full.
+     * one whose processors are full, or whose own core is the least busy.
      */
     @Override
     public boolean maySendInBackground() {
-      return intervalNanos() > 0 && batching.linkGapNanos() == 0;
+      return !hasOwnCore && intervalNanos() > 0 && batching.linkGapNanos() == 0;
     }
 
     @Override
@@ -199,7 +200,7 @@ final class ProtocolThread implements ServiceLane {
 
   /** Short turns cost the other threads many syncs and wake-ups, so they need time to spare. */
   private boolean polls() {
-    return hasOwnCore && batching.linkGapNanos() == 0;
+    return hasOwnCore && batching.hasSpareProcessors();
   }
 
   private long intervalNanos() {

@@ -18,6 +18,10 @@ record ThreadPlacement(CpuList cpus, int lanes) {
     return lanes <= Machine.lanesWorth(cpus.size());
   }
 
+  CpuList otherCores() {
+    return cpus.slice(lanes, cpus.size());
+  }
+
   /** Returns the cores of the thread that the kernel knows by this name. */
   CpuList coresOf(String thread) {
     if (!reservesCores() || STOPS_THE_WORLD.matcher(thread).matches()) {
@@ -25,7 +29,7 @@ record ThreadPlacement(CpuList cpus, int lanes) {
     }
     Matcher name = LANE.matcher(thread);
     if (!name.matches()) {
-      return cpus.slice(lanes, cpus.size());
+      return otherCores();
     }
     int lane = name.group(1) == null ? 0 : Integer.parseInt(name.group(1));
     return cpus.slice(lane, lane + 1);
