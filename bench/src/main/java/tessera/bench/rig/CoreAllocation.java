@@ -11,7 +11,7 @@ import java.util.List;
  * more for their background threads, and the generator gets the rest.
  */
 public final class CoreAllocation {
-  /** The protocol thread and one gateway thread each need a core. */
+  /** With only so many cores, a server needs shared ones for all threads but its lanes. */
   private static final int BUSY_THREADS = 2;
 
   private static final Path STATUS = Path.of("/proc/self/status");
@@ -33,17 +33,22 @@ public final class CoreAllocation {
     return Files.exists(STATUS);
   }
 
-  /** Shares three quarters of the cores among the servers. It returns 0 if they are too few. */
+  /** Divides the servers' share of the cores. It returns 0 if they are too few. */
   public static int automaticCoresEach(int cores, int servers) {
-    int each = cores * 3 / 4 / Math.max(1, servers);
-    boolean areEnough = each > BUSY_THREADS || 2 * automaticSharedCores(cores, servers) >= servers;
+    int each = serversShare(cores) / Math.max(1, servers);
+    boolean areEnough = each > BUSY_THREADS || automaticSharedCores(cores, servers) > 0;
     return areEnough ? each : 0;
   }
 
-  /** Returns what is left of those three quarters if the servers' own cores are all busy. */
+  /** Returns what is left of that share, if it is at least half a core for each server. */
   public static int automaticSharedCores(int cores, int servers) {
-    int left = cores * 3 / 4 - servers * BUSY_THREADS;
-    return left < servers ? Math.max(0, left) : 0;
+    int left = serversShare(cores) - servers * BUSY_THREADS;
+    return left < servers && 2 * left >= servers ? left : 0;
+  }
+
+  /** The generator takes about 36 us for an edit, and the servers 160. */
+  private static int serversShare(int cores) {
+    return cores * 13 / 16;
   }
 
   /**
@@ -57,11 +62,8 @@ public final class CoreAllocation {
     server.environment().put("TESSERA_CPUS", String.join(",", usable));
     if (!sharedCores.isEmpty()) {
       // The server would take the shared cores for its own, and start threads for them too.
-      String lanes =
-          server
-              .environment()
-              .computeIfAbsent("TESSERA_LANES", unset -> "" + Math.max(1, coresEach - 1));
-      int gateways = lanes.equals("1") ? Math.max(1, coresEach - 1) : coresEach;
+      server.environment().putIfAbsent("TESSERA_LANES", "" + coresEach);
+      int gateways = (coresEach + 1) / 2;
       server.environment().putIfAbsent("TESSERA_GATEWAY_THREADS", "" + gateways);
     }
   }

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class CoreAllocationTest {
   @ParameterizedTest
   @CsvSource({
-    "32, 9, 2, 6",
+    "32, 9, 2, 8",
     "32, 3, 8, 0",
     "12, 3, 3, 0",
     "16, 9, 0, 0",

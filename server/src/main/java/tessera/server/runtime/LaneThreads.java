@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -68,8 +67,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
       int lane = each;
       try {
         LongSupplier processorNanos =
-otherCores != null ? ProcessorTime.of(otherCores)
-                : ProcessorTime.ofThisServer();
+            otherCores != null ? ProcessorTime.of(otherCores) : ProcessorTime.ofThisServer();
         lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores, processorNanos, turns));
       } catch (IOException e) {
         throw NettyTransport.cannotListen("UDP", listen, e);
