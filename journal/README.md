@@ -138,6 +138,7 @@ system as it is now, and explains its terms.
 - [Passing several datagrams through the kernel as one](datagram-trains.md). Why segmentation offload went out again, and why the cipher and the log's zeros stay.
 - [A crowd of watchers shares one feed](crowds-of-watchers.md). Why answers no longer wait for 5,000 writes, and when a laggard gets a snapshot.
 - [What the gateway costs an edit](gateway-path.md). The kernel's floor, what was trimmed above it, and why io_uring did not help.
+- [Cheaper delivery](cheaper-delivery.md). A quarter less CPU above the group layer, clients that would have filled the heap, and what the compiler's trap limits cost.
 - [Storing the berth plan in flat arrays](berth-plan-speed.md). Each optimisation measured, and a target that was
   missed.
 - [Trimming what the berth plan and the gateway cost an edit](app-and-gateway-costs.md). A fast path among holds, less

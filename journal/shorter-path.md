@@ -1,7 +1,7 @@
 # A shorter path for a single edit
 
 **Decision:** Remove the repeated work and the garbage that cost no clarity, and stop there. On nine servers an edit's garbage fell from 29.6 to 23.5 KB, and its CPU by about 6%. The goal of 10 KB was missed.
-**Commits:** those in the table of changes. **Status:** still holds.
+**Commits:** those in the table of changes. **Status:** partly superseded by [cheaper-delivery](cheaper-delivery.md), which goes further.
 
 ## The problem
 
