@@ -1,7 +1,7 @@
 # Cheaper delivery: flat tables, packed clients, and a plan that is edited in place
 
 **Decision:** A replica applies an edit of one call on the plan's packed bytes, finds clients in flat tables, keeps idle clients packed, and prefetches for a batch of deliveries. The archive spreads its merges.
-**The goal was to halve this layer's CPU and garbage, and it was missed:** each fell by a little over a quarter. **Status:** holds.
+**The goal was to halve this layer's CPU and garbage, and it was missed:** each fell by a little over a quarter, and nine servers carry 7% more. **Status:** holds.
 
 ## The problem
 
@@ -41,6 +41,25 @@ These were each timed once, against their parents:
 
 The old and the new code gave the same answers, hashes and snapshots for 750,000 random edits and holds of a plan, and for 900,000 random steps of a table of outcomes in disk formats 6, 7 and 10.
 
+## On nine servers
+
+`24f681c3` ran with and without these changes, in turn, on a 32-core virtual machine: `./tessera bench --workload capacity --brief --set seconds=15`. No answer was wrong.
+The host withheld 96, 26 and 1 s of processor time from the runs without them, and 124, 6 and 3 s from the others. **Only the third pair is undisturbed, and it gains 7%,** about half of what the layer alone had suggested.
+
+| | without | with |
+| --- | --- | --- |
+| edits a second | 69,757 · 75,550 · 82,574 | 85,161 · 87,225 · 88,393 |
+| servers, µs an edit | 236 · 206 · 190 | 180 · 181 · 178 |
+| protocol threads, µs an edit | 126 · 117 · 106 | 104 · 101 · 99 |
+| protocol threads, KB an edit | 21.0 · 21.4 · 21.5 | 17.0 · 17.0 · 17.1 |
+| collector, µs an edit | 15 · 10 · 12 | 4 · 4 · 4 |
+| its longest pause, ms | 70 · 40 · 38 | 25 · 29 · 23 |
+| largest live heap, MiB | 1,082 · 994 · 1,010 | 809 · 811 · 818 |
+| archive, µs an edit | 23 · 12 · 6 | 12 · 12 · 12 |
+| quiet boards, p99 in ms | 182 · 143 · 236 | 99 · 199 · 208 |
+
+The archive takes 7% of the servers' CPU, so it still misses its aim of 5%. Its 6 µs are presumably of a run whose merges fell outside the measured seconds.
+
 ## Clients that come once
 
 A move leaves its planner's outcome on a board that this planner seldom edits, for ten minutes. After 560 s of the peak's mix, an average replica remembered about 115 clients.
@@ -57,7 +76,7 @@ With the JVM's own limits the layer took 41.0 µs against 48.7, and with limits 
 ## The archive
 
 An entry is compressed twice, and each pass took about 6 µs an edit. Runs on nine servers showed 17 to 50 µs, because a merge of 32 packs took a core for about two seconds, on all lanes at once, within the measured seconds.
-A merge now rests between its steps (`24f681c3`). That lowers the figure of a short run, and saves no work.
+A merge now rests between its steps (`24f681c3`). That evens out the figures of short runs, and saves no work.
 
 | Zstandard, on the operations of one entry | ns to compress | to decompress | bytes |
 | --- | ---: | ---: | ---: |

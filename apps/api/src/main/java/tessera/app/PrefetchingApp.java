@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An app that can load into the CPU cache what several edits will need. A server's boards are in
- * main memory, and the cache misses of different edits overlap only if one short loop causes them. A server uses this only for its built-in apps.
+ * main memory, and the cache misses of different edits overlap only if one short loop causes them.
+ * A server uses this only for its built-in apps.
  */
 public interface PrefetchingApp extends App {
   /**
