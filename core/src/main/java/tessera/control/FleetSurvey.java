@@ -31,6 +31,8 @@ import tessera.directory.DirectoryApp;
 import tessera.directory.FleetPosition;
 import tessera.discovery.AddressDistributor;
 import tessera.group.api.Roster;
+import tessera.liveness.FailureDetector;
+import tessera.liveness.Liveness.Verdict;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.ServerRequestHandler;
@@ -55,8 +57,12 @@ public final class FleetSurvey {
   /** The pause before silent servers are asked again. */
   private static final long RETRY_MILLIS = 100;
 
-  /** The findings of a survey through relays, and the relays that did not report back. */
-  record Relayed(Report.Findings findings, List<ServerId> failedRelays) {}
+  /**
+   * The findings of a survey through relays, and the relays that did not report back.
+   *
+   * @param late the servers that have not answered, although this one finds them alive at the end
+   */
+  record Relayed(Report.Findings findings, List<ServerId> failedRelays, List<ServerId> late) {}
 
   /** Without a subject, each server would list its unhealthy replicas. */
   static final Subject DIRECTORY_ONLY = new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE);
@@ -67,6 +73,7 @@ public final class FleetSurvey {
   private final LocalStatusReporter statusReporter;
   private final Supplier<Report.@Nullable Encounters> encounters;
   private final Router router;
+  private final FailureDetector liveness;
   private final AddressDistributor addresses;
   private final TimeoutQueue deadlines;
   private BiConsumer<RollCall, Consumer<Boolean>> answerer = (unused, reply) -> reply.accept(false);
@@ -78,6 +85,7 @@ public final class FleetSurvey {
       LocalStatusReporter statusReporter,
       Supplier<Report.@Nullable Encounters> encounters,
       Router router,
+      FailureDetector liveness,
       AddressDistributor addresses,
       TimeoutQueue deadlines) {
     this.addresses = addresses;
@@ -87,6 +95,7 @@ public final class FleetSurvey {
     this.statusReporter = statusReporter;
     this.encounters = encounters;
     this.router = router;
+    this.liveness = liveness;
     this.deadlines = deadlines;
   }
 
@@ -144,12 +153,16 @@ public final class FleetSurvey {
       Consumer<Relayed> done) {
     var survey = new Command.Survey(silent, subjects, timeoutMillis, addresses.sitesOf(silent));
     var failed = new ArrayList<ServerId>();
-    var pending = new PendingSurvey(survey, findings -> done.accept(new Relayed(findings, failed)));
+    var pending = new PendingSurvey(survey, findings -> done.accept(new Relayed(findings, failed, lateAmong(silent, findings))));
     pending.add(earlier);
     if (!silent.isEmpty()) {
       relays.forEach(relay -> pending.relay(relay, () -> failed.add(relay)));
     }
     pending.endShare();
+  }
+
+  private List<ServerId> lateAmong(List<ServerId> asked, Report.Findings findings) {
+    return silentAmong(asked, findings).stream().filter(server -> liveness.verdict(server) == Verdict.ALIVE).toList();
   }
 
   /**
@@ -211,13 +224,13 @@ public final class FleetSurvey {
   /** A lane that an adoption has left in another cluster is silent, as a whole server would be. */
   private Report.Findings examine(List<Subject> subjects, long askingCluster) {
     if (cluster.getAsLong() != askingCluster && cluster.getAsLong() != 0) {
-      var silent = new Report.Vitals(self, 0, 0, 0, 0, 0).with(List.of(0L), null);
+      var silent = new Report.Vitals(self, 0, 0, 0, 0, 0).with(List.of(0L), null, List.of());
       return new Report.Findings(List.of(silent), List.of());
     }
     Report.Findings own = statusReporter.examine(subjects);
     Report.Vitals vitals = own.vitals().get(0);
     return new Report.Findings(
-        List.of(vitals.with(vitals.incarnations(), encounters.get())), own.replicas());
+        List.of(vitals.with(vitals.incarnations(), encounters.get(), liveness.unusable())), own.replicas());
   }
 
   private final class PatientSurvey {

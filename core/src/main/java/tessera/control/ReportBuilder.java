@@ -183,7 +183,7 @@ final class ReportBuilder {
         replicas,
         directory.neighboursOf(position.id()),
         Optional.ofNullable(analysis.vitalsOf(position.id()))
-            .map(it -> it.with(null, null))
+            .map(it -> it.with(null, null, null))
             .orElse(null),
         position.server().build());
   }
@@ -202,7 +202,7 @@ final class ReportBuilder {
                     position.cell(),
                     0,
                     0,
-                    vitals.with(null, null),
+                    vitals.with(null, null, null),
                     position.server().build()));
   }
 

@@ -1,8 +1,11 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -18,6 +21,7 @@ final class StopCheck {
   private final Set<ServerId> stopping;
   private final Set<ServerId> current;
   private final Set<Replica> unfit;
+  private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
 
   /** The findings are those of a survey without subjects, which lists the unhealthy replicas. */
   private StopCheck(List<ServerId> stopping, Directory directory, Report.Findings findings) {
@@ -29,6 +33,7 @@ final class StopCheck {
             .filter(replica -> !replica.isWorking())
             .map(replica -> new Replica(replica.server(), replica.group()))
             .collect(toSet());
+    findings.vitals().forEach(each -> vitals.put(each.server(), each));
   }
 
   static Report.StopCheck of(
@@ -49,8 +54,14 @@ final class StopCheck {
     return stopped > 0 && stopped + absentFrom(board).size() > (smallest - 1) / 2;
   }
 
+  /** A member can work now and yet be of no use then: its disk is full, or another that stays cannot reach it. */
   private List<ServerId> absentFrom(BoardEntry board) {
-    return board.involved().stream().filter(lane -> !stops(lane) && !works(lane, board)).toList();
+    List<ServerId> staying = board.involved().stream().filter(lane -> !stops(lane)).toList();
+    List<Report.Vitals> working =
+        staying.stream().filter(lane -> works(lane, board)).map(lane -> requireNonNull(vitals.get(lane.host()))).toList();
+    return staying.stream()
+        .filter(lane -> !works(lane, board) || working.stream().anyMatch(it -> it.cannotUse(lane)))
+        .toList();
   }
 
   /** A newcomer is admitted only after it has caught up, so until then it costs no majority. */

@@ -52,6 +52,31 @@ final class MaintenanceTest extends FleetScenario {
   }
 
   @Test
+  void aSequencerMayNotStopWhileItsFollowersCannotReachEachOther() {
+    begin(4, 6);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.settle();
+    fleet.network().cut(E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+    confirm(north, D);
+
+    assertThat(boardsThatNeed(D)).containsExactly("north");
+  }
+
+  @Test
+  void aServerMayNotStopWhileItsPeersDiskIsFull() {
+    begin(5, 6);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    fleet.server(F).fillDisk(true);
+    while (fleet.server(F).node(0).stack().liveness().hasRoom(F)) {
+      confirm(north, D);
+    }
+
+    assertThat(boardsThatNeed(E)).containsExactly("north");
+    assertThat(boardsThatNeed(F)).isEmpty();
+  }
+
+  @Test
   void aServerThatIsDownIsNotReplacedDuringAPause() {
     begin(3, 6);
     SimulatedBoard board = makeBoards(1).get(0);

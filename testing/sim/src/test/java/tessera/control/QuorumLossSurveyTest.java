@@ -21,6 +21,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.liveness.Liveness.Verdict;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -55,6 +56,32 @@ class QuorumLossSurveyTest extends FleetScenario {
     assertThat(status(A).troubles()).isEmpty();
     assertTurnedDown(loss("north", D, E, F), A, NOT_POSSIBLE, "has a majority");
     confirm(board, D);
+  }
+
+  /** A server that is short of processor time can miss the survey, and then be heard again. */
+  @Test
+  void aBoardIsNotGivenUpIfOneOfItsServersIsFoundAliveTooLateToBeAsked() {
+    SimulatedBoard board = beginWithBoard(6);
+    fleet.network().delay(B, A, Duration.ofMillis(200).toNanos());
+    var dryRun = new Command.AcceptLoss(List.of(D, E, F), "north", false);
+    int lateReturns = 0;
+    for (int millis = 1_500; millis <= 4_000; millis += 50) {
+      fleet.network().partition(List.of(D, E, F));
+      fleet.runFor(NOTICED);
+      Submission order = fleet.planner("admin").withTimeout(Duration.ofSeconds(5)).withAttempts(1).send(dryRun, A);
+      fleet.runFor(Duration.ofMillis(millis));
+      if (!order.isAnswered()) {
+        fleet.network().repair(A, D);
+        fleet.runUntil(order::isAnswered);
+        if (fleet.server(A).node(0).stack().liveness().verdict(D) == Verdict.ALIVE) {
+          lateReturns++;
+          assertRefused(order, board, "north");
+        }
+      }
+      fleet.network().rejoin(List.of(D, E, F));
+      fleet.runFor(NOTICED);
+    }
+    assertThat(lateReturns).isPositive();
   }
 
   /** Seed 2112858: the deletion waited in the asked server, and took effect after the heal. */
