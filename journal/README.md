@@ -365,6 +365,7 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A kept copy without a name](bug-a-kept-copy-without-a-name.md)
 - [A redundant copy could become the last one](bug-a-redundant-copy-was-the-last.md)
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
+- [`accept-loss` and `ok-to-stop` ignored what the failure detectors knew](bug-surveys-ignore-the-detector.md)
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
 - [A user's app that kept the array it was given lost its board](bug-app-shares-its-arrays.md)
