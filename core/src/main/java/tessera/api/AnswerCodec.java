@@ -19,7 +19,7 @@ public final class AnswerCodec {
     INVALID,
     FOUND,
     REACHED,
-    EDITS,
+    UNTIMED_EDITS,
     CREATED,
     WATCHING,
     CUT,
@@ -29,7 +29,8 @@ public final class AnswerCodec {
     MARKED,
     LISTING,
     BATCH,
-    LACKING
+    LACKING,
+    EDITS
   }
 
   private AnswerCodec() {}
@@ -88,6 +89,20 @@ public final class AnswerCodec {
     }
   }
 
+  /**
+   * Encodes an answer for {@code tessera backup}, which may be of an earlier release. It leaves out
+   * the edits' times, which a backup does not hold.
+   */
+  public static void writeForBackup(Answer answer, Encoder out) {
+    if (answer instanceof Answer.Edits edits) {
+      out.choice(Kind.UNTIMED_EDITS).list(edits.events(), EventCodec::writeUntimedEdit);
+    } else if (answer instanceof Answer.Batch batch) {
+      out.choice(Kind.BATCH).list(batch.answers(), AnswerCodec::writeForBackup);
+    } else {
+      write(answer, out);
+    }
+  }
+
   /** Tells this of an encoded answer without reading it. */
   public static boolean isConfirmation(byte[] answer) {
     return answer.length > 0 && answer[0] == Kind.CONFIRMED.ordinal();
@@ -117,6 +132,7 @@ public final class AnswerCodec {
       case FOUND -> new Answer.Found(EventCodec.readSnapshot(in));
       case REACHED -> new Answer.Reached(in.number());
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
+      case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
       case LACKING -> new Answer.Lacking(in.number(), in.flag());
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();

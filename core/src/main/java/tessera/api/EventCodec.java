@@ -78,10 +78,14 @@ public final class EventCodec {
         in.list(EventCodec::readHeld));
   }
 
-  static void writeEdit(Event.Edit edit, Encoder out) {
+  static void writeUntimedEdit(Event.Edit edit, Encoder out) {
     writeHash(edit.hash(), out.string(edit.board()).number(edit.seq()));
     out.number(edit.view()).string(edit.subject()).string(edit.client());
     out.number(edit.n()).bytes(edit.opsJson()).list(edit.with(), (board, to) -> to.string(board));
+  }
+
+  static void writeEdit(Event.Edit edit, Encoder out) {
+    writeUntimedEdit(edit, out);
     out.number(edit.timeMillis());
   }
 
@@ -89,7 +93,7 @@ public final class EventCodec {
     return readEdit(in, true);
   }
 
-  /** Reads an edit as disk formats up to 10 logged it. */
+  /** Reads an edit as disk formats up to 10 logged it, and as a backup gets it. */
   public static Event.Edit readUntimedEdit(Decoder in) {
     return readEdit(in, false);
   }

@@ -3,6 +3,7 @@ package tessera.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -260,6 +261,21 @@ class CodecsTest {
             new Report.StopCheck(
                 false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),
             Answer.Verdict.WAIT));
+  }
+
+  @Test
+  void aBackupGetsEditsAsTheReleaseOfFormat10SentThem() {
+    byte[] released =
+        HexFormat.of()
+            .parseHex(
+                "0702027331ea07eb03000000000000ec03000000000000ed07027336027337f007035b395d020373"
+                    + "31300373313103733132f507f603000000000000f703000000000000f8070373313703733138fb07"
+                    + "045b32305d020373323103733232");
+    var out = new Encoder();
+
+    AnswerCodec.writeForBackup(AnswerCodec.read(new Decoder(released)), out);
+
+    assertThat(out.toBytes()).isEqualTo(released);
   }
 
   @Test

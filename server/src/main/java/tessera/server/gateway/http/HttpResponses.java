@@ -52,10 +52,10 @@ public final class HttpResponses {
         HttpResponseStatus.OK, contentType, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
   }
 
-  /** Builds a response with an answer in the binary encoding that servers use among themselves. */
+  /** Builds a response with an answer in the binary encoding that backups and restores use. */
   static FullHttpResponse encoded(Answer answer) {
     var out = new Encoder();
-    AnswerCodec.write(answer, out);
+    AnswerCodec.writeForBackup(answer, out);
     return response(
         HttpResponseStatus.OK, "application/octet-stream", Unpooled.wrappedBuffer(out.toBytes()));
   }
