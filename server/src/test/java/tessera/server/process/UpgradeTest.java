@@ -37,6 +37,9 @@ final class UpgradeTest {
   private Path newer;
   private int moves;
 
+  /** At first the directory, the two boards of the planners, and the four of the load. */
+  private int boardCount = 7;
+
   @Test
   void twoReleasesWorkTogetherAndReadEachOthersDisksUntilTheUpgradeIsFinalized(
       @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
@@ -73,6 +76,7 @@ final class UpgradeTest {
     String settings = "{'app':'berth-plan','replicas':3,'init':{}}";
     assertThat(cluster.server("s1").http.insist("PUT", "/v1/boards/" + board, settings).code())
         .isIn(200, 201);
+    boardCount++;
   }
 
   private void upgrade() throws Exception {
@@ -191,8 +195,10 @@ final class UpgradeTest {
                 .json()
                 .path("okToStop")
                 .asBoolean());
+    // Among six servers, boards may be moving.
+    String boards = IS_LARGE ? "\\d+" : Integer.toString(boardCount);
     server.stop();
-    assertThat(server.process().out()).containsPattern("all \\d+ boards carry on elsewhere");
+    assertThat(server.process().out()).containsPattern("all " + boards + " boards carry on elsewhere");
   }
 
   private void start(Server server, Path launcher) throws Exception {
