@@ -91,6 +91,8 @@ export async function submit(
   };
   const retries = fleet.retries(deadline);
   const decider = deciderOf(edit);
+  const search = (sent: Name, answer: Denial) =>
+    searchHistory(fleet, names, edit, sent, answer, successors()?.clearSeqs);
   let name = edit.name;
 
   while (edit.isPending()) {
@@ -149,14 +151,7 @@ export async function submit(
       name = undefined;
       await retries.pause();
     } else if (answer.reason === "expired") {
-      const outcome = await searchHistory(
-        fleet,
-        names,
-        edit,
-        name,
-        answer,
-        successors()?.clearSeqs,
-      );
+      const outcome = await search(name, answer);
       if (outcome?.status === "failed" && edit.isKept) {
         // The edit expired in an outage, or while no client was running. Its old name can never be
         // applied.
@@ -168,14 +163,7 @@ export async function submit(
       await retries.pause();
     } else if (hasFormerName(client, names.client) && !hasPatience(answer)) {
       // It cannot be resent, so no server says that it has expired, and its absence proves nothing.
-      const outcome = await searchHistory(
-        fleet,
-        names,
-        edit,
-        name,
-        answer,
-        successors()?.clearSeqs,
-      );
+      const outcome = await search(name, answer);
       if (outcome) return outcome.status === "confirmed" ? outcome : ended("unknown", answer);
       await retries.pause();
     } else {

@@ -48,7 +48,7 @@ final class Options {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The generator's; one per 18,750 edits/s by default, up to half the cores.")
+      description = "The generator's; one per 9,000 edits/s by default, up to half the cores.")
   @Nullable Integer threads;
 
   @Option(

@@ -153,7 +153,10 @@ public final class FleetSurvey {
       Consumer<Relayed> done) {
     var survey = new Command.Survey(silent, subjects, timeoutMillis, addresses.sitesOf(silent));
     var failed = new ArrayList<ServerId>();
-    var pending = new PendingSurvey(survey, findings -> done.accept(new Relayed(findings, failed, lateAmong(silent, findings))));
+    var pending =
+        new PendingSurvey(
+            survey,
+            findings -> done.accept(new Relayed(findings, failed, lateAmong(silent, findings))));
     pending.add(earlier);
     if (!silent.isEmpty()) {
       relays.forEach(relay -> pending.relay(relay, () -> failed.add(relay)));
@@ -162,7 +165,9 @@ public final class FleetSurvey {
   }
 
   private List<ServerId> lateAmong(List<ServerId> asked, Report.Findings findings) {
-    return silentAmong(asked, findings).stream().filter(server -> liveness.verdict(server) == Verdict.ALIVE).toList();
+    return silentAmong(asked, findings).stream()
+        .filter(server -> liveness.verdict(server) == Verdict.ALIVE)
+        .toList();
   }
 
   /**
@@ -230,7 +235,8 @@ public final class FleetSurvey {
     Report.Findings own = statusReporter.examine(subjects);
     Report.Vitals vitals = own.vitals().get(0);
     return new Report.Findings(
-        List.of(vitals.with(vitals.incarnations(), encounters.get(), liveness.unusable())), own.replicas());
+        List.of(vitals.with(vitals.incarnations(), encounters.get(), liveness.unusable())),
+        own.replicas());
   }
 
   private final class PatientSurvey {

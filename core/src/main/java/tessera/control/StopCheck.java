@@ -54,11 +54,17 @@ final class StopCheck {
     return stopped > 0 && stopped + absentFrom(board).size() > (smallest - 1) / 2;
   }
 
-  /** A member can work now and yet be of no use then: its disk is full, or another that stays cannot reach it. */
+  /**
+   * A member can work now and yet be of no use then: its disk is full, or another that stays cannot
+   * reach it.
+   */
   private List<ServerId> absentFrom(BoardEntry board) {
     List<ServerId> staying = board.involved().stream().filter(lane -> !stops(lane)).toList();
     List<Report.Vitals> working =
-        staying.stream().filter(lane -> works(lane, board)).map(lane -> requireNonNull(vitals.get(lane.host()))).toList();
+        staying.stream()
+            .filter(lane -> works(lane, board))
+            .map(lane -> requireNonNull(vitals.get(lane.host())))
+            .toList();
     return staying.stream()
         .filter(lane -> !works(lane, board) || working.stream().anyMatch(it -> it.cannotUse(lane)))
         .toList();

@@ -106,18 +106,6 @@ public final class DecisionTable {
     return open;
   }
 
-  /** Returns the boards to which some decision is still offered. */
-  public List<String> awaitedBoards() {
-    return all().stream()
-        .flatMap(
-            decided ->
-                decided.votes().stream()
-                    .map(Vote::board)
-                    .filter(board -> !decided.seqs().containsKey(board)))
-        .distinct()
-        .toList();
-  }
-
   /**
    * Ends an edit whose name a different one has on one of its boards. If it has votes, they are
    * about to be released, so no other attempt that carries them may commit. Otherwise nothing is

@@ -198,7 +198,8 @@ final class UpgradeTest {
     // Among six servers, boards may be moving.
     String boards = IS_LARGE ? "\\d+" : Integer.toString(boardCount);
     server.stop();
-    assertThat(server.process().out()).containsPattern("all " + boards + " boards carry on elsewhere");
+    assertThat(server.process().out())
+        .containsPattern("all " + boards + " boards carry on elsewhere");
   }
 
   private void start(Server server, Path launcher) throws Exception {

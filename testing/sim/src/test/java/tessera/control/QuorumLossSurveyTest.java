@@ -68,7 +68,8 @@ class QuorumLossSurveyTest extends FleetScenario {
     for (int millis = 1_500; millis <= 4_000; millis += 50) {
       fleet.network().partition(List.of(D, E, F));
       fleet.runFor(NOTICED);
-      Submission order = fleet.planner("admin").withTimeout(Duration.ofSeconds(5)).withAttempts(1).send(dryRun, A);
+      Submission order =
+          fleet.planner("admin").withTimeout(Duration.ofSeconds(5)).withAttempts(1).send(dryRun, A);
       fleet.runFor(Duration.ofMillis(millis));
       if (!order.isAnswered()) {
         fleet.network().repair(A, D);
