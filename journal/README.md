@@ -248,6 +248,7 @@ system as it is now, and explains its terms.
   how the compiler slows a failover.
 - [The JVM's options, the heap and the pacing of a default server](default-settings.md). Why default servers had become slower, why G1 stays, and
   why they get no huge pages.
+- [Lanes, polling and the collector on a full machine](full-machine.md). Why a server on loopback has two lanes, when a pinned one stops polling, and what G1 did to the tail.
 - [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md). Latency fell, and capacity did not change.
 - [Measurements of earlier versions](earlier-measurements.md). The baseline, the fleets, the failures of scale and the peers.
 - [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md). No clear change up to 50,000 edits a second, and probably
@@ -301,6 +302,7 @@ system as it is now, and explains its terms.
 - [A simulator in which work takes time](cost-model.md). The cost model, how close it comes to real machines, and the collapses that the
   build keeps.
 - [A limit to measure against](limit-program.md). A program that does only the unavoidable work, the variants that lost, and what its figures do not mean.
+- [Lean planners in the load generator](lean-planners.md). What bypassing the Java client saves, and what the kernel keeps.
 - [Making the load generator cheaper](generator-speed.md). What an edit costs the generator, and why it ran late.
 - [Measuring many phases of one run on a fleet](fleet-runs.md). Three distortions in the generator, and a log from which
   phases are cut afterwards.

@@ -1,5 +1,7 @@
 # The JVM's options, the heap and the pacing of a default server
 
+[Lean planners](lean-planners.md) and [full-machine.md](full-machine.md) have since replaced the last two sections.
+
 **Decision:** Servers keep G1 and the compiler options of [collector.md](collector.md). They start with a heap of up to 2 GiB that need not grow, and promote survivors at once.
 A server with several cores paces its threads less. Only servers with one core or with `--cpus` get huge pages. **Status:** still holds.
 

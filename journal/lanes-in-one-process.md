@@ -1,5 +1,7 @@
 # Running several lanes in one process
 
+A server on loopback [now takes two lanes](full-machine.md).
+
 **Decision:** A server runs two lanes for every three cores, beside separate gateway threads. The lanes share one UDP port, one gateway and one data folder.
 **Commits:** server: run several lanes in one process; server: choose lanes from cores, heap and disk.
 

@@ -1,5 +1,7 @@
 # Polling on a core of one's own
 
+A server [now stops polling](full-machine.md) when its other cores are busy.
+
 [Lanes](lanes-in-one-process.md) have since changed which threads get which cores.
 
 **Decision:** A busy server with `--cpus` polls instead of pacing itself, sends its own datagrams, and rests its log for at most 0.5 ms. The young generation
