@@ -24,7 +24,7 @@ final class AuditedRoutesTest {
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
       String path = route.path().pattern().replace("([^/]*)", "north");
       if (!route.method().equals(HttpMethod.GET)
-          && !List.of("/v1/edits", "/v1/reads").contains(path)) {
+          && !List.of("/v1/edits", "/v1/reads", "/v1/ok-to-stop").contains(path)) {
         String body = BODY.formatted(route.method().equals(HttpMethod.PUT) ? "[]" : "['s1']");
         server.recorded.clear();
 

@@ -24,7 +24,8 @@ final class SecurityClaimsTest {
             .results()
             .toList();
     List<Path> sources = new ArrayList<>();
-    for (String module : List.of("groups/protocol", "groups/io", "core", "server", "client")) {
+    for (String module :
+        List.of("groups/protocol", "groups/io", "core", "server", "client", "testing/sim")) {
       try (Stream<Path> files = Files.walk(ROOT.resolve(module + "/src/test/java"))) {
         files.forEach(sources::add);
       }
