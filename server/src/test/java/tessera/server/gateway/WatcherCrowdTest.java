@@ -109,6 +109,7 @@ final class WatcherCrowdTest {
     edits(1, 10);
 
     Client reader = gateway.connect().greet(token).text("{'type':'read','ref':2,'board':'south'}");
+    gateway.turn();
     var large = FakeServer.snapshot("1".repeat(1 << 20));
     reads.remove(0).accept(new Reply(new Answer.Found(large), null));
     gateway.turn();

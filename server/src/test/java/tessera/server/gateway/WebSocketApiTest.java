@@ -221,7 +221,9 @@ final class WebSocketApiTest {
     server.behaviour = (request, reply) -> {};
 
     for (int ref = 1; ref <= 200; ref++) {
-      socket.send(edit(ref, "['" + "x".repeat(250_000) + "']"));
+      // On a busy machine the first would time out before the last has been sent.
+      String edit = edit(ref, "['" + "x".repeat(250_000) + "']");
+      socket.send("{'timeoutMs':300000," + edit.substring(1));
     }
     socket.send("{'type':'ping','ref':0}");
 
