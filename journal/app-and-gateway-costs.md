@@ -1,5 +1,7 @@
 # Trimming what the berth plan and the gateway cost an edit
 
+The frames and writes that this entry left to Netty now bypass it: see [gateway-path.md](gateway-path.md).
+
 **Decision:** The berth plan's fast path now also serves held parts and boards that have holds, and an edit crosses the gateway without
 creating a lambda. We rewrote neither. An edit allocates 12% less, and saves about 3 µs of the protocol thread's 107, which did not show in
 that thread's total. **Commit:** `53b16e9`, then `e59acbe`. **Status:** still holds. The targets were missed by far.

@@ -47,3 +47,5 @@ Another run had 360 slow watchers on three of four servers with heaps of 400 MB,
 
 The first version closed a whole crowd for one laggard. Its backlog had spent the budget, so the lane found no room for the next shared event, and dropped it before the gateway could close the laggard.
 Shared events now have a small reserve for that crossing (`WatcherCrowdTest.aLaggardThatFillsTheMemoryIsClosedAlone`). If other clients have spent the whole budget, an event beyond a connection's allowance still closes its watchers.
+
+At first every long backlog went to the background, so a large answer got one write for each pass over a crowd. Now only a crowd's events do. The table was measured before that change.

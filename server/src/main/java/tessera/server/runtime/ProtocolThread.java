@@ -40,10 +40,8 @@ final class ProtocolThread implements ServiceLane {
    */
   private static final long MAX_CALL_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** Events wait for this many of the gateway's intervals, to share a write with later messages. */
-  private static final int INTERVALS_PER_EVENT_DELAY = 16;
-
-  private static final long MAX_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+  /** On a busy server events wait this long, to share a write with later messages. */
+  private static final long EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** The gateway's interval during overload. It batches the refusals' system calls. */
   private static final long OVERLOADED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -228,9 +226,7 @@ final class ProtocolThread implements ServiceLane {
   }
 
   long eventDelayNanos() {
-    return gate.isActive()
-        ? MAX_EVENT_DELAY_NANOS
-        : Math.min(MAX_EVENT_DELAY_NANOS, INTERVALS_PER_EVENT_DELAY * gatewayIntervalNanos);
+    return gate.isActive() || gatewayIntervalNanos > 0 ? EVENT_DELAY_NANOS : 0;
   }
 
   @Override

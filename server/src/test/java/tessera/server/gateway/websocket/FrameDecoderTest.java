@@ -112,6 +112,7 @@ final class FrameDecoderTest {
     channel.unsafe().close(channel.voidPromise());
     channel.runPendingTasks();
     channel.releaseInbound();
+    channel.releaseOutbound();
     assertThat(buffers).allMatch(buffer -> buffer.refCnt() == 0);
   }
 
