@@ -168,7 +168,7 @@ system as it is now, and explains its terms.
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md). Four runs on 99 one-core machines.
 - [Recovering on one core](one-core-recovery.md). Limits that shrank under lateness held the backlog, and what 800 machines showed.
 - [A saturated server keeps its goodput](goodput.md). Pings, batches that stopped growing, and watchers that gathered on one member.
-- [Harborline on separate machines, a second time](full-size-again.md). Stolen processor time, replicas that moved in a surge, and the strangers that swamp a late server among 468.
+- [Harborline on separate machines, a second time](full-size-again.md). Stolen processor time, replicas that moved in a surge, and a slow server that is swamped after a restart.
 - [The directory of boards, and creating a board exactly once](directory-and-founding.md). How any server finds any
   board.
 - [The directory after it has lost edits](directory-eras.md). Why no group number repeats, and how forgotten boards

@@ -81,7 +81,15 @@ None of that shows that the limits would have held on quiet hosts.
 
 **A late server is still sent more, by servers that share no board with it.** After the loss of power, 97% of the backlog's peak of 1.5 million edits was gone after 80 s. The rest waited for a few slow machines, because a board of three then needs all its members.
 One of them was suspected 50 times a second by 380 different servers, each of which monitored it anew for a forwarded request or a step of a move. About 1,200 datagrams arrived in each second, and it read 500 or fewer. Its socket overflowed for 45 s, its neighbours found its echoes too old, and it installed no view for 90 s.
-That load grows with the fleet. A memory of recent suspicions would not help much, since the median server tried only four times in a minute. The late server should read its neighbours' datagrams first, or a forwarder should believe a member that says whom the board is waiting for.
+That load grows with the fleet. A memory of recent suspicions would not help much, since the median server tried only four times in a minute.
+
+We tried two cures in the simulator, on one seed, and kept neither. The scene was `--scene power --pipelined --servers 90 --keepers 9 --boards-each 10 --load 0.12 --far-moves 100 --no-watchers --fault-seconds 3`, patched so that one machine was 9 or 14 times slower.
+That machine fell into the same state, and hellos were half or more of its input for the first 10 s.
+
+- **Fewer hellos on a link that has a session** saved a tenth to a fifth of them, and changed nothing else in the 15 s that we ran.
+- **Answering only four hellos a second from unknown servers while datagrams wait** left it with 35 sessions instead of 89. None of its boards worked after 35 s, with or without that.
+
+In that scene its neighbours and clients are thus enough to keep it down, so **we have not shown that the unrelated servers are the cause** on real machines. The next thing to try is to drop the datagrams that have waited too long in its socket, since their echoes prove nothing.
 
 **A single restart is slow for similar reasons.** It took 11 to 13 s to listen and 35 to 40 s until all boards worked, against 5 and 10 s in the first run. Before it listened, the gateway had 15% of the core, presumably for reconnecting clients, and the quick compiler 20%.
 
