@@ -34,7 +34,8 @@ public sealed interface Outcome {
 
   /**
    * The edit may have been applied, or may yet be. The session can no longer find out, because it
-   * was closed, it lost its authorisation, or the board's history does not reach back far enough.
+   * was closed, it lost its authorisation, its resends were invalid, or the board's history does
+   * not reach back far enough.
    */
   record Unknown(String message) implements Outcome {}
 }
