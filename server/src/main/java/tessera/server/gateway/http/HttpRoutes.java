@@ -562,8 +562,8 @@ public final class HttpRoutes {
                   : HttpResponses.of(
                       ServiceBridge.refusal(
                           Answer.Refused.Reason.CATCHING_UP,
-                          "this server has yet to join the cluster, or to catch up, or it is fenced:"
-                              + " see `tessera status`; a new cluster needs `tessera init`")));
+                          "this server has yet to join the cluster, or to catch up, or it is fenced"
+                              + " or cut off: see `tessera status`; a new cluster needs `tessera init`")));
     }
 
     void notAnUpgrade() {
