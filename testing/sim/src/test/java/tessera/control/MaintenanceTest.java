@@ -17,6 +17,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.liveness.Liveness;
 import tessera.sim.fleet.SimulatedBoard;
 
 /** Tests the commands that make it safe to stop servers. */
@@ -47,8 +48,12 @@ final class MaintenanceTest extends FleetScenario {
     assertThat(boardsThatNeed(D)).containsExactly("north");
 
     fleet.heal();
-    fleet.runUntil(north::isCaughtUp);
+    fleet.runUntil(() -> north.isCaughtUp() && hears(E, F) && hears(F, E));
     assertThat(boardsThatNeed(D)).isEmpty();
+  }
+
+  private boolean hears(ServerId server, ServerId other) {
+    return fleet.server(server).node(0).stack().liveness().verdict(other) == Liveness.Verdict.ALIVE;
   }
 
   @Test
