@@ -66,3 +66,15 @@ The host withheld 37 to 130 s of processor time from each run of about 70 s on e
 | longest wait at its return | 8,553; 9,074; 2,399 | 1,216; 1,368; 3,321 |
 
 Our first runs of the failure workloads were void. The generator had three threads, and nine default servers applied 33,000 of 50,000 edits a second even before the fault.
+
+`7e172718` and `b0d79d21` also ran once side by side, on another machine whose host was starved too. The busy servers' kill gave no figure for either, since no edit was due in the seconds of the fault.
+
+| ms | before | after |
+| --- | --- | --- |
+| five one-core servers, kill: first suspicion; longest wait; at its return | 385; 1,495; 419 | 24; 547; 1,018 |
+| pause: longest wait | 878 | 581 |
+| false suspicions in those runs, a count | 6 | 8 |
+| three busy two-core servers, pause: longest wait | 1,452 | 1,146 |
+
+So only the earlier suspicion of a killed server is beyond doubt. False suspicions add up to 14 before and 23 after, which may be noise, or the price of keeping the short timeout through a hiccup.
+In `deaf`, edits waited for the whole fault of 10 s. The servers were near saturation before it, and we have not traced that run.
