@@ -78,3 +78,4 @@ Our first runs of the failure workloads were void. The generator had three threa
 
 So only the earlier suspicion of a killed server is beyond doubt. False suspicions add up to 14 before and 23 after, which may be noise, or the price of keeping the short timeout through a hiccup.
 In `deaf`, edits waited for the whole fault of 10 s. The servers were near saturation before it, and we have not traced that run.
+Five servers with 2,000 boards and 2,000 edits a second did not repeat it. Their longest wait was 1.3 s, for a move that was aborted and tried again.
