@@ -290,6 +290,24 @@ class SurvivorsTailTest extends FleetScenario {
         .isEqualTo(Answer.Invalid.inGap(lostSeq - 1));
   }
 
+  @Test
+  void aSoleSurvivorsPartOfAMoveHasTheTimeOfThatMove() {
+    makeBoardsWithTheDeciderOn(A, G, H);
+    fleet.wipe(E, F);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    long sentMillis = fleet.server(D).wallMillis();
+
+    Submission move =
+        fleet.planner("pia").via(A).submit(decider.part(), board.part(annotate("aurora", 1)));
+    fleet.runUntil(move::isFinal);
+
+    assertThat(board.roster()).containsExactly(D);
+    var page = (Answer.Edits) ask(new Request.History("north", 1, 10), D);
+    assertThat(page.events().get(0).timeMillis())
+        .isBetween(sentMillis, fleet.server(D).wallMillis());
+  }
+
   private void cutOffTheSequencer() {
     makeBoardsWithTheDeciderOn(D, G, H);
     fleet.network().partition(List.of(D));
