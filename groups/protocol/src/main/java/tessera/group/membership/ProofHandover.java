@@ -51,7 +51,12 @@ public final class ProofHandover {
     if (hardState.mayDeposit() && peers.needsOwnProof()) {
       provenPeers().stream().filter(peer -> !peer.isSlow()).findFirst().ifPresent(this::deposit);
     }
-    return !awaitsReceipt;
+    return !awaitsReceipt || isKeeperOutOfReach();
+  }
+
+  private boolean isKeeperOutOfReach() {
+    GroupPeer keeper = hardState.keeper().map(peers::find).orElse(null);
+    return keeper != null && !(keeper.isAlive() && keeper.isHeard());
   }
 
   private void deposit(GroupPeer keeper) {
@@ -79,9 +84,7 @@ public final class ProofHandover {
    * heir on an old copy of this disk.
    */
   public boolean vouch() {
-    GroupPeer keeper = hardState.keeper().map(peers::find).orElse(null);
-    boolean isWithAbsentPeer = keeper != null && !(keeper.isAlive() && keeper.isHeard());
-    if (isWithAbsentPeer || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
+    if (isKeeperOutOfReach() || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
     hardState.vouch();
