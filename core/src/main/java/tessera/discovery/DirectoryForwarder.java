@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -77,11 +78,28 @@ public final class DirectoryForwarder {
           if (first instanceof Answer.Refused refused
               && refused.reason() != Answer.Refused.Reason.OVERLOADED
               && hasTimeUntil(fallbackEndNanos)) {
-            askOthers(feeder, refused, request, fallbackEndNanos, answer);
+            Consumer<Answer> timely =
+                request instanceof Command.Locate
+                    ? orElse(refused, fallbackEndNanos, answer)
+                    : answer;
+            askOthers(feeder, refused, request, fallbackEndNanos, timely);
           } else {
             answer.accept(first);
           }
         });
+  }
+
+  /** The router awaits a lookup beyond its deadline, but a refusal is already at hand. */
+  private Consumer<Answer> orElse(Answer refusal, long deadlineNanos, Consumer<Answer> answer) {
+    var isAnswered = new AtomicBoolean();
+    Consumer<Answer> once =
+        given -> {
+          if (!isAnswered.getAndSet(true)) {
+            answer.accept(given);
+          }
+        };
+    clock.timer(() -> once.accept(refusal)).setAfter(deadlineNanos - clock.nanos());
+    return once;
   }
 
   private void askOthers(
