@@ -60,3 +60,8 @@ After a wipe, the other lanes rejoin their boards only once lane 0 has recorded 
 The p99 in `status` is that of the slowest lane, which is never too low. The histograms in `/metrics` are merged exactly.
 
 `WholeServerTest`, `LanesAfterALossTest` and `OneServerTest` have the scenarios.
+
+## A board that changes lanes under a waiting watch
+
+In seed 94015021 at `6b5ec223`, a `local` watch waited on a lane with an old disk while the board rejoined that server on another lane. The first lane then caught up, and said that the server had no replica.
+That had been true when the watch was asked, but no longer was. The server now looks for the lane once more before it says so.

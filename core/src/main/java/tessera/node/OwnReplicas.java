@@ -167,6 +167,7 @@ final class OwnReplicas {
     private final Consumer<Event> events;
     private Runnable stopSource = () -> {};
     private boolean isCancelled;
+    private boolean maySearchAgain = lanes.count() > 1;
 
     /** Owned by the lane that holds the replica. */
     private Service.Watch source = () -> {};
@@ -186,12 +187,24 @@ final class OwnReplicas {
 
     void beginOn(int lane) {
       long timeoutNanos = deadlineNanos - deadlines.nanos();
-      Consumer<Reply> answer = lanes.callbackFrom(lane, reply);
+      Consumer<Reply> answer = lanes.callbackFrom(lane, this::onReply);
       Consumer<Event> feed = lanes.callbackFrom(lane, this::onEvent);
       lanes.tell(lane, it -> source = it.watchHere(board, after, timeoutNanos, answer, feed));
       stopSource = () -> lanes.tell(lane, unused -> source.cancel());
       if (isCancelled) {
         stopSource.run();
+      }
+    }
+
+    /** The board may have come to a sibling while the chosen lane was catching up. */
+    private void onReply(Reply given) {
+      if (maySearchAgain
+          && given.answer() instanceof Answer.Invalid invalid
+          && invalid.reason() == Answer.Invalid.Reason.NOT_A_REPLICA) {
+        maySearchAgain = false;
+        findLane(board, deadlineNanos, this::beginOn, unused -> reply.accept(given));
+      } else {
+        reply.accept(given);
       }
     }
 
