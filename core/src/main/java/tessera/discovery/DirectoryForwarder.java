@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -91,15 +90,14 @@ public final class DirectoryForwarder {
 
   /** The router awaits a lookup beyond its deadline, but a refusal is already at hand. */
   private Consumer<Answer> orElse(Answer refusal, long deadlineNanos, Consumer<Answer> answer) {
-    var isAnswered = new AtomicBoolean();
-    Consumer<Answer> once =
-        given -> {
-          if (!isAnswered.getAndSet(true)) {
-            answer.accept(given);
-          }
-        };
-    clock.timer(() -> once.accept(refusal)).setAfter(deadlineNanos - clock.nanos());
-    return once;
+    Clock.Timer timeout = clock.timer(() -> answer.accept(refusal));
+    timeout.setAfter(deadlineNanos - clock.nanos());
+    return given -> {
+      if (timeout.isSet()) {
+        timeout.cancel();
+        answer.accept(given);
+      }
+    };
   }
 
   private void askOthers(
