@@ -269,6 +269,9 @@ public final class SimulatedNetwork {
   }
 
   private byte[] garble(byte[] datagram) {
+    if (datagram.length == 0) {
+      return datagram; // This is the report on a datagram that was cut down to nothing.
+    }
     int at = random.nextInt(datagram.length);
     if (random.nextInt(4) == 0) {
       return Arrays.copyOf(datagram, at);
