@@ -178,7 +178,7 @@ final class Run {
     int most =
         Math.min(
             LocalCluster.CORES / 2,
-            cluster == null ? LocalCluster.CORES : cluster.generatorCores());
+            cluster == null ? LocalCluster.CORES : cluster.generatorCores() - 1);
     double each = workload.count("coresEach") > 1 ? EDITS_PER_PINNED_THREAD : EDITS_PER_THREAD;
     int usual = Math.min((int) Math.ceil(rate / each), most);
     int threads = options.threads != null ? options.threads : usual;
