@@ -58,3 +58,21 @@ Three servers of one cluster, with three cores each, got different options at 19
 | **and a fixed young generation** | 640 | 32 | 5.0 | 0.6% | 0.6 | 2,408 |
 
 The price is pauses of up to 105 ms while boards were filled, and of 430 ms on an overloaded machine. Peers would suspect such a server, so only servers with `--cpus` get these options.
+
+## The result
+
+`7e172718` and `e0cb4d6d` took turns on one machine, each with its own rig. [performance.md](../docs/performance.md#nine-servers-on-one-machine) has the command. Only the first run of `7e172718` was starved, by 59 s.
+
+| servers | rig | most applied, thousands a second | 30,000/s: p50; p99, ms | 75,000/s: p50; p99 | generator, µs an edit over the run |
+| --- | --- | --- | --- | --- | --- |
+| old | old | 69 · 77 · 72 | 3.4; 22 · 3.4; 16 · 3.1; 16 | 120; 7,274 · 49; 2,294 · 88; 2,023 | 92 · 84 · 90 |
+| old | new | 90 | 3.7; 44 | 12; 162 | 59 |
+| new | new, one lane | 93 | 2.7; 125 | 8.8; 53 | 62 |
+| new | new | 142 · 143 · 139 | 5.0; 37 · 4.9; 33 · 4.6; 33 | 20; 118 · 17; 88 · 17; 62 | 49 · 49 · 48 |
+
+So the rig gained a quarter, and the servers 1.6 times on top of that. **Latency at 30,000 a second got worse.** Two lanes there presumably fill the shared cores enough to be paced.
+We also erred in giving the generator a thread on each of its cores. They were then not pinned, waited for a core 5% of the time, and were up to 112 ms late at p99 at that rate. Five pinned threads were at most 2 ms late.
+Overloaded with 125,000 a second, the one-lane run left 4,908 edits unanswered when its time to drain ended. No answer was wrong in any run.
+
+Three one-core servers with 400 boards and 1,500 edits a second took 867 µs and 2.25 datagrams an edit before, and 854 µs and 2.42 after, in one run each. The rise in datagrams was not explained.
+A concurrent collector was not tried again. Nor was a failover timed with trap limits of 1, which save the board layer 17%.

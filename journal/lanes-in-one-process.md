@@ -87,7 +87,16 @@ Sixty servers with default flags, and so four lanes each, were ready in 14 s on 
 
 ## Measured again
 
-With the generator back on ZGC, among other changes, `2ffeb981` ran three times at each size, in turn. [performance.md](../docs/performance.md#three-servers-with-more-cores) has the command and every run.
+With the generator back on ZGC, among other changes, `2ffeb981` ran three times at each size, in turn. 
+
+| | 2 cores each | 8 cores each | ratio of the medians |
+| --- | --- | --- | --- |
+| highest rate of which 98% was applied, thousands a second | 40; 40; 45 | 100; 100; 100 | 2.5 |
+| highest rate with a p50 under 100 ms, thousands a second | 40; 40; 45 | 120; 120; 120 | 3.0 |
+| most applied, thousands a second | 43; 45; 45 | 123; 139; 138 | 3.1 |
+| 40,000/s: p99, ms | 410; 141; 72 | 10; 14; 13 | |
+| 100,000/s: p99, ms | | 31; 221; 152 | |
+
 Eight cores carried 2.5 to 3.1 times as much as two, depending on the measure. The host withheld 0.3, 0.2 and 0.2 s of processor time from the runs with two cores, and 2.0, 20 and 14 s from those with eight.
 
 The estimate of at most 110,000 edits/s was too low, because an edit's CPU falls as the load rises: it was 222 µs at 100,000/s, and 165 to 184 µs in overload.
