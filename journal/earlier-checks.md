@@ -87,3 +87,15 @@ How often the 100,000 seeds reached the rare paths, at `6e051e1`:
 | R, an outside checker that is not part of the project. It runs nine real servers for 150 s under random load and faults. | `c9a3722c` | Every check was kept. The machine was saturated, so the run says nothing about time. |
 | S, another, which stages doubt, limits, rights, slow watchers and many boards on seven real servers | `c9a3722c` | Every check was kept. |
 | Data folders written by `6a7a74d`, `c04ea8f6` and `b7cd8d86` | `c9a3722c` | Each opened with all its edits. |
+
+## After lanes and the archive
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `./tessera simulate` on 100,000 fresh seeds: 72000001..72020000, 73000001..73040000 and 74000001..74040000 | `a5d0fb28`, `a58d4c3a` and `4a075f29` | **Six seeds failed,** none by a lost edit or a wrong answer. In four, [lanes held up a recovery](lanes-in-an-interrupted-recovery.md), and two were faults of the simulator's checks. Each passes with its fix. |
+| R, an outside checker that is not part of the project. It runs nine real servers for 150 s under random load and faults. | `f5a768d2` | Every check was kept. The machine was saturated, so the run says nothing about time. A run at `e734c1b6` broke one check, because R had asked to watch from a `seq` that the board never reached. |
+| S, another, which stages doubt, limits, rights, slow watchers and many boards on seven real servers | `e734c1b6` | Every check was kept. R and S ran servers of one lane. |
+| Two runs of a third outside checker, with several lanes, which also compares each replica's history | `f5a768d2` | Every check was kept. |
+| Data folders written by `6a7a74d`, `c04ea8f6` and `b7cd8d86` | `e734c1b6` | Each opened with all its edits. |
+
+Two later runs of seeds were stopped before their end. One from 90000001, at `7e172718`, found [removed seeds that could not join](bug-replaced-seeds-wait-for-each-other.md). [promises.md](../docs/promises.md#the-latest-check) has the other.
