@@ -70,8 +70,11 @@ final class MajorityLossFault {
     for (SimulatedBoard board : context.groups()) {
       if (board.group().filter(context.disks::wasHalfEmpty).isPresent()) {
         context.fleet.runFor(Duration.ofNanos(WAIT_NANOS));
+        int era =
+            board.replicas().stream().mapToInt(it -> it.group().roster().era()).max().orElse(0);
         board.replicas().stream()
             .map(ObservedReplica::group)
+            .filter(replica -> replica.roster().era() >= era)
             .filter(
                 replica ->
                     replica.status() != Group.Status.MEMBER
