@@ -94,3 +94,15 @@ In that scene its neighbours and clients are thus enough to keep it down, so **w
 **A single restart is slow for similar reasons.** It took 11 to 13 s to listen and 35 to 40 s until all boards worked, against 5 and 10 s in the first run. Before it listened, the gateway had 15% of the core, presumably for reconnecting clients, and the quick compiler 20%.
 
 `tessera prepare` failed on one machine of the 468. We did not find out why.
+
+## Goodput in a saturated fleet
+
+`CollapseTest.aFleetThatIsSaturatedEverywhereKeepsItsGoodput` began to fail when the datagram trains were removed, which changed the sizes of datagrams. These are the edits a second in its last four seconds.
+
+| seed | 4 | 6 | 7, the test's | 8 | 9 | mean |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `7e172718` | 7,020 | 6,840 | 6,893 | 6,843 | 6,351 | 6,789 |
+| `ee6abcdb` | 6,840 | 6,517 | **5,885** | 6,878 | 6,424 | 6,509 |
+| the same, with gaps of up to a third of the round trip | 7,041 | 6,453 | 6,024 | 6,975 | 6,369 | 6,572 |
+
+Undoing `81bf920e` or `df672a2e` changed nothing. Undoing `13790cd8` passes the test, as do the longer gaps, but neither gains more than the seeds differ. So neither was kept, and the test is expected to fail until the cause is found. The client's changes have not been tried.
