@@ -3,6 +3,7 @@ import { expect, test } from "vitest";
 import type { Board, Client, Edit } from "../src/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
 import { type Fate, SERVERS } from "./support/model-cluster.ts";
+import { assertProperty } from "./support/seeds.ts";
 import { ModelDisk, World } from "./support/world.ts";
 
 const BOARDS = ["north", "south"] as const;
@@ -153,5 +154,5 @@ test("whatever is dropped, doubled, delayed or reloaded, edits apply once and in
     await world.run(8_000); // For the late copies.
     for (const user of users) user.checkEnd();
   });
-  await fc.assert(property, { numRuns: Number(process.env.RUNS ?? 150) });
+  await assertProperty(property, { numRuns: Number(process.env.RUNS ?? 150) });
 });

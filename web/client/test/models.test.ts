@@ -7,6 +7,7 @@ import type { Model } from "../src/index.ts";
 import { berthPlan, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
 import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
+import { assertProperty } from "./support/seeds.ts";
 
 const planJson = (plan: Plan) => ({ ...plan, calls: Object.fromEntries(plan.calls) });
 
@@ -33,8 +34,8 @@ function laws<State, Op>(
   const stories = fc.array(fc.tuple(edits, fc.boolean()), { maxLength: 60, size: "max" });
   const text = (state: State) => JSON.stringify(toJson(state));
 
-  test("the running hash is that of the state, and no state that was handed out changes", () => {
-    fc.assert(
+  test("the running hash is that of the state, and no state that was handed out changes", async () => {
+    await assertProperty(
       fc.property(stories, (story) => {
         const [judge, copy] = [model.load(init), model.load(init)];
         const handedOut: [State, string][] = [];
@@ -51,8 +52,8 @@ function laws<State, Op>(
     );
   });
 
-  test("undoing every edit, last first, passes back through every state", () => {
-    fc.assert(
+  test("undoing every edit, last first, passes back through every state", async () => {
+    await assertProperty(
       fc.property(stories, (story) => {
         const copy = model.load(init);
         const stack = story.flatMap(([ops], seq) => {
@@ -99,8 +100,8 @@ describe("a JSON document", () => {
     json.load(structuredClone(state)).hash(),
   );
 
-  test("is patched as fast-json-patch does it", () => {
-    fc.assert(
+  test("is patched as fast-json-patch does it", async () => {
+    await assertProperty(
       fc.property(
         fc.array(patches(["a", "b", "0", "1", "2"]), { maxLength: 60, size: "max" }),
         (story) => {

@@ -4,6 +4,7 @@ import type { Options } from "../src/core/session.ts";
 import type { Edit } from "../src/index.ts";
 import { amend, berthPlan, type Call, type PlanOp } from "../src/models/berth-plan/index.ts";
 import { type Fate, SERVERS } from "./support/model-cluster.ts";
+import { assertProperty } from "./support/seeds.ts";
 import { ModelDisk, World } from "./support/world.ts";
 
 const SHIP = {
@@ -184,7 +185,7 @@ test("whatever befalls a drag, reloads included, every step applies once and in 
     expect(user.board.current()).toMatchObject({ pending: [], mismatches: 0 });
     expect(disk.edits.size).toBe(0);
   });
-  await fc.assert(property, { numRuns: Number(process.env.RUNS ?? 150) });
+  await assertProperty(property, { numRuns: Number(process.env.RUNS ?? 150) });
 });
 
 test("editLatest replaces an unsent edit, and guards the version that this one guarded", async () => {

@@ -9,6 +9,7 @@ import { amend, berthPlan, book, type Call } from "../src/models/berth-plan/inde
 import { json, type PatchOp } from "../src/models/json/index.ts";
 import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
 import { Cluster, eventually } from "./support/cluster.ts";
+import { SEEDS } from "./support/seeds.ts";
 
 let cluster: Cluster;
 const tokens = { ines: "", omar: "" };
@@ -58,16 +59,15 @@ async function agree<State, Op>(
   const client = await user("ines", "s4");
   const board = client.open(app, model);
   await board.ready();
-  const seed = Date.now();
-  for (const ops of fc.sample(edits, { numRuns: 400, seed })) {
+  for (const ops of SEEDS.flatMap((seed) => fc.sample(edits, { numRuns: 400, seed }))) {
     const conflict = board.check(...ops);
     const expected = conflict ? { status: "rejected", ...conflict } : { status: "confirmed" };
-    expect(await board.edit(...ops).outcome, `seed ${seed}`).toMatchObject(expected);
+    expect(await board.edit(...ops).outcome, `seeds ${SEEDS}`).toMatchObject(expected);
   }
   const { seq, hash } = await read(client, app);
   expect(seq).toBeGreaterThan(0);
   await eventually(() => expect(board.current()).toMatchObject({ seq, hash }));
-  expect(board.current().mismatches, `seed ${seed}`).toBe(0);
+  expect(board.current().mismatches, `seeds ${SEEDS}`).toBe(0);
   expect((await board.history(0)).at(-1)).toMatchObject({ seq, hash, subject: "ines" });
   expect((await board.history(0, 1))[0]?.time).toBeGreaterThan(0);
   expect(await board.retention()).toEqual({ retainDays: 7, oldestSeq: 1 });

@@ -5,6 +5,7 @@ import { describe, expect, test } from "vitest";
 import type { Copy } from "../src/core/model.ts";
 import { berthPlan, reequip } from "../src/models/berth-plan/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
+import { assertProperty } from "./support/seeds.ts";
 import { World } from "./support/world.ts";
 
 /**
@@ -52,7 +53,7 @@ describe("undoing an edit of a JSON document", () => {
     });
   });
 
-  test("changes only the task that the edit changed, and nothing that a colleague wrote", () => {
+  test("changes only the task that the edit changed, and nothing that a colleague wrote", async () => {
     type Task = { id: string; done?: Json };
     const index = fc.nat(3);
     const value = fc.boolean();
@@ -70,7 +71,7 @@ describe("undoing an edit of a JSON document", () => {
     const tasks = fc
       .tuple(value, value, value)
       .map((all) => all.map((done, i) => ({ id: `${i}`, done })));
-    fc.assert(
+    await assertProperty(
       fc.property(
         tasks,
         edits("mine"),
@@ -182,7 +183,7 @@ describe("undoing a change to the cranes", () => {
     expect(undone(copy, zone("UTC"), [], zone("Asia/Singapore"))).toBeUndefined();
   });
 
-  test("keeps every crane and every order that a colleague chose, and takes back the rest", () => {
+  test("keeps every crane and every order that a colleague chose, and takes back the rest", async () => {
     const names = [..."abcde"];
     const list = fc.oneof(fc.subarray(names), fc.shuffledSubarray(names));
     /** Whether a crane is there, and which of two comes first, if both are. */
@@ -197,7 +198,7 @@ describe("undoing a change to the cranes", () => {
         ),
       ),
     ];
-    fc.assert(
+    await assertProperty(
       fc.property(list, list, list, (before, after, now) => {
         expect(cranesAfter(before, after, after)).toEqual(before);
         const result = cranesAfter(before, after, now);
