@@ -75,8 +75,8 @@ final class GoldenBytesTest {
   /** Today's form has the release's fields in their places, and a zero for each that it lacked. */
   @Test
   void theMessagesThatTheReleaseLoggedAreReadWhole() throws IOException {
-    // The specimens of the two other kinds have a made-up number for their format.
-    for (String kind : List.of("Create", "Edit", "Decide", "Seal", "Rebase", "Imported")) {
+    for (String kind :
+        List.of("Create", "Edit", "Decide", "Seal", "Forget", "Retain", "Rebase", "Imported")) {
       for (byte[] specimen : specimensOf("board.machine.BoardMessage$" + kind)) {
         byte[] logged = new Decoder(specimen).bytes();
         int format = Math.max(BoardMessage.formatOf(logged), Formats.OLDEST_WRITTEN);

@@ -16,6 +16,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import tessera.api.EditId;
+import tessera.board.machine.Timestamps;
 
 /** Makes up a value of any record, with something different in each field. */
 final class SampleValues {
@@ -39,6 +41,9 @@ final class SampleValues {
       return collection(generic.getRawType(), generic.getActualTypeArguments(), depth);
     } else if (!(type instanceof Class<?> kind) || depth > MAX_DEPTH) {
       throw new UnsupportedOperationException(type.getTypeName());
+    } else if (kind == Timestamps.class) {
+      // Its fourth field selects its layout, and so cannot be made up.
+      return new Timestamps(1_003, 1_002, 1_001, Timestamps.PRESENT_FORMAT, next++, 400_000);
     } else if (kind.isRecord()) {
       return record(kind, depth);
     } else if (kind.isSealed() && !kind.isEnum()) {
@@ -90,6 +95,7 @@ final class SampleValues {
       case "boolean", "Boolean" -> number % 2 == 0;
       case "String" -> "s" + number;
       case "byte[]" -> ("[" + number + "]").getBytes(UTF_8);
+      case "EditId" -> new EditId("s" + number, "c" + number, number);
       case "OptionalLong" -> OptionalLong.of(number);
       default -> throw new UnsupportedOperationException(kind.getName());
     };
