@@ -75,6 +75,13 @@ public final class SimulatedFleet {
     return new SimulatedFleet(worldOf(seed), layout);
   }
 
+  /** Starts a fleet in the latest release's format, which the newer build can be installed on. */
+  public static SimulatedFleet ofRelease(long seed, FleetLayout layout) {
+    World world = worldOf(seed);
+    world.builds().startFromRelease();
+    return new SimulatedFleet(world, layout);
+  }
+
   /** Starts a fleet without checkers, for a scenario in which one name is used for two boards. */
   public static SimulatedFleet unchecked(long seed, FleetLayout layout) {
     return unchecked(worldOf(seed), layout);

@@ -2,13 +2,12 @@ package tessera.sim.swarm;
 
 import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
-import static tessera.sim.world.SimulatedBuilds.NEXT;
-import static tessera.sim.world.SimulatedBuilds.THIS;
 
 import java.util.List;
 import java.util.Optional;
 import tessera.api.Command;
 import tessera.base.Build;
+import tessera.sim.world.SimulatedBuilds;
 import tessera.sim.world.SimulatedServer;
 
 /** A hasty operator changes servers' builds in both directions, and finalizes at any moment. */
@@ -17,7 +16,9 @@ final class Upgrades {
 
   static void swapBuild(FaultContext context, SimulatedServer victim) {
     if (isFounded(context)) {
-      install(context, victim, victim.build().equals(THIS) ? NEXT : THIS);
+      SimulatedBuilds builds = context.fleet.world().builds();
+      install(
+          context, victim, victim.build().equals(builds.older()) ? builds.newer() : builds.older());
       // With such a disk, only its peers can tell an old build that the cluster has finalized.
       if (context.random.oneIn(3)) {
         context.random.pick(List.of(Fault.WIPED_DISK, Fault.OLD_DISK)).inject(context, victim);
@@ -30,10 +31,13 @@ final class Upgrades {
     if (!isFounded(context)) {
       return;
     }
+    SimulatedBuilds builds = context.fleet.world().builds();
     Optional<SimulatedServer> old =
-        context.fleet.servers().stream().filter(it -> it.build().equals(THIS)).findFirst();
+        context.fleet.servers().stream()
+            .filter(it -> it.build().equals(builds.older()))
+            .findFirst();
     if (old.isPresent()) {
-      install(context, old.get(), NEXT);
+      install(context, old.get(), builds.newer());
       context.later(
           context.random.scaled(1 * MILLIS, 200 * MILLIS), () -> upgradeAll(context, victim));
     } else {

@@ -4,20 +4,46 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.Map;
 import tessera.base.Build;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 
 /**
- * The two builds that simulated servers run, and the check that no server leaves the first one's
- * format unasked. The next build's entries, snapshots, identities and hellos name a later format.
- * This build throws if it is ever given such an entry or snapshot, which fails the run.
+ * The two builds that simulated servers run, and the check that no server leaves the older one's
+ * format unasked. The newer build's entries, snapshots, identities and hellos name a later format.
+ * The older build throws if it is ever given such an entry or snapshot, which fails the run.
  */
 public final class SimulatedBuilds {
   public static final Build THIS = Build.named("this");
   public static final Build NEXT = new Build("next", THIS.format() + 1);
 
+  /** This code, limited to the format of the latest release. */
+  public static final Build RELEASED = new Build("released", Formats.OLDEST_WRITTEN);
+
+  private Build older = THIS;
+  private Build newer = NEXT;
   private boolean isNextFormatWanted;
   private long rises;
   private long stopped;
+
+  /**
+   * Has the servers start as {@link #RELEASED} and be upgraded to {@link #THIS}, so that a run
+   * passes through every gate of the newest format. Call it before the first server is made.
+   */
+  public void startFromRelease() {
+    if (RELEASED.format() < THIS.format()) {
+      older = RELEASED;
+      newer = THIS;
+    }
+  }
+
+  /** Returns the build with which a server starts. */
+  public Build older() {
+    return older;
+  }
+
+  public Build newer() {
+    return newer;
+  }
 
   /** Takes note that the operator has finalized an upgrade, or may have. */
   public void onNextFormatWanted() {
@@ -41,7 +67,7 @@ public final class SimulatedBuilds {
   void onRaised(ServerId lane, int format) {
     rises++;
     require(
-        format <= THIS.format() || isNextFormatWanted,
+        format <= older.format() || isNextFormatWanted,
         "a server can go back until the upgrade is finalized",
         "%s writes format %s",
         lane,

@@ -392,7 +392,7 @@ final class SimulatedLane {
 
   private void onFatal(String line) {
     if (line.startsWith("the cluster has finalized")
-        && server.build().equals(SimulatedBuilds.THIS)) {
+        && server.build().equals(world.builds().older())) {
       world.after(0, () -> server.onOutdated(this, line));
       return;
     }

@@ -50,7 +50,7 @@ public final class SimulatedServer {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Long> countsOfPastProcesses = new TreeMap<>();
   private NodeConfig config;
-  private Build build = SimulatedBuilds.THIS;
+  private Build build;
   private SimulatedFolder folder;
   private @Nullable SimulatedProcess process;
   private @Nullable SimulatedShutdown stop;
@@ -68,6 +68,7 @@ public final class SimulatedServer {
   public SimulatedServer(World world, NodeConfig config, int lanes, SimulatedNetwork network) {
     this.world = world;
     this.config = config;
+    this.build = world.builds().older();
     this.folder = new SimulatedFolder(world, config.log(), lanes);
     this.network = network;
     this.isReplaced = false;
@@ -175,7 +176,7 @@ public final class SimulatedServer {
     if (lanes().contains(lane)) {
       onStoppedItself(lane, why);
       world.builds().onStopped();
-      build = SimulatedBuilds.NEXT;
+      build = world.builds().newer();
     }
   }
 
@@ -274,14 +275,14 @@ public final class SimulatedServer {
 
   /** A build that is too old for the folder does not start, and the operator installs the next. */
   private void upgradeIfRefused() {
-    if (world.builds().isNextFormatWanted() && build.equals(SimulatedBuilds.THIS)) {
+    if (world.builds().isNextFormatWanted() && build.equals(world.builds().older())) {
       try {
         for (int lane = 0; lane < folder.lanes(); lane++) {
           OfflineLog.of(folder.disk(lane));
         }
       } catch (UnknownFormatException refusal) {
         lastWords = refusal.getMessage();
-        install(SimulatedBuilds.NEXT);
+        install(world.builds().newer());
       }
     }
   }
