@@ -40,7 +40,7 @@ public interface ArchiveFolder {
   /**
    * Reads from a file. Bytes that are lost, even with their whole file, are returned as zeros.
    *
-   * @throws IOException if a later try may succeed, as when the process has no descriptor left
+   * @throws IOException if they cannot be read, which says nothing about them
    */
   byte[] read(String name, long offset, int length) throws IOException;
 

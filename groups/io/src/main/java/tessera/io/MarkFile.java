@@ -56,10 +56,12 @@ final class MarkFile implements Closeable {
     return identity == null || identity.isInPlace();
   }
 
-  /** Returns nothing if there is no such file, and zeros if the sector cannot be read. */
+  /** Returns nothing if there is no such file, and zeros if the sector is bad. */
   static byte[] read(Path directory, int slot) throws IOException {
-    try (var channel = FileChannel.open(directory.resolve(NAME), READ)) {
-      return SectorReader.read(channel::read, slot * SECTOR_BYTES, SECTOR_BYTES, unused -> {});
+    Path path = directory.resolve(NAME);
+    try (var channel = FileChannel.open(path, READ)) {
+      return new SectorReader(path, channel::read, MARK_SLOTS * SECTOR_BYTES)
+          .read(slot * SECTOR_BYTES, SECTOR_BYTES);
     } catch (NoSuchFileException e) {
       return new byte[0];
     }

@@ -63,8 +63,8 @@ final class PageCacheRepair {
   }
 
   /**
-   * Returns the file as the device has it, with zeros for a bad sector, or nothing if there are no
-   * direct reads.
+   * Returns the file as the device has it, or nothing if there are no direct reads. A sector that
+   * the device does not give is left blank, so that what the cache has of it is written again.
    */
   private static ByteBuffer readFromDevice(Path path, int size) {
     var chunk = ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
@@ -76,7 +76,7 @@ final class PageCacheRepair {
             target.put(chunk.flip());
             return read;
           };
-      return ByteBuffer.wrap(SectorReader.read(aligned, 0, size, unused -> {}));
+      return readWhatIsGiven(new SectorReader(path, aligned, size), size);
     } catch (IOException | UnsupportedOperationException e) {
       LOG.warn(
           "Cannot read {} past the page cache, so it is being written again in place: {}",
@@ -84,5 +84,21 @@ final class PageCacheRepair {
           e.toString());
     }
     return ByteBuffer.allocate(0);
+  }
+
+  private static ByteBuffer readWhatIsGiven(SectorReader device, int size) throws IOException {
+    try {
+      return ByteBuffer.wrap(device.readOnce(0, size));
+    } catch (UnreadableFileException whole) {
+      var stored = ByteBuffer.allocate(size);
+      for (int offset = 0; offset < size; offset += SECTOR_BYTES) {
+        try {
+          stored.put(offset, device.readOnce(offset, Math.min(SECTOR_BYTES, size - offset)));
+        } catch (UnreadableFileException e) {
+          LOG.debug("The device does not give offset {}", offset, e);
+        }
+      }
+      return stored;
+    }
   }
 }

@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.runtime.Disk;
 
@@ -24,7 +22,7 @@ import tessera.runtime.Disk;
 public final class ReadOnlyDisk implements Disk {
   private final List<byte[]> marks = new ArrayList<>();
   private final SortedMap<Long, Path> files;
-  private final TreeMap<Long, Set<Integer>> unreadable = new TreeMap<>();
+  private final TreeMap<Long, SectorReader> readers = new TreeMap<>();
 
   public ReadOnlyDisk(Path directory) throws IOException {
     // They are read first, so that they are not ahead of the segments if the server is running.
@@ -50,12 +48,8 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public byte[] readNow(long segment, int offset, int length) {
-    try (FileChannel channel = FileChannel.open(pathOf(segment), READ)) {
-      return SectorReader.read(
-          channel::read,
-          offset,
-          length,
-          sector -> unreadable.computeIfAbsent(segment, unused -> new TreeSet<>()).add(sector));
+    try {
+      return readerOf(segment).read(offset, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -63,7 +57,19 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public List<Integer> unreadableSectors(long segment) {
-    return List.copyOf(unreadable.getOrDefault(segment, Set.of()));
+    return readerOf(segment).badSectors();
+  }
+
+  private SectorReader readerOf(long segment) {
+    Path path = pathOf(segment);
+    SectorReader.Source file =
+        (target, position) -> {
+          try (FileChannel channel = FileChannel.open(path, READ)) {
+            return channel.read(target, position);
+          }
+        };
+    return readers.computeIfAbsent(
+        segment, unused -> new SectorReader(path, file, sizeOf(segment)));
   }
 
   @Override

@@ -1,53 +1,181 @@
 package tessera.io;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.runtime.Disk.SECTOR_BYTES;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.util.function.IntConsumer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads a file in spite of sectors that the device cannot read, as after a power loss. */
+/**
+ * Reads one file of the log, and tells a bad sector from storage that fails for a while. Both give
+ * the same error. But a bad sector is one server's loss, which its peers repair, while shared
+ * storage fails on all of them together and loses nothing.
+ *
+ * <p>A sector counts as bad only if it fails every try for ten seconds, although nearly all of its
+ * file can be read. Any other failure is waited out for as long, and is then thrown. Any thread may
+ * read.
+ */
 final class SectorReader {
+  private static final Logger LOG = LoggerFactory.getLogger(SectorReader.class);
+
   /** The JDK keeps a native buffer as large as a thread's largest read. */
   private static final int CHUNK_BYTES = 256 << 10;
 
-  /** Works like {@link java.nio.channels.FileChannel#read(ByteBuffer, long)}. */
+  /** A power loss can spoil the sectors of the largest batch, and those of its marks. */
+  private static final int MAX_BAD_SECTORS = 260;
+
+  /** The pauses between the tries double from the first to the last. */
+  private static final long FIRST_PAUSE_MILLIS = 10;
+
+  private static final long LAST_PAUSE_MILLIS = 5_120;
+
+  /** A file, and the passing of time on its device. */
   interface Source {
+    /** Works like {@link java.nio.channels.FileChannel#read(ByteBuffer, long)}. */
     int read(ByteBuffer target, long position) throws IOException;
+
+    default void pause(long millis) throws InterruptedIOException {
+      try {
+        MILLISECONDS.sleep(millis);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
   }
 
-  private SectorReader() {}
+  private final Path path;
+  private final Source file;
+  private final int size;
+
+  /** The bad sectors that no read has succeeded on since. */
+  private final Set<Integer> bad = new ConcurrentSkipListSet<>();
+
+  private final Set<Integer> everBad = new ConcurrentSkipListSet<>();
+
+  SectorReader(Path path, Source file, int size) {
+    this.path = path;
+    this.file = file;
+    this.size = size;
+  }
 
   /**
-   * Returns zeros for the bytes beyond the end of the file, and for each unreadable sector, whose
-   * offset it passes to the callback.
+   * Returns zeros for bytes beyond the end of the file, and for those of {@link #badSectors}.
+   *
+   * @throws UnreadableFileException if anything else cannot be read
    */
-  static byte[] read(Source file, int offset, int length, IntConsumer onUnreadable)
-      throws IOException {
+  byte[] read(int offset, int length) throws IOException {
+    try {
+      return readOnce(offset, length);
+    } catch (UnreadableFileException e) {
+      var bytes = ByteBuffer.allocate(length);
+      while (bytes.hasRemaining()) {
+        int from = offset + bytes.position();
+        int inSector = from % SECTOR_BYTES;
+        int count = Math.min(SECTOR_BYTES - inSector, bytes.remaining());
+        bytes.put(readSector(from - inSector), inSector, count);
+      }
+      return bytes.array();
+    }
+  }
+
+  /** Works like {@link #read}, but fails at the first error. */
+  byte[] readOnce(int offset, int length) throws IOException {
     byte[] bytes = new byte[length];
-    int suspectUntil = 0;
-    for (int done = 0; done < length; ) {
-      int inSector = (offset + done) % SECTOR_BYTES;
-      boolean isSingleSector = done < suspectUntil;
-      int wanted = Math.min(isSingleSector ? SECTOR_BYTES - inSector : CHUNK_BYTES, length - done);
+    try {
+      for (int done = 0, count = 0; count >= 0 && done < length; done += count) {
+        var chunk = ByteBuffer.wrap(bytes, done, Math.min(CHUNK_BYTES, length - done));
+        count = file.read(chunk, (long) offset + done);
+      }
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UnreadableFileException(path, e);
+    }
+    if (!bad.isEmpty()) {
+      bad.removeIf(sector -> sector + SECTOR_BYTES > offset && sector < offset + length);
+    }
+    return bytes;
+  }
+
+  /** Returns the offsets of the sectors for which a read has given zeros, in ascending order. */
+  List<Integer> badSectors() {
+    return List.copyOf(everBad);
+  }
+
+  private byte[] readSector(int sector) throws IOException {
+    while (true) {
       try {
-        int read = file.read(ByteBuffer.wrap(bytes, done, wanted), (long) offset + done);
-        if (read < 0) {
-          break;
+        return readOnce(sector, SECTOR_BYTES);
+      } catch (UnreadableFileException failure) {
+        if (bad.contains(sector)) {
+          return new byte[SECTOR_BYTES];
         }
-        done += read;
-      } catch (ClosedChannelException e) {
-        throw e;
-      } catch (IOException e) {
-        if (isSingleSector) {
-          onUnreadable.accept(offset + done - inSector);
-          done += wanted;
-        } else {
-          suspectUntil = done + wanted;
+        awaitVerdict(sector, failure);
+      }
+    }
+  }
+
+  /** Returns once the sector has been read, or counts as bad. */
+  private void awaitVerdict(int sector, UnreadableFileException failure) throws IOException {
+    List<Integer> suspects = failingSectors();
+    boolean isOutage = suspects.size() > MAX_BAD_SECTORS;
+    for (long millis = FIRST_PAUSE_MILLIS; millis <= LAST_PAUSE_MILLIS; millis *= 2) {
+      file.pause(millis);
+      if (canRead(sector, SECTOR_BYTES)) {
+        return;
+      }
+      suspects = isOutage ? List.of() : stillFailing(suspects);
+    }
+    if (!suspects.contains(sector)) {
+      throw failure;
+    }
+    LOG.warn("{} has {} bad sectors, from offset {} on", path, suspects.size(), suspects.get(0));
+    everBad.addAll(suspects);
+    bad.addAll(suspects);
+  }
+
+  /** Reads the whole file, or until more sectors have failed than can be bad. */
+  private List<Integer> failingSectors() throws IOException {
+    var failing = new ArrayList<Integer>();
+    for (int from = 0; from < size && failing.size() <= MAX_BAD_SECTORS; from += CHUNK_BYTES) {
+      int end = Math.min(size, from + CHUNK_BYTES);
+      if (!canRead(from, end - from)) {
+        for (int sector = from; sector < end; sector += SECTOR_BYTES) {
+          if (!canRead(sector, SECTOR_BYTES)) {
+            failing.add(sector);
+          }
         }
       }
     }
-    return bytes;
+    return failing;
+  }
+
+  private List<Integer> stillFailing(List<Integer> sectors) throws IOException {
+    var failing = new ArrayList<Integer>();
+    for (int sector : sectors) {
+      if (!canRead(sector, SECTOR_BYTES)) {
+        failing.add(sector);
+      }
+    }
+    return failing;
+  }
+
+  private boolean canRead(int offset, int length) throws IOException {
+    try {
+      readOnce(offset, length);
+      return true;
+    } catch (UnreadableFileException e) {
+      return false;
+    }
   }
 }

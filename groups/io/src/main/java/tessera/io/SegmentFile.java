@@ -9,11 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.runtime.Disk;
 
 /**
@@ -21,11 +17,11 @@ import tessera.runtime.Disk;
  * it. Its size alone would not show that, since a copy of the file has the same size. But no
  * earlier copy has the latest write, so a few bytes of that are kept and compared.
  *
+ * <p>Only bytes that were read are compared, so a read that fails never shows a change.
+ *
  * <p>One thread writes, and any thread may read and check.
  */
 final class SegmentFile implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
-
   /** A batch begins with its log's salt and its own position, which lie within this many bytes. */
   private static final int SAMPLE_BYTES = 64;
 
@@ -49,7 +45,7 @@ final class SegmentFile implements Closeable {
   private final FileChannel channel;
   private final FileIdentity identity;
   private final int size;
-  private final Set<Integer> unreadable = new ConcurrentSkipListSet<>();
+  private final SectorReader reader;
   private volatile Sample first;
   private volatile Sample latest;
 
@@ -57,18 +53,29 @@ final class SegmentFile implements Closeable {
   private volatile boolean hasLostWrite;
 
   /** Takes over the channel of a file that has no batch from {@code blankFrom} on. */
-  SegmentFile(FileIdentity identity, FileChannel channel, int size, int blankFrom)
+  SegmentFile(
+      FileIdentity identity,
+      FileChannel channel,
+      SectorReader.Source source,
+      int size,
+      int blankFrom)
       throws IOException {
     this.channel = channel;
     this.identity = identity;
     this.size = size;
-    this.first = sampleAt(0);
-    this.latest =
-        sampleAt(Math.max(0, endOfData(Math.min(blankFrom, size - TRAILER_BYTES)) - SAMPLE_BYTES));
+    this.reader = new SectorReader(identity.path(), source, size);
+    this.first = sampleBefore(Math.min(SAMPLE_BYTES, size));
+    int end = endOfData(Math.min(blankFrom, size - TRAILER_BYTES));
+    this.latest = end == 0 ? first : sampleBefore(end);
   }
 
-  private Sample sampleAt(int offset) throws IOException {
-    return new Sample(offset, ByteBuffer.wrap(read(offset, Math.min(SAMPLE_BYTES, size - offset))));
+  /** Takes a sample within one sector. That of a bad sector is empty. */
+  private Sample sampleBefore(int end) throws IOException {
+    int sector = Math.max(0, end - 1) / Disk.SECTOR_BYTES * Disk.SECTOR_BYTES;
+    int offset = Math.max(sector, end - SAMPLE_BYTES);
+    byte[] bytes = read(offset, end - offset);
+    boolean isBad = unreadableSectors().contains(sector);
+    return new Sample(offset, ByteBuffer.wrap(bytes, 0, isBad ? 0 : bytes.length));
   }
 
   private int endOfData(int blankFrom) throws IOException {
@@ -98,20 +105,13 @@ final class SegmentFile implements Closeable {
     return latest.isBlank();
   }
 
-  /** Unreadable sectors, and bytes beyond the end, are returned as zeros. */
+  /** See {@link SectorReader#read}. */
   byte[] read(int offset, int length) throws IOException {
-    return SectorReader.read(channel::read, offset, length, this::onUnreadable);
-  }
-
-  private void onUnreadable(int offset) {
-    if (unreadable.isEmpty()) {
-      LOG.warn("The disk cannot read {} at offset {}", path(), offset);
-    }
-    unreadable.add(offset);
+    return reader.read(offset, length);
   }
 
   List<Integer> unreadableSectors() {
-    return List.copyOf(unreadable);
+    return reader.badSectors();
   }
 
   /** See {@link PageCacheRepair}. */
@@ -137,13 +137,13 @@ final class SegmentFile implements Closeable {
 
     var written = new Sample(offset, ByteBuffer.wrap(start));
     boolean replacesLatest = latest.overlaps(offset, length);
-    if (!replacesLatest && !has(latest)) {
+    if (!replacesLatest && lacks(latest)) {
       hasLostWrite = true;
     }
     if (replacesLatest || !written.isBlank()) {
       latest = written;
     }
-    if (first.overlaps(offset, length)) {
+    if (offset < SAMPLE_BYTES) {
       first = written;
     }
     return isWholeAtPath() || isSound();
@@ -165,9 +165,9 @@ final class SegmentFile implements Closeable {
     }
   }
 
-  /** Returns whether the next start would find all that was written. */
+  /** Returns false if the next start is known not to find all that was written. */
   boolean isSound() throws IOException {
-    return isInPlace() && isWhole();
+    return isInPlace() && hasSizeAndWrites() && !lacks(latest);
   }
 
   boolean isInPlace() throws IOException {
@@ -176,17 +176,30 @@ final class SegmentFile implements Closeable {
 
   /** Returns whether the open file has all that was written, wherever its path leads. */
   boolean isWhole() throws IOException {
-    return !hasLostWrite && channel.size() == size && has(latest);
+    return hasSizeAndWrites() && has(latest) && unreadableSectors().isEmpty();
+  }
+
+  private boolean hasSizeAndWrites() throws IOException {
+    return !hasLostWrite && channel.size() == size;
   }
 
   /** Returns how many bytes are worth keeping. Those of another log would stop the next start. */
   int remainingBytes() throws IOException {
-    boolean isForeign = !has(first) && !sampleAt(0).isBlank();
+    boolean isForeign = !has(first) && !sampleBefore(Math.min(SAMPLE_BYTES, size)).isBlank();
     return isForeign ? 0 : (int) Math.min(size, channel.size());
   }
 
   private boolean has(Sample sample) throws IOException {
     return ByteBuffer.wrap(read(sample.offset(), sample.bytes().limit())).equals(sample.bytes());
+  }
+
+  private boolean lacks(Sample sample) throws IOException {
+    try {
+      byte[] found = reader.readOnce(sample.offset(), sample.bytes().limit());
+      return !ByteBuffer.wrap(found).equals(sample.bytes());
+    } catch (UnreadableFileException e) {
+      return false;
+    }
   }
 
   @Override

@@ -5,35 +5,61 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.runtime.Disk.SECTOR_BYTES;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 final class SectorReaderTest {
+  private static final int SIZE = 4 << 20;
+  private static final int BAD = 100 * SECTOR_BYTES;
+
+  private final FailingDevice device = new FailingDevice();
+  private final SectorReader reader = readerOf(device.reading(SectorReaderTest::readOnes));
+
   @Test
   void onlyTheUnreadableSectorIsLost() throws IOException {
-    int bad = 100 * SECTOR_BYTES;
-    SectorReader.Source device =
-        (target, position) -> {
-          int length = target.remaining();
-          if (position < bad + SECTOR_BYTES && position + length > bad) {
-            throw new IOException("Input/output error");
-          }
-          while (target.hasRemaining()) {
-            target.put((byte) 1);
-          }
-          return length;
-        };
-    var unreadable = new ArrayList<Integer>();
+    device.fail(BAD, BAD + SECTOR_BYTES);
 
-    byte[] bytes = SectorReader.read(device, 7, 1 << 20, unreadable::add);
+    byte[] bytes = reader.read(7, 1 << 20);
 
     byte[] expected = new byte[1 << 20];
     Arrays.fill(expected, (byte) 1);
-    Arrays.fill(expected, bad - 7, bad - 7 + SECTOR_BYTES, (byte) 0);
+    Arrays.fill(expected, BAD - 7, BAD - 7 + SECTOR_BYTES, (byte) 0);
     assertThat(bytes).isEqualTo(expected);
-    assertThat(unreadable).containsExactly(bad);
+    assertThat(reader.badSectors()).containsExactly(BAD);
+  }
+
+  @Test
+  void aSectorThatFailsForSecondsIsWaitedFor() throws IOException {
+    device.failFor(9_000, BAD, BAD + SECTOR_BYTES);
+
+    assertThat(reader.read(BAD - 7, 20)).containsOnly(1);
+    assertThat(reader.badSectors()).isEmpty();
+  }
+
+  @Test
+  void storageThatKeepsFailingHasNoBadSectors() throws IOException {
+    device.failAll();
+
+    assertThatThrownBy(() -> reader.read(7, 20)).isInstanceOf(UnreadableFileException.class);
+
+    device.recover();
+    assertThat(reader.read(7, 20)).containsOnly(1);
+    assertThat(reader.badSectors()).isEmpty();
+  }
+
+  @Test
+  void aBadSectorThatHasRecoveredIsWaitedForLikeAnyOther() throws IOException {
+    device.fail(BAD, BAD + SECTOR_BYTES);
+    assertThat(reader.read(BAD, 20)).containsOnly(0);
+    device.recover();
+    assertThat(reader.read(BAD, 20)).containsOnly(1);
+
+    device.failFor(1_000, 0, SIZE);
+
+    assertThat(reader.read(BAD, 20)).containsOnly(1);
   }
 
   @Test
@@ -43,7 +69,19 @@ final class SectorReaderTest {
           throw new ClosedChannelException();
         };
 
-    assertThatThrownBy(() -> SectorReader.read(closed, 0, 10, unused -> {}))
+    assertThatThrownBy(() -> readerOf(closed).read(0, 10))
         .isInstanceOf(ClosedChannelException.class);
+  }
+
+  private static SectorReader readerOf(SectorReader.Source file) {
+    return new SectorReader(Path.of("segment"), file, SIZE);
+  }
+
+  private static int readOnes(ByteBuffer target, long position) {
+    int length = target.remaining();
+    while (target.hasRemaining()) {
+      target.put((byte) 1);
+    }
+    return length;
   }
 }

@@ -19,9 +19,9 @@ import tessera.runtime.Disk;
  * synced, any error in it is corruption, and the manifest identifies the affected ledgers. If no
  * batch says so, it was never acknowledged: it is kept if it is complete, and discarded otherwise.
  *
- * <p>An unreadable sector is read as zeros, and so is judged like any other bad one. But at the end
- * of the log it may hide the very batch that would prove an earlier one synced. If such a pair can
- * be hidden there, the end counts as lost, and not as torn. The {@link WriteMarks} usually settle
+ * <p>A bad sector is read as zeros, and so is judged like any other damage. But at the end of the
+ * log it may hide the very batch that would prove an earlier one synced. If such a pair can be
+ * hidden there, the end counts as lost, and not as torn. The {@link WriteMarks} usually settle
  * that, and also reveal such a pair if it is readable but destroyed.
  */
 final class LogScanner {
@@ -75,10 +75,14 @@ final class LogScanner {
   LogTail scan(long newSalt, int newSegmentBytes) {
     BatchHeader first = findHeader();
     if (first == null) {
+      List<Long> unreadable = unreadableFrom(0, newSegmentBytes);
+      if (unreadable.size() > 1) { // A log's first write, which may be torn, has one sector.
+        throw new UnreadableLogException(
+            "the disk cannot read any of the log's content; mend the storage, or if it is lost,"
+                + " start with an empty data folder");
+      }
       long start =
-          Math.max(
-              segmentAfterHoles(oldestSegment(), newSegmentBytes),
-              segmentAfter(unreadableFrom(0, newSegmentBytes)));
+          Math.max(segmentAfterHoles(oldestSegment(), newSegmentBytes), segmentAfter(unreadable));
       if (start > 0) {
         listener.onBlindFlaw();
       }

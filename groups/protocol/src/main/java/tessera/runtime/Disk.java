@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  *
  * <p>A failed write or sync stops the server. The kernel may have dropped the pages, so a
  * successful retry would prove nothing (Rebello et al., ATC 2020).
+ *
+ * <p>A failed read is not data. Only a <em>bad sector</em> is read as zeros: one that keeps failing
+ * while the rest of its segment can be read. Storage that fails in any other way seems slow.
  */
 public interface Disk {
   /** The sector of current devices, and the page and block of the usual kernel and file systems. */
@@ -48,12 +51,16 @@ public interface Disk {
   /** Returns the size of a segment in bytes. Only recovery may call this. */
   int sizeOf(long segment);
 
-  /** Reads synchronously, with zeros for unreadable sectors. Only recovery may call this. */
+  /**
+   * Reads synchronously, with zeros for bad sectors.
+   *
+   * @throws java.io.UncheckedIOException if the storage fails for too long to wait
+   */
   byte[] readNow(long segment, int offset, int length);
 
   /**
-   * Returns the offsets of the segment's sectors that a read has failed on, in ascending order.
-   * Only recovery may call this.
+   * Returns the offsets of the segment's bad sectors that reads have met, in ascending order. Only
+   * recovery may call this.
    */
   default List<Integer> unreadableSectors(long segment) {
     return List.of();
@@ -102,7 +109,7 @@ public interface Disk {
     return new byte[0];
   }
 
-  /** Reads bytes that were synced earlier. Unreadable bytes are returned as zeros. */
+  /** Reads bytes that were synced earlier. It waits for failing storage, however long. */
   void read(long segment, int offset, int length, Consumer<byte[]> done);
 
   /**

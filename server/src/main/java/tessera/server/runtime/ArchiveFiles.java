@@ -122,18 +122,10 @@ final class ArchiveFiles implements ArchiveFolder {
   @Override
   public byte[] read(String name, long offset, int length) throws IOException {
     var bytes = ByteBuffer.allocate(length);
-    readWhatIsThere(open(name), offset, bytes);
-    return bytes.array();
-  }
-
-  private static void readWhatIsThere(FileChannel file, long offset, ByteBuffer bytes) {
-    try {
-      for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
-        count = file.read(bytes, offset + bytes.position());
-      }
-    } catch (IOException e) {
-      LOG.debug("A sector of the archive cannot be read", e);
+    for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
+      count = open(name).read(bytes, offset + bytes.position());
     }
+    return bytes.array();
   }
 
   @Override

@@ -2,6 +2,7 @@ package tessera.group.state;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.UncheckedIOException;
 import tessera.group.api.Application;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
@@ -87,7 +88,7 @@ public final class LocalReplay {
     try {
       groupLog.replayDelivered(checkpoint -> restore(checkpoint.state()), this::deliver);
       divergenceDetector.onReplayed();
-    } catch (UnreadableLogException e) {
+    } catch (UnreadableLogException | UncheckedIOException e) {
       if (isRestored) {
         divergenceDetector.onReplayFailed();
       }

@@ -1,0 +1,160 @@
+package tessera.io;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.runtime.Disk.SECTOR_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads of a sound segment fail. It has two writes, with a 1 and a 2. */
+final class FailedReadsTest {
+  private static final int SIZE = 4 << 20;
+
+  private final FailingDevice device = new FailingDevice();
+  private final List<Long> losses = new ArrayList<>();
+  private Path folder;
+  private Path segment;
+  private SegmentFiles files;
+  private byte[] content;
+
+  @BeforeEach
+  void writeSegment(@TempDir Path parent) throws IOException {
+    folder = parent.resolve("data");
+    segment = folder.resolve("000000000001.log");
+    files = open();
+    files.create(1, SIZE, new byte[0]);
+    write(1);
+    write(2);
+    content = Files.readAllBytes(segment);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    files.close();
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsNotReplaced() throws IOException {
+    device.failAll();
+
+    assertThat(files.areSound()).isTrue();
+    assertThat(write(3)).isTrue();
+
+    content[2 * SECTOR_BYTES] = 3;
+    assertWholeAfterMending();
+  }
+
+  @Test
+  void aStartIsRefusedWhileTheStorageFails() throws IOException {
+    device.failAll();
+    assertThatThrownBy(this::restart).hasMessageContaining("keep failing");
+
+    device.recover();
+    restart();
+
+    assertWholeAfterMending();
+  }
+
+  @Test
+  void readsThatFailedAtTheStartDoNotMisleadALaterRepair() throws IOException {
+    device.failFor(1_000, 0, SECTOR_BYTES);
+    restart();
+    device.recover();
+
+    Files.delete(segment);
+
+    assertWholeAfterMending();
+  }
+
+  @Test
+  void aDeletedFileIsPutBackOnlyOnceItCanBeRead() throws IOException {
+    Files.delete(segment);
+    device.failAll();
+    assertThat(files.mend(losses::add)).isFalse();
+
+    device.recover();
+
+    assertWholeAfterMending();
+  }
+
+  @Test
+  void aDeletedFileWithABadSectorIsALoss() throws IOException {
+    Files.delete(segment);
+    device.fail(0, SECTOR_BYTES);
+
+    assertThat(files.mend(losses::add)).isTrue();
+
+    content[0] = 0;
+    assertThat(segment).hasBinaryContent(content);
+    assertThat(losses).containsExactly(1L);
+  }
+
+  @Test
+  void aSegmentWithABadSectorOutlivesItsDeletion() throws IOException {
+    device.fail(0, SECTOR_BYTES);
+    restart();
+    assertThat(files.unreadableSectors(1)).containsExactly(0);
+    device.recover();
+    assertWholeAfterMending();
+
+    files.delete(1);
+
+    assertThat(SegmentFiles.list(folder)).isEmpty();
+    assertThat(Path.of(segment + ".unreadable")).hasBinaryContent(content);
+  }
+
+  @Test
+  void noRepairOverwritesAFileThatHasContent() throws IOException {
+    for (byte mark = 1; mark <= 2; mark++) {
+      Files.write(segment, new byte[] {9, mark});
+      assertThat(files.mend(losses::add)).isTrue();
+    }
+
+    assertThat(Path.of(segment + ".displaced")).hasBinaryContent(new byte[] {9, 1});
+    assertThat(Path.of(segment + ".displaced-2")).hasBinaryContent(new byte[] {9, 2});
+  }
+
+  @Test
+  void aReadOfARunningLogWaitsForTheStorage() throws Exception {
+    var read = new CompletableFuture<byte[]>();
+    try (var disk = FileDisk.open(folder, files, Runnable::run, why -> read.cancel(false))) {
+      device.failFor(HOURS.toMillis(1), 0, SIZE);
+
+      disk.read(1, SECTOR_BYTES, 1, read::complete);
+
+      assertThat(read.get(2, MINUTES)).containsExactly(2);
+    }
+  }
+
+  private SegmentFiles open() throws IOException {
+    return SegmentFiles.open(folder, channel -> device.reading(channel::read));
+  }
+
+  private void restart() throws IOException {
+    files.close();
+    files = open();
+  }
+
+  private boolean write(int number) throws IOException {
+    var bytes = ByteBuffer.wrap(new byte[] {(byte) number});
+    return files.write(1, (number - 1) * SECTOR_BYTES, bytes, null);
+  }
+
+  private void assertWholeAfterMending() throws IOException {
+    assertThat(files.mend(losses::add)).isTrue();
+    assertThat(losses).isEmpty();
+    assertThat(segment).hasBinaryContent(content);
+  }
+}

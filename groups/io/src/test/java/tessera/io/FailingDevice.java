@@ -1,0 +1,54 @@
+package tessera.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Storage whose reads fail for a range of each file. Its time passes only in a reader's pauses. */
+final class FailingDevice {
+  private long from;
+  private long to;
+  private long millisLeft;
+
+  void failAll() {
+    fail(0, Long.MAX_VALUE);
+  }
+
+  void fail(long from, long to) {
+    failFor(Long.MAX_VALUE, from, to);
+  }
+
+  synchronized void failFor(long millis, long from, long to) {
+    this.from = from;
+    this.to = to;
+    this.millisLeft = millis;
+  }
+
+  void recover() {
+    fail(0, 0);
+  }
+
+  private synchronized boolean fails(long position, int length) {
+    return millisLeft > 0 && position < to && position + length > from;
+  }
+
+  private synchronized void pass(long millis) {
+    millisLeft -= millis;
+  }
+
+  SectorReader.Source reading(SectorReader.Source file) {
+    return new SectorReader.Source() {
+      @Override
+      public int read(ByteBuffer target, long position) throws IOException {
+        if (fails(position, target.remaining())) {
+          throw new IOException("Input/output error");
+        }
+        return file.read(target, position);
+      }
+
+      @Override
+      public void pause(long millis) {
+        pass(millis);
+      }
+    };
+  }
+}
