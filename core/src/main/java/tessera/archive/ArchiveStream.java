@@ -6,12 +6,15 @@ import tessera.base.Encoder;
 import tessera.log.Ledger;
 
 /**
- * One owner's entries in the {@link Archive}. Each ordinal up to the last is <em>held</em>, or
- * <em>missing</em> and to be supplied by the owner, or <em>gone</em> for good.
+ * One owner's entries in the {@link Archive}. The entries up to the <em>floor</em> are gone for
+ * good. Each later one, up to the last, is <em>held</em> or else <em>missing</em>. An entry is
+ * missing until the owner supplies it if the owner has said so, and for as long as surveys do not
+ * find it.
  *
- * <p>The stream's random id, and what is missing and gone, are the state of a ledger. So they
- * change in the log's order with the rest of the owner's data, and an owner that was erased never
- * finds the entries of its former life. The last ordinal is not stored, since the owner knows it.
+ * <p>The stream's random id, its floor and what the owner has said are the state of a ledger. So
+ * they change in the log's order with the rest of the owner's data, and an owner that was erased
+ * never finds the entries of its former life. The last ordinal is not stored, since the owner knows
+ * it.
  */
 public final class ArchiveStream {
   /** What a stream needs of its owner. */
@@ -30,11 +33,22 @@ public final class ArchiveStream {
   private final Owner owner;
   private long id = NO_ID;
   private long last;
-  private Ranges gone = Ranges.NONE;
-  private Ranges missing = Ranges.NONE;
+  private long floor;
+
+  /** The entries that the owner has declared missing, whatever the packs have. */
+  private Ranges declared = Ranges.NONE;
+
+  /** The entries that the last survey found in no pack. */
+  private Ranges unfound = Ranges.NONE;
+
+  private Ranges lost = Ranges.NONE;
+  private boolean isChecked = true;
 
   /** The missing entries that have been supplied, and are not in a pack yet. */
   private Ranges supplied = Ranges.NONE;
+
+  /** The supplied entries that have reached a pack which a running survey may not read. */
+  private Ranges arrivedDuringSurvey = Ranges.NONE;
 
   private long lineage;
 
@@ -53,9 +67,14 @@ public final class ArchiveStream {
     if (state != null && !ledger.wasDamaged()) {
       var in = new Decoder(state);
       id = in.fixed64();
-      gone = Ranges.read(in);
-      missing = Ranges.read(in);
+      Ranges gone = Ranges.read(in);
+      floor = gone.prefix();
+      declared = aboveFloor(Ranges.read(in));
       lineage = in.number();
+      // The first builds of format 11 end here, and list what is lost among what is gone.
+      lost = aboveFloor(in.remaining() > 0 ? Ranges.read(in) : gone);
+      unfound = lost;
+      isChecked = false;
       archive.register(this);
     }
   }
@@ -83,7 +102,7 @@ public final class ArchiveStream {
   /** Says which ordinal is the last, when the owner's state has been replaced. */
   public void endAt(long ordinal) {
     last = ordinal;
-    setMissing(missing.within(Ranges.of(0, ordinal)));
+    change(() -> ceaseToMiss(Ranges.of(ordinal, Long.MAX_VALUE)));
   }
 
   /**
@@ -117,42 +136,53 @@ public final class ArchiveStream {
   /** Declares these entries missing, even those that are held, unless they are gone. */
   public void want(Ranges ordinals) {
     supplied = supplied.minus(ordinals);
-    setMissing(missing.plus(ordinals).minus(gone));
+    change(() -> declared = aboveFloor(declared.plus(ordinals)));
   }
 
-  /** Declares these entries gone. */
-  public void giveUp(Ranges ordinals) {
-    if (!ordinals.minus(gone).isEmpty()) {
-      gone = gone.plus(ordinals);
-      if (!setMissing(missing.minus(ordinals))) {
-        save();
-      }
+  /** Lets the entries up to this ordinal go for good. */
+  public void raiseFloor(long ordinal) {
+    if (ordinal > floor) {
+      change(() -> setFloor(ordinal));
     }
+  }
+
+  /** Notes that nobody could supply those of these entries that are wanted. They stay missing. */
+  public void markLost(Ranges ordinals) {
+    change(() -> lost = lost.plus(ordinals.within(wanted())));
+  }
+
+  /** Returns the missing entries that have been {@linkplain #markLost marked as lost}. */
+  public Ranges lost() {
+    return lost;
+  }
+
+  /** Returns false from a start until a survey has looked for this stream's entries. */
+  public boolean isChecked() {
+    return isChecked;
   }
 
   /** Returns the entries that are missing, of which some may be on their way to the disk. */
   public Ranges missing() {
-    return missing;
+    return declared.plus(unfound);
   }
 
   /** Returns the missing entries that have yet to be supplied. */
   public Ranges wanted() {
-    return missing.minus(supplied);
+    return missing().minus(supplied);
   }
 
   public boolean isGone(long ordinal) {
-    return gone.contains(ordinal);
+    return ordinal <= floor;
   }
 
   /** Returns the end of the gone or wanted range that has this ordinal, or else the ordinal. */
   public long lackingThrough(long ordinal) {
-    Ranges lacking = isGone(ordinal) ? gone : wanted();
-    return lacking.plus(Ranges.of(0, ordinal)).prefix();
+    return isGone(ordinal) ? floor : wanted().plus(Ranges.of(0, ordinal)).prefix();
   }
 
-  /** Returns the first ordinal that is not gone, which may be one beyond the last. */
+  /** Returns the first ordinal that is neither gone nor lost, which may be one beyond the last. */
   public long first() {
-    return gone.prefix() + 1;
+    return Ranges.of(0, floor).plus(lost).prefix() + 1;
   }
 
   /**
@@ -163,13 +193,14 @@ public final class ArchiveStream {
     if (isBlank()) {
       save();
     }
-    Ranges ordinals = Ranges.of(entries).within(missing);
+    Ranges ordinals = Ranges.of(entries).within(missing());
     supplied = supplied.plus(ordinals);
+    lost = lost.minus(ordinals);
     for (Entry it : entries) {
       archive.add(id, it.ordinal(), it.millis(), it.bytes(), it.offset(), it.length());
     }
     if (!ordinals.isEmpty()) {
-      archive.afterWritten(() -> setMissing(missing.minus(ordinals.within(supplied))));
+      archive.afterWritten(() -> change(() -> ceaseToMiss(ordinals.within(supplied))));
     }
   }
 
@@ -182,18 +213,27 @@ public final class ArchiveStream {
   public void read(EntryPage page, Runnable done, Runnable failed) {
     Ranges held = held().within(Ranges.of(page.last(), page.end()));
     long through = held.contains(page.last() + 1) ? held.ranges().get(0).last() : page.last();
-    long askedId = id;
-    archive.read(
-        id,
+    read(
         page,
         through,
         () -> {
           if (!page.isFull() && page.last() < through) {
             archive.surveySoon();
           }
-          (id == askedId ? done : failed).run();
+          done.run();
         },
         failed);
+  }
+
+  private void read(EntryPage page, long through, Runnable done, Runnable failed) {
+    long askedId = id;
+    archive.read(id, page, through, () -> (id == askedId ? done : failed).run(), failed);
+  }
+
+  /** Works like {@link #read}, but also gives stored entries that were declared missing. */
+  public void readUnconfirmed(EntryPage page, Runnable done, Runnable failed) {
+    long through = isGone(page.last() + 1) ? 0 : Math.min(last, page.end());
+    read(page, Math.max(page.last(), through), done, failed);
   }
 
   /** Returns the lowest ordinal after which all entries up to this one are held. */
@@ -210,7 +250,10 @@ public final class ArchiveStream {
     erase();
     if (!source.isBlank()) {
       id = source.id;
-      gone = source.gone.plus(source.missing);
+      floor = source.floor;
+      declared = source.declared;
+      unfound = source.unfound;
+      lost = source.lost;
       archive.register(this);
       save();
       source.erase();
@@ -227,14 +270,14 @@ public final class ArchiveStream {
     if (!isBlank() || ledger.lastIndex() > 0 || ledger.wasDamaged()) {
       ledger.erase();
     }
-    boolean wasMissing = !missing.isEmpty();
+    boolean wasMissing = !missing().isEmpty() || !isChecked;
     archive.forget(this);
     id = NO_ID;
     last = 0;
     lineage = 0;
-    gone = Ranges.NONE;
-    missing = Ranges.NONE;
-    supplied = Ranges.NONE;
+    floor = 0;
+    isChecked = true;
+    ceaseToMiss(Ranges.of(0, Long.MAX_VALUE));
     if (wasMissing) {
       owner.onMissingChanged();
     }
@@ -245,38 +288,60 @@ public final class ArchiveStream {
   }
 
   Survey.Item toSurvey(Ranges buffered) {
-    return new Survey.Item(id, gone.prefix(), held().minus(buffered), owner.expiredBeforeMillis());
+    Ranges expected = Ranges.of(floor, last).minus(declared).minus(buffered);
+    arrivedDuringSurvey = Ranges.NONE;
+    return new Survey.Item(id, floor, expected, owner.expiredBeforeMillis());
   }
 
   void onSurveyed(Survey.Item item) {
     if (item.stream != id) {
       return;
     }
-    if (archive.mayUseLog()) {
-      giveUp(Ranges.of(0, item.floor));
-      want(item.unseen.within(held()));
-    } else {
-      gone = gone.plus(Ranges.of(0, item.floor));
-      if (!item.unseen.isEmpty()) {
-        archive.surveySoon();
-      }
+    Ranges before = missing();
+    long floorBefore = floor;
+    Ranges lostBefore = lost;
+    Ranges unseen = item.unseen.minus(arrivedDuringSurvey).within(Ranges.of(floor, last));
+    unfound = unseen.plus(unfound.within(supplied));
+    lost = lost.within(missing());
+    setFloor(Math.max(floor, item.floor));
+    if ((floor != floorBefore || !lost.equals(lostBefore)) && archive.mayUseLog()) {
+      save();
+    }
+    if (!isChecked || !missing().equals(before)) {
+      isChecked = true;
+      owner.onMissingChanged();
     }
   }
 
   private Ranges held() {
-    return Ranges.of(0, last).minus(gone).minus(wanted());
+    return Ranges.of(floor, last).minus(wanted());
   }
 
-  /** Returns whether that was a change. */
-  private boolean setMissing(Ranges ordinals) {
-    if (missing.equals(ordinals)) {
-      return false;
+  private Ranges aboveFloor(Ranges ordinals) {
+    return ordinals.minus(Ranges.of(0, floor));
+  }
+
+  private void setFloor(long ordinal) {
+    floor = ordinal;
+    ceaseToMiss(Ranges.of(0, ordinal));
+  }
+
+  private void ceaseToMiss(Ranges ordinals) {
+    arrivedDuringSurvey = arrivedDuringSurvey.plus(ordinals.within(supplied));
+    declared = declared.minus(ordinals);
+    unfound = unfound.minus(ordinals);
+    supplied = supplied.minus(ordinals);
+    lost = lost.minus(ordinals);
+  }
+
+  /** Makes a change, and stores it and tells the owner if it has had an effect. */
+  private void change(Runnable change) {
+    List<Object> before = List.of(floor, declared, unfound, lost);
+    change.run();
+    if (!before.equals(List.of(floor, declared, unfound, lost))) {
+      save();
+      owner.onMissingChanged();
     }
-    missing = ordinals;
-    supplied = supplied.within(missing);
-    save();
-    owner.onMissingChanged();
-    return true;
   }
 
   private void save() {
@@ -289,8 +354,9 @@ public final class ArchiveStream {
       archive.register(this);
     }
     var out = new Encoder().fixed64(id);
-    gone.write(out);
-    missing.write(out);
-    return out.number(lineage).toBytes();
+    Ranges.of(0, floor).write(out);
+    declared.write(out);
+    lost.write(out.number(lineage));
+    return out.toBytes();
   }
 }

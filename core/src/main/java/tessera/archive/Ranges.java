@@ -54,7 +54,10 @@ public record Ranges(List<Range> ranges) {
     return rest.isEmpty() ? NONE : new Ranges(rest);
   }
 
-  Ranges plus(Ranges other) {
+  public Ranges plus(Ranges other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
+    }
     Ranges all = of(0, Long.MAX_VALUE);
     return all.minus(all.minus(this).minus(other));
   }

@@ -64,10 +64,10 @@ final class Upkeep {
         () -> 100 * room.usedBytes() / Math.max(1, room.limitBytes()));
   }
 
-  /** Leaves a server that has just started its disk and its processor for a moment. */
+  /** Surveys at once, because until then nobody knows whether the files have all entries. */
   void start() {
-    surveyDueNanos = clock.nanos() + settings.upkeepNanos();
-    rest();
+    surveyDueNanos = clock.nanos();
+    timer.setAfter(0);
   }
 
   /** Brings the next survey forward, because entries may be missing or have expired. */

@@ -97,7 +97,7 @@ public final class EditHistory {
 
   /** Begins the history after the {@code seq} to which the board was restored or has jumped. */
   public void startAt(long seq) {
-    stream.giveUp(Ranges.of(0, jumps.ordinalOf(seq)));
+    stream.raiseFloor(jumps.ordinalOf(seq));
   }
 
   /** Writes the history's part of a snapshot at this {@code seq}, which may become a checkpoint. */
@@ -204,12 +204,16 @@ public final class EditHistory {
   /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */
   public Answer.Lacking lackAfter(long seq) {
     long ordinal = jumps.ordinalOf(seq) + 1;
-    return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
+    return new Answer.Lacking(stream.lackingThrough(ordinal), isGone(ordinal));
+  }
+
+  private boolean isGone(long ordinal) {
+    return stream.isGone(ordinal) || stream.lost().contains(ordinal);
   }
 
   /** Returns whether edits have yet to be copied from peers, or to reach the disk after that. */
   public boolean isIncomplete() {
-    return !stream.missing().isEmpty();
+    return !stream.missing().minus(stream.lost()).isEmpty();
   }
 
   /** Returns the first ordinals up to this {@code seq} that should be copied now, if any. */
@@ -218,7 +222,7 @@ public final class EditHistory {
       // The snapshot was lost to a crash. The copy must not chase a busy board's edits for ever.
       stream.endAt(jumps.ordinalOf(seq));
     }
-    Ranges wanted = stream.wanted().within(Ranges.of(0, jumps.ordinalOf(seq)));
+    Ranges wanted = stream.wanted().minus(stream.lost()).within(Ranges.of(0, jumps.ordinalOf(seq)));
     return wanted.isEmpty() || upgrade != null ? null : wanted.ranges().get(0);
   }
 
@@ -230,7 +234,7 @@ public final class EditHistory {
 
   /** Stops waiting for those of these ordinals that are missing, because no peer has them. */
   public void giveUp(Ranges ordinals) {
-    stream.giveUp(ordinals.within(stream.wanted()));
+    stream.markLost(ordinals);
   }
 
   /**
@@ -308,7 +312,7 @@ public final class EditHistory {
         finish(HistoryPage.empty(Outcome.UNREADABLE)); // The edits may have other numbers now.
       } else if (entries.isEmpty()) {
         counters.historyMisses().increment();
-        finish(HistoryPage.empty(stream.isGone(after + 1) ? Outcome.GONE : Outcome.MISSING));
+        finish(HistoryPage.empty(isGone(after + 1) ? Outcome.GONE : Outcome.MISSING));
       } else {
         List<Event.Edit> events =
             entries.stream()

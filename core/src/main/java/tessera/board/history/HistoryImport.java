@@ -4,7 +4,6 @@ import java.util.List;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.EntryPage;
-import tessera.archive.Ranges;
 import tessera.log.Log;
 
 /**
@@ -20,12 +19,14 @@ final class HistoryImport {
   /** The last ordinal to import. A replay gives the archive all later ones. */
   private long last;
 
+  private final boolean isFirstTry;
   private boolean isOver;
 
   HistoryImport(LoggedHistory source, ArchiveStream stream, Archive archive, Log log) {
     this.source = source;
     this.stream = stream;
     this.archive = archive;
+    this.isFirstTry = stream.isBlank();
     this.releaseSegments = log.keepAllSegments();
     this.last = source.lastInFullBatches();
   }
@@ -62,20 +63,20 @@ final class HistoryImport {
    * @param onOver is called when all is on disk, unless the import was cancelled
    */
   void run(Runnable onRead, Runnable onOver) {
-    take(0, new LoggedHistory.Found(List.of(), Math.min(last, source.after())), onRead, onOver);
+    if (isFirstTry && !stream.missing().contains(1)) {
+      stream.raiseFloor(Math.min(last, source.after())); // The earlier release had let these go.
+    }
+    take(new LoggedHistory.Found(List.of(), Math.min(last, source.after())), onRead, onOver);
   }
 
-  private void take(long after, LoggedHistory.Found found, Runnable onRead, Runnable onOver) {
+  private void take(LoggedHistory.Found found, Runnable onRead, Runnable onOver) {
     if (isOver) {
       onRead.run();
       return;
     }
-    Ranges lacking = Ranges.of(after, found.last()).minus(Ranges.of(found.entries()));
-    stream.giveUp(lacking.minus(stream.missing()));
     stream.supply(found.entries());
     if (found.last() < last) {
-      archive.afterRoom(
-          () -> source.read(found.last(), last, next -> take(found.last(), next, onRead, onOver)));
+      archive.afterRoom(() -> source.read(found.last(), last, next -> take(next, onRead, onOver)));
       return;
     }
     archive.afterWritten(
@@ -95,6 +96,7 @@ final class HistoryImport {
       isOver = true;
       source.eraseCopies();
       releaseSegments.run();
+      archive.surveySoon();
     }
   }
 }
