@@ -1,5 +1,7 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import tessera.api.Report;
@@ -24,12 +26,13 @@ record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
               each.board(),
               each.era(),
               each.heardEra(),
-              each.hasReplica());
+              each.hasReplica(),
+              requireNonNullElse(each.unsealedEra(), each.era()));
       BoardEntry listed = adopter.boardOf(holding.group());
       int listedEra =
           listed == null ? Math.max(holding.era(), holding.heardEra()) : listed.roster().era();
       Effect effect = holding.effectOf(held.cluster(), adopter.clusterId(), listedEra);
-      if (effect == Effect.NONE && listed == null && losesItsName(holding, adopter)) {
+      if (effect == Effect.NONE && listed == null && becomesCopy(holding, adopter)) {
         effect = Effect.SETS_ASIDE;
       }
       if (effect != Effect.NONE) {
@@ -39,11 +42,13 @@ record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
     return new AdoptionEffects(held.server(), boards);
   }
 
-  /** A board that the directory has forgotten returns read-only if its name was used again. */
-  private static boolean losesItsName(Adoption.Holding holding, Directory adopter) {
+  /** Judges a group that is not listed. A forgotten one returns read-only if its name is in use. */
+  private static boolean becomesCopy(Adoption.Holding holding, Directory adopter) {
+    GroupId group = holding.group();
     return holding.hasReplica()
-        && !adopter.isOrphan(holding.group())
-        && (adopter.board(holding.board()) != null || adopter.wasDeleted(holding.board()));
+        && (adopter.isOrphan(group)
+            ? OrphanFate.of(group, holding.unsealedEra(), adopter) == OrphanFate.IS_KEPT
+            : adopter.board(holding.board()) != null || adopter.wasDeleted(holding.board()));
   }
 
   /** Returns the groups of which the server knows a later era than the directory. */

@@ -15,6 +15,7 @@ import tessera.api.Command.Survey.RollCall;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.LoggedEdits;
 import tessera.directory.BoardEntry;
 import tessera.directory.BoardSettings;
 import tessera.directory.ChangeRejection;
@@ -141,10 +142,18 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
 
   private void onReplicaChanged(Board replica) {
     GroupId group = replica.group().id();
-    if (mirror.directory().isOfEarlierEra(group) && mirror.directory().boardOf(group) == null) {
+    BoardEntry listed = mirror.directory().boardOf(group);
+    if (mirror.directory().isOfEarlierEra(group)
+        && (listed == null || isSealUnknown(replica, listed))) {
       changed.add(group);
       timer.setWithin(pauseNanos);
     }
+  }
+
+  private static boolean isSealUnknown(Board replica, BoardEntry listed) {
+    return replica.isSealed()
+        && !listed.isClosing()
+        && replica.group().roster().era() >= listed.roster().era();
   }
 
   private void step() {
@@ -281,7 +290,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     Board replica = boards.get(group);
     if (replica != null
         && replica.isCreated()
-        && (replica.hasAppliedEdits() || replica.group().status() == Group.Status.MEMBER)) {
+        && (LoggedEdits.mayBeIn(replica) || replica.group().status() == Group.Status.MEMBER)) {
       Roster roster = replica.group().roster();
       int size =
           Math.max(

@@ -7,18 +7,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.LoggedEdits;
 import tessera.directory.BoardEntry;
 import tessera.directory.ChangeRejection;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
-import tessera.directory.SeedNumbers;
 import tessera.discovery.DeletedGroups;
 import tessera.discovery.DirectoryClient;
 import tessera.discovery.DirectoryForwarder;
@@ -167,20 +168,9 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
           unlisted.add(number);
         }
         continue;
-      } else if (board == null && directory.isWrittenOff(id)) {
-        if (replica != null) {
-          reinstate(replica);
-          continue;
-        }
-      } else if (new SeedNumbers(directory).isStray(id)) {
-        groups.disown(id); // Its log may have confirmed edits, even if none has been applied.
       } else if (board == null) {
-        if (directory.wasDeleted(id)
-            && (replica != null || groups.rosterInTombstone(id).isPresent())) {
-          deleted.add(id, mirror.seq());
-        }
-        if (replica == null || mayBeAbandoned(replica) || directory.wasDeleted(id)) {
-          groups.dissolve(id);
+        if (!endOrphan(id, replica)) {
+          continue;
         }
       } else if (replica != null) {
         reconciler.onReplicaChanged(replica);
@@ -197,18 +187,49 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
     }
   }
 
+  /** Carries out the group's {@link OrphanFate}, and returns whether nothing is left to do. */
+  private boolean endOrphan(GroupId id, @Nullable Board replica) {
+    Directory directory = mirror.directory();
+    int era = replica == null ? LoggedEdits.NO_ERA : LoggedEdits.unsealedEraOf(replica);
+    OrphanFate fate = OrphanFate.of(id, era, directory);
+    if (fate == OrphanFate.RETURNS) {
+      if (replica != null) {
+        reinstate(replica);
+      }
+      return replica == null;
+    }
+    if (!directory.wasDeleted(id)) {
+      if (replica != null && holdsBoard(replica) && mayBeOnOldSoleSeed()) {
+        return true;
+      }
+    } else if (replica != null || groups.rosterInTombstone(id).isPresent()) {
+      deleted.add(id, mirror.seq());
+    }
+    if (fate == OrphanFate.IS_KEPT) {
+      groups.disown(id);
+    } else {
+      groups.dissolve(id);
+    }
+    return true;
+  }
+
   /**
-   * An abandoned group never accepted an edit, so if this one has, the mirror is wrong. A sole seed
-   * may be on an old disk that lacks any board, so its word ends only a group that holds none.
+   * A sole seed may be on an old disk that lacks any board, so its word takes none out of service,
+   * unless an operator has chosen its side.
    */
-  private boolean mayBeAbandoned(Board replica) {
-    return mirror.listsSoleMember() ? !replica.isCreated() : !replica.hasAppliedEdits();
+  private boolean mayBeOnOldSoleSeed() {
+    return mirror.listsSoleMember() && !mirror.directory().mayLackEras();
+  }
+
+  /** A replica that has restarted alone may not have delivered even the board's creation. */
+  private static boolean holdsBoard(Board replica) {
+    return !replica.group().hasEmptyLog() && !replica.group().hasOnlyViews();
   }
 
   /** Brings back a board that was written off, as soon as the replica shows that it has a copy. */
   private void reinstate(Board replica) {
     GroupId id = replica.group().id();
-    if (replica.isCreated() && reinstating.add(id)) {
+    if (holdsBoard(replica) && reinstating.add(id)) {
       directoryClient.submit(
           new DirectoryChange.Reinstate(id, self, replica.group().roster().epoch()),
           outcome -> {

@@ -188,9 +188,9 @@ public record BoardEntry(
         restoredBytes);
   }
 
-  BoardEntry closing() {
+  BoardEntry withClosing(boolean closing) {
     return new BoardEntry(
-        name, settings, group, roster, replicas, target, founding, true, rate, restoredBytes);
+        name, settings, group, roster, replicas, target, founding, closing, rate, restoredBytes);
   }
 
   boolean isTarget(Roster other) {

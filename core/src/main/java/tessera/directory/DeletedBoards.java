@@ -38,6 +38,11 @@ final class DeletedBoards {
     return board == null ? null : board.writtenOff();
   }
 
+  @Nullable Integer sealedEraOf(GroupId group) {
+    DeletedBoard board = byGroup.get(group);
+    return board == null ? null : board.sealedEra();
+  }
+
   List<OwedCommit> owedBy(String name) {
     DeletedBoard board = byName.get(name);
     return board == null || board.owed() == null ? List.of() : board.owed();

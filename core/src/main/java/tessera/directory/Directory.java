@@ -468,6 +468,21 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   /**
+   * Whether the group's board was deleted by a seal in that era, which then follows every edit that
+   * the era has confirmed.
+   */
+  public boolean wasSealedIn(GroupId group, int era) {
+    return Objects.equals(sealedEraOf(group), era);
+  }
+
+  @Nullable Integer sealedEraOf(GroupId group) {
+    if (orphans == null) {
+      return deletedBoards.sealedEraOf(group);
+    }
+    return orphans.containsKey(group) ? orphans.get(group).sealedEra() : null;
+  }
+
+  /**
    * Whether the board counts as deleted only because no copy of it could be found. Its servers must
    * then keep any replica that they have, and {@link DirectoryChange.Reinstate reinstate} it.
    */
@@ -626,11 +641,11 @@ public final class Directory implements State, StreamedState, EraAware {
     return orphans == null
         ? deletedBoards.all().stream()
             .filter(board -> board.writtenOff() == null)
-            .map(board -> new DeletedBoard(board.name(), board.group()))
+            .map(board -> DeletedBoard.offered(board.name(), board.group(), board.sealedEra()))
             .toList()
         : orphans.values().stream()
             .filter(orphan -> orphan.wasDeleted() && !orphan.mayReturn())
-            .map(orphan -> new DeletedBoard("", orphan.group()))
+            .map(orphan -> DeletedBoard.offered("", orphan.group(), orphan.sealedEra()))
             .toList();
   }
 

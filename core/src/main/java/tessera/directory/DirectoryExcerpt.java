@@ -1,5 +1,6 @@
 package tessera.directory;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
@@ -32,10 +33,15 @@ record DirectoryExcerpt(
    * proves nothing.
    *
    * @param isWrittenOff null in excerpts from before disk format 10
+   * @param sealedEra see {@link DeletedBoard}
    */
-  record Orphan(GroupId group, boolean wasDeleted, @Nullable Boolean isWrittenOff) {
+  record Orphan(
+      GroupId group,
+      boolean wasDeleted,
+      @Nullable Boolean isWrittenOff,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer sealedEra) {
     Orphan(GroupId group, boolean wasDeleted) {
-      this(group, wasDeleted, false);
+      this(group, wasDeleted, false, null);
     }
 
     boolean mayReturn() {

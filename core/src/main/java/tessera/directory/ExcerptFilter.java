@@ -97,7 +97,9 @@ public final class ExcerptFilter {
         board.roster().lost().forEach(this::includeServer); // They may have another side of it.
       } else if (whole.isOrphan(group)) {
         boolean mayReturn = whole.isWrittenOff(group);
-        orphans.add(new DirectoryExcerpt.Orphan(group, whole.wasDeleted(group), mayReturn));
+        orphans.add(
+            new DirectoryExcerpt.Orphan(
+                group, whole.wasDeleted(group), mayReturn, whole.sealedEraOf(group)));
         if (!mayReturn) {
           groups.remove(group);
         }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import tessera.base.Formats;
 
 /**
  * The entries that one server's mirror held before the directory lost edits, kept until they have
@@ -23,7 +24,8 @@ public final class LostEntries {
     former.positions().stream()
         .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
         .forEach(position -> servers.add(position.server()));
-    boards.addAll(former.boards());
+    // An order to delete may never have reached its board. One that has is offered by the replicas.
+    former.boards().forEach(board -> boards.add(board.withClosing(false)));
     graves.addAll(former.knownDeletedBoards());
   }
 
@@ -38,7 +40,17 @@ public final class LostEntries {
     return new DirectoryChange.Adopt(
         first(servers, server -> copy.position(server.id()) == null),
         first(boards, board -> RecoveryRules.merge(copy, board) != null),
-        first(graves, grave -> !copy.wasDeleted(grave.group())));
+        first(graves, grave -> !copy.wasDeleted(grave.group()) && mayOffer(grave, copy)));
+  }
+
+  /**
+   * Before format 12 the directory believes any offered deletion. A server that comes after the
+   * recovery may have it from another side, which never reached the board.
+   */
+  private static boolean mayOffer(DeletedBoard grave, Directory copy) {
+    return copy.format() >= Formats.SEALED_ERAS
+        || copy.isRecovering()
+        || (copy.isWhole() && copy.boardOf(grave.group()) == null);
   }
 
   /** Discards the entries of an offer that the directory has processed. */

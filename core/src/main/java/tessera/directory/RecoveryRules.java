@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 import tessera.base.ClusterId;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -168,14 +169,23 @@ record RecoveryRules(Directory directory, ServerRules servers) {
       return false;
     }
     BoardEntry known = directory.boardOf(group);
-    if (known != null && hasIssuedEraOf(directory, known)) {
-      return false; // The board has gone on here, and the deletion was that of a superseded era.
+    if (known != null && outlives(known, deleted)) {
+      return false;
     } else if (known != null) {
       directory.remove(known);
     }
     String name = known != null ? known.name() : freeName(deleted.name(), group);
-    directory.deletedBoards().add(new DeletedBoard(name, group));
+    directory.deletedBoards().add(DeletedBoard.offered(name, group, deleted.sealedEra()));
     return true;
+  }
+
+  /**
+   * Whether the listed era may have gone on, because the deletion closed another one or none.
+   * Before format 12 the sender sees to most of that ({@link LostEntries}).
+   */
+  private boolean outlives(BoardEntry known, DeletedBoard deleted) {
+    return hasIssuedEraOf(directory, known)
+        || (directory.format() >= Formats.SEALED_ERAS && !deleted.ends(known));
   }
 
   private static boolean hasIssuedEraOf(Directory copy, BoardEntry board) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Report;
@@ -15,6 +16,7 @@ import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.LoggedEdits;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
@@ -63,8 +65,10 @@ public final class Adoption {
    * @param era that of its replica or its tombstone, or 0
    * @param heardEra the highest that it knows of, from a peer or from its mirror
    * @param hasReplica false also for an empty replica, which has nothing to freeze or set aside
+   * @param unsealedEra see {@link LoggedEdits#unsealedEraOf}
    */
-  public record Holding(GroupId group, String board, int era, int heardEra, boolean hasReplica) {
+  public record Holding(
+      GroupId group, String board, int era, int heardEra, boolean hasReplica, int unsealedEra) {
     /**
      * Says what it does to this board if its server goes from one cluster to another.
      *
@@ -163,7 +167,9 @@ public final class Adoption {
     holdings.removeIf(holding -> holding.group().equals(DirectoryApp.GROUP));
     for (BoardEntry board : mirror.directory().boards()) {
       if (!board.isDirectory() && board.roster().era() > 0 && !groups.hasHeardOf(board.group())) {
-        holdings.add(new Holding(board.group(), board.name(), 0, board.roster().era(), false));
+        holdings.add(
+            new Holding(
+                board.group(), board.name(), 0, board.roster().era(), false, LoggedEdits.NO_ERA));
       }
     }
     return holdings;
@@ -258,23 +264,25 @@ public final class Adoption {
     var held = new TreeMap<Integer, Holding>();
     for (GroupId group : groups.tombstones()) {
       int era = groups.rosterInTombstone(group).orElseThrow().era();
-      held.put(group.number(), holding(group, "", era, era, false));
+      held.put(group.number(), holding(group, era, era, null));
     }
     for (Board replica : boards.all()) {
       GroupId group = replica.group().id();
       Roster roster = replica.group().roster();
       int heardEra = requireNonNullElse(replica.group().successor(), roster).era();
-      boolean hasLog = !replica.group().hasEmptyLog();
-      held.put(group.number(), holding(group, replica.name(), roster.era(), heardEra, hasLog));
+      held.put(group.number(), holding(group, roster.era(), heardEra, replica));
     }
     return List.copyOf(held.values());
   }
 
-  private Holding holding(GroupId group, String name, int era, int heardEra, boolean hasReplica) {
+  private Holding holding(GroupId group, int era, int heardEra, @Nullable Board replica) {
     BoardEntry listed = mirror.directory().boardOf(group);
-    return listed == null
-        ? new Holding(group, name, era, heardEra, hasReplica)
-        : new Holding(
-            group, listed.name(), era, Math.max(heardEra, listed.roster().era()), hasReplica);
+    return new Holding(
+        group,
+        listed != null ? listed.name() : replica != null ? replica.name() : "",
+        era,
+        listed == null ? heardEra : Math.max(heardEra, listed.roster().era()),
+        replica != null && !replica.group().hasEmptyLog(),
+        replica == null ? LoggedEdits.NO_ERA : LoggedEdits.unsealedEraOf(replica));
   }
 }

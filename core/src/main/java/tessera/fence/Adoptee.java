@@ -119,7 +119,8 @@ public final class Adoptee {
   }
 
   private void obey(Command.TakeCluster order, Consumer<Answer> answer) {
-    if (!order.shown().equals(holdings())) {
+    Report.Holdings now = holdings();
+    if (!order.shown().equals(now) && !order.shown().equals(now.withoutUnsealedEras())) {
       answer.accept(
           new Answer.Refused(
               Answer.Refused.Reason.CATCHING_UP,
@@ -149,7 +150,12 @@ public final class Adoptee {
             .map(
                 it ->
                     new Report.Holdings.Board(
-                        it.group().number(), it.board(), it.era(), it.heardEra(), it.hasReplica()))
+                        it.group().number(),
+                        it.board(),
+                        it.era(),
+                        it.heardEra(),
+                        it.hasReplica(),
+                        it.unsealedEra()))
             .toList());
   }
 }

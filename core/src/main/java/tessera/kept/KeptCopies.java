@@ -56,7 +56,7 @@ public final class KeptCopies {
     @Nullable CopySummary summary;
 
     Kept(String name, SetAsideCopy copy) {
-      this.history = frozen.boards().historyOf(copy);
+      this.history = histories.of(copy);
       this.name = name;
       this.copy = copy;
     }
@@ -76,6 +76,7 @@ public final class KeptCopies {
   private final FrozenLogs frozen;
   private final RedundancyCheck redundancy;
   private final CoveredCopies covered;
+  private final CopyHistories histories;
   private final Consumer<Runnable> afterSync;
   private final TimeoutQueue deadlines;
   private final CopyReader reader;
@@ -106,6 +107,7 @@ public final class KeptCopies {
     this.frozen = frozen;
     this.redundancy = redundancy;
     this.covered = new CoveredCopies(setAside, redundancy, clock);
+    this.histories = new CopyHistories(setAside, frozen.boards(), frozen.log());
     this.afterSync = afterSync;
     this.deadlines = deadlines;
     this.reader = new CopyReader(setAside, apps, roomBytes, this::onReadThrough, clock, metrics);
@@ -285,7 +287,6 @@ public final class KeptCopies {
   private void release(Kept kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
       setAside.release(kept.copy.named(kept.original()), cause, coveringEra);
-      kept.history.release();
     }
   }
 

@@ -45,6 +45,6 @@ final class HoldingTest {
   }
 
   private static Holding replica(GroupId group, int era, int heardEra) {
-    return new Holding(group, "north", era, heardEra, true);
+    return new Holding(group, "north", era, heardEra, true, era);
   }
 }

@@ -1,12 +1,15 @@
 package tessera.board.history;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Event;
+import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.EntryPage;
 import tessera.board.history.HistoryPage.Outcome;
 import tessera.board.machine.SeqJumps;
+import tessera.group.api.SetAsideCopy;
 
 /**
  * The archived edits of a superseded replica, up to its last checkpoint. Its log has the later
@@ -31,6 +34,11 @@ public final class KeptHistory {
   KeptHistory(ArchiveStream stream, boolean isSetAside) {
     this.stream = stream;
     this.isSetAside = isSetAside;
+  }
+
+  /** Returns the number of the ledger that a set-aside copy's history has, if it has any. */
+  public static int ledgerNumberOf(SetAsideCopy copy) {
+    return Collections.max(Archive.LEDGERS) + 1 + copy.number();
   }
 
   /** Returns the {@code seq} after which all edits up to the checkpoint are here. */

@@ -24,6 +24,9 @@ public final class Formats {
    */
   public static final int OLDEST_WRITTEN = 11;
 
+  /** The directory records the era in which a deleted board was sealed. */
+  public static final int SEALED_ERAS = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

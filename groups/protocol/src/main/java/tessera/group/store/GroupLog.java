@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -278,6 +279,18 @@ public final class GroupLog extends RingBuffer<LogEntry> {
       }
     }
     return seq;
+  }
+
+  /** See {@link tessera.group.api.Group#hasUndelivered}. */
+  public boolean hasUndelivered(Predicate<byte @Nullable []> test) {
+    for (long position = deliveredPosition + 1; position <= last(); position++) {
+      if (entry(position) instanceof LogEntry.Message message
+          && message.multicast().audience() == Multicast.Audience.APPLICATION
+          && test.test(payloadAt(position))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@link #read} can begin at the position. */

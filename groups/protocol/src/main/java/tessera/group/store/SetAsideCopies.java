@@ -62,6 +62,7 @@ public final class SetAsideCopies {
   private final BitSet numbers = new BitSet();
   private final Map<Integer, SetAsideCopy> lost = new LinkedHashMap<>();
   private Consumer<SetAsideCopy> lostListener = unused -> {};
+  private Consumer<SetAsideCopy> dropListener = unused -> {};
   private long bytes;
   private long lostBytes;
   private long hour;
@@ -101,6 +102,12 @@ public final class SetAsideCopies {
   public void followLost(Consumer<SetAsideCopy> listener) {
     lostListener = listener;
     List.copyOf(lost.values()).forEach(listener);
+  }
+
+  /** Returns the copies that will expire, and tells the listener of each that does from now on. */
+  public List<SetAsideCopy> followExpiring(Consumer<SetAsideCopy> onDropped) {
+    dropListener = onDropped;
+    return List.copyOf(oldestFirst);
   }
 
   /**
@@ -230,6 +237,7 @@ public final class SetAsideCopies {
       bytes -= oldest.bytes();
       SetAsideCopy.ledgerOf(oldest.number(), log).erase();
       parts.erase(oldest);
+      dropListener.accept(oldest);
     }
   }
 

@@ -1,0 +1,39 @@
+package tessera.board;
+
+import tessera.board.machine.BoardMessage;
+import tessera.group.api.Group;
+
+/**
+ * Judges a replica by its log. What it has delivered says too little: a replica that restarts alone
+ * never delivers its last entries, although they may have been confirmed.
+ */
+public final class LoggedEdits {
+  /** Stands for the era of a replica that has nothing to lose. */
+  public static final int NO_ERA = -1;
+
+  private LoggedEdits() {}
+
+  /** Whether the log may have an edit, or a share of one. */
+  public static boolean mayBeIn(Board replica) {
+    return replica.hasAppliedEdits()
+        || !replica.pending().isEmpty()
+        || replica.group().hasUndelivered(bytes -> bytes == null || !isOfFounding(bytes));
+  }
+
+  /**
+   * Returns the era of the replica's log, or {@link #NO_ERA} if that has no edit, or has the seal
+   * with which a deletion ends all edits before it.
+   */
+  public static int unsealedEraOf(Board replica) {
+    Group group = replica.group();
+    boolean isSealed =
+        replica.isSealed()
+            || group.hasUndelivered(
+                bytes -> bytes != null && BoardMessage.read(bytes) instanceof BoardMessage.Seal);
+    return mayBeIn(replica) && !isSealed ? group.logEra() : NO_ERA;
+  }
+
+  private static boolean isOfFounding(byte[] bytes) {
+    return BoardMessage.read(bytes) instanceof BoardMessage.Create;
+  }
+}
