@@ -6,7 +6,7 @@ export type * from "./core/api.ts";
 export type * from "./core/model.ts";
 export { authorOf } from "./core/names.ts";
 export type { Options } from "./core/session.ts";
-export type { Store, StoredEdit } from "./core/store.ts";
+export { type Home, type Store, type StoredEdit, TakenOver } from "./core/store.ts";
 export { TesseraError } from "./core/wire.ts";
 export { indexedDbStore } from "./platform/indexed-db.ts";
 

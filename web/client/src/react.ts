@@ -42,19 +42,20 @@ export function useClient(): Client {
   return client;
 }
 
-/** Keeps a board open while the component is mounted. Undefined in the first render for an id. */
+/** Keeps a board open while the component is mounted. Undefined in the first render for each. */
 export function useBoard<State, Op>(
   id: string,
   model: Model<State, Op>,
 ): Board<State, Op> | undefined {
   const client = useClient();
-  const [board, setBoard] = useState<Board<State, Op>>();
+  const wanted = useMemo(() => ({ client, id, model }), [client, id, model]);
+  const [opened, setOpened] = useState<{ wanted: unknown; board: Board<State, Op> }>();
   useEffect(() => {
-    const opened = client.open(id, model);
-    setBoard(opened);
-    return () => opened.close();
-  }, [client, id, model]);
-  return board?.id === id ? board : undefined;
+    const board = wanted.client.open(wanted.id, wanted.model);
+    setOpened({ wanted, board });
+    return () => board.close();
+  }, [wanted]);
+  return opened?.wanted === wanted ? opened.board : undefined;
 }
 
 export function useView<State, Op>(board: Board<State, Op>): BoardView<State, Op> {

@@ -48,7 +48,8 @@ test("a duplicated tab takes over the edits, and the first may go on with new on
   await expect(store.write([edit(1)], [])).rejects.toThrow("taken over");
   await expect(store.write([], [1])).rejects.toThrow("taken over");
   await store.write([edit(2)], []);
-  expect((await load(tab)).edits).toEqual([edit(2)]);
+  // Whoever sends the second must send the first before it.
+  expect((await load(tab)).edits).toEqual([edit(1), edit(2)]);
 });
 
 test("one new tab takes over the edits of all closed ones, and each still follows its own", async () => {

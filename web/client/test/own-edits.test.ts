@@ -232,3 +232,30 @@ test("a request begins with its `ref`, which a server repeats even if it cannot 
 
   expect(new Set(cluster.received.map((it) => Object.keys(it)[0]))).toEqual(new Set(["ref"]));
 });
+
+test("a board that was missing is opened and edited once it has been made", async () => {
+  const missing = ines.open("fresh", json);
+  await world.run(50);
+  cluster.create("fresh", json, {});
+
+  const made = ines.open("fresh", json);
+  await world.run(50);
+  expect(missing.edit().state).toMatchObject({ reason: "read_only" });
+  missing.close();
+  const edit = made.edit({ op: "add", path: "/a", value: 1 });
+
+  expect(made.current()).toMatchObject({ status: { kind: "live" }, state: { a: 1 } });
+  expect(await outcomeOf(edit)).toMatchObject({ status: "confirmed" });
+});
+
+test("a member that a patch's operation does not use is ignored", async () => {
+  cluster.create("list", json, []);
+  const list = ines.open("list", json);
+  await world.run(50);
+
+  const ops = [{ op: "add", path: "/-", value: 1, from: null }];
+  (await world.connect("omar")).edit({ board: "list", ops });
+  await world.run(100);
+
+  expect(list.current()).toMatchObject({ state: [1], mismatches: 0 });
+});

@@ -5,7 +5,7 @@ import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { Quay } from "../examples/ships.tsx";
 import { type Board, type Edit, TesseraError } from "../src/index.ts";
 import { berthPlan, book, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
-import { TesseraProvider, useHistory, useView } from "../src/react.ts";
+import { TesseraProvider, useBoard, useClient, useHistory, useView } from "../src/react.ts";
 import { QUAY } from "./support/arbitraries.ts";
 import { World } from "./support/world.ts";
 
@@ -174,4 +174,27 @@ describe("a history of edits from before the board was opened", () => {
     await run(1_000);
     expect(page.textContent).toBe("8,7,6,5,4,3");
   });
+});
+
+test("after a change of user, no render has the former user's board", async () => {
+  const { world, client, root, run } = await setUp();
+  const users = new Map<unknown, Set<string>>();
+  function Probe() {
+    const [{ subject }, board] = [useClient(), useBoard("north", berthPlan)];
+    if (board) users.set(board, (users.get(board) ?? new Set<string>()).add(subject));
+    return null;
+  }
+
+  for (const each of [client, await world.connect("omar")]) {
+    await act(async () =>
+      root.render(
+        <TesseraProvider client={each}>
+          <Probe />
+        </TesseraProvider>,
+      ),
+    );
+    await run(100);
+  }
+
+  expect([...users.values()]).toEqual([new Set(["ines"]), new Set(["omar"])]);
 });

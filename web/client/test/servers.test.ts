@@ -4,7 +4,14 @@ import { readFile } from "node:fs/promises";
 import fc from "fast-check";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { tutorial } from "../examples/tutorial.ts";
-import { type Client, connect, type Edit, type Model, type Options } from "../src/index.ts";
+import {
+  type Client,
+  connect,
+  type Edit,
+  type Model,
+  type Options,
+  type Store,
+} from "../src/index.ts";
 import { amend, berthPlan, book, type Call } from "../src/models/berth-plan/index.ts";
 import { json, type PatchOp } from "../src/models/json/index.ts";
 import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
@@ -230,4 +237,15 @@ test("a board without a majority is read-only, until it has one again", async ()
   await eventually(() => expect(board.current().readOnly).toBe(false));
   const edit = board.edit({ op: "add", path: "/a", value: 1 });
   expect(await edit.outcome).toMatchObject({ status: "confirmed" });
+});
+
+test("a server tells its client the cluster for which its edits are stored", async () => {
+  const load = vi.fn<Store["load"]>(async () => []);
+  const client = await user("ines", "s4", { store: { load, write: async () => {} } });
+  client.open("any", json);
+
+  await eventually(async () => {
+    const { id } = await (await client.fetch("/v1/cluster")).json();
+    expect(load.mock.calls[0]?.[1]?.cluster).toBe(id.slice(0, -8));
+  });
 });

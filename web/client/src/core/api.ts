@@ -25,7 +25,7 @@ export interface Client {
   /** The edits that have no outcome yet, oldest first, including those stored before a reload. */
   readonly unanswered: Observable<readonly Edit[]>;
 
-  /** Starts a live copy. Callers share one copy of a board, until each of them has closed it. */
+  /** Starts a live copy. Callers share one copy of a board, until it fails or all have closed it. */
   open<State, Op>(board: string, model: Model<State, Op>): Board<State, Op>;
 
   /** One edit of up to 8 boards, applied on all or none: `edit(north.part(…), south.part(…))`. */
@@ -133,6 +133,7 @@ export interface BoardView<State, Op> {
 }
 
 export type BoardStatus =
+  /** No snapshot has arrived, or it is not yet known which of the pending edits it contains. */
   | { readonly kind: "connecting" }
   | { readonly kind: "live" }
   /** No server within reach has the board's majority. `reason` is `unreachable` if none answers. */
@@ -196,6 +197,11 @@ export interface Edit {
   readonly id: number;
   readonly parts: readonly Part[];
   readonly state: { readonly status: "pending" } | Outcome;
+  /**
+   * Whether it has reached the store. A reload drops a pending edit that has not, so warn before
+   * one. `Client.unanswered` reports the change.
+   */
+  readonly isStored: boolean;
   /** Never rejects. */
   readonly outcome: Promise<Outcome>;
 }

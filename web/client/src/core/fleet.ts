@@ -4,7 +4,15 @@ import type { Environment } from "./environment.ts";
 import { Link, type LinkOwner } from "./link.ts";
 import { Backoff, Retries, RetryBudget } from "./retry.ts";
 import { Signal } from "./signal.ts";
-import { type Answer, type Denial, isRetryable, type Ok, type Request } from "./wire.ts";
+import type { Home } from "./store.ts";
+import {
+  type Answer,
+  type Cluster,
+  type Denial,
+  isRetryable,
+  type Ok,
+  type Request,
+} from "./wire.ts";
 
 /** How long a failed server is avoided, as long as there is an alternative. */
 const AVOID_MILLIS = 5_000;
@@ -42,10 +50,15 @@ interface Known {
 }
 
 /** Tracks the servers and the links to them, and routes each board's requests to one of them. */
-export class Fleet implements LinkOwner {
+export class Fleet implements LinkOwner, Home {
   readonly environment: Environment;
   readonly settings: FleetSettings;
   readonly connection: Signal<Connection>;
+  readonly servers: readonly string[];
+  cluster: string | undefined;
+  /** Whether a server has answered a request for its cluster. An earlier release tells no id. */
+  hasAskedForCluster = false;
+  onClusterKnown = () => {};
   closed = false;
 
   readonly #credentials: Credentials;
@@ -75,6 +88,7 @@ export class Fleet implements LinkOwner {
     this.#budget = new RetryBudget(environment);
     this.#reconnects = new Backoff(environment);
     for (const url of settings.servers) this.#add(url, url.replace(/\/+$/, ""));
+    this.servers = [...this.#byUrl.keys()];
     this.connection = new Signal(environment, () => ({
       servers: this.#known().flatMap((it) => (it.link?.health === "ready" ? [it.server] : [])),
       unauthorized: credentials.problem,
@@ -254,6 +268,20 @@ export class Fleet implements LinkOwner {
     }
   }
 
+  onCluster(answer: Answer<Ok<Cluster>>): void {
+    if (answer.status !== "ok") {
+      // Edits must not wait for a directory that is down, so the URLs stand for the cluster then.
+      this.hasAskedForCluster ||= !["unreachable", "unauthorized"].includes(answer.reason);
+      return;
+    }
+    this.hasAskedForCluster = true;
+    // A restore and a recovered directory change the id's last eight digits.
+    const cluster = answer.id?.slice(0, -8);
+    if (!cluster || cluster === this.cluster) return;
+    this.cluster = cluster;
+    this.onClusterKnown();
+  }
+
   onTime(serverMillis: number): void {
     this.#serverMinusLocalMillis = serverMillis - this.environment.now();
   }
@@ -291,7 +319,8 @@ export class Fleet implements LinkOwner {
     // Behind a load balancer, each connection may have another server, whose name must be learnt.
     const isNamed = this.#byUrl.get(url)?.isDirect;
     if (isNamed && this.environment.now() < this.#discoveredAt + REDISCOVER_MILLIS) return;
-    const answer = await link.ask<Ok<{ server: string; servers: Server[] }>>({ type: "cluster" });
+    const answer = await link.ask<Ok<Cluster>>({ type: "cluster" });
+    this.onCluster(answer);
     if (answer.status !== "ok") return;
     this.#discoveredAt = this.environment.now();
     this.#add(answer.server, url);

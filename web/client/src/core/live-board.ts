@@ -7,7 +7,7 @@ import type { Outbox } from "./outbox.ts";
 import { Presence } from "./presence.ts";
 import { Replica } from "./replica.ts";
 import { Signal } from "./signal.ts";
-import { type Event, type Snapshot, TesseraError } from "./wire.ts";
+import { type Event, isRetryable, type Ok, type Snapshot, TesseraError } from "./wire.ts";
 
 const MAX_RECENT = 200;
 const CONNECTING: BoardStatus = { kind: "connecting" };
@@ -20,15 +20,13 @@ export class LiveBoard<State, Op> implements FeedOwner {
   readonly presence: Presence;
   readonly signal: Signal<BoardView<State, Op>>;
   readonly ownEditListeners = new Set<() => void>();
-  /** Resolves once the board is loaded, or on failure. */
-  readonly #settled: Promise<void>;
 
   readonly #id: string;
   readonly #fleet: Fleet;
   readonly #outbox: Outbox;
   readonly #feed: Feed;
   readonly #unsubscribe: () => void;
-  #settle = () => {};
+  #isSearching = false;
   /** Whether a snapshot has arrived, with room for the edits that were confirmed meanwhile. */
   #isLoaded = false;
   /** Those who wait for the watch. Each is dropped once it returns true. */
@@ -47,9 +45,6 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.replica = new Replica(id, model);
     this.presence = new Presence(fleet.environment, id, () => outbox.client);
     this.signal = new Signal(fleet.environment, () => this.#show());
-    this.#settled = new Promise((resolve) => {
-      this.#settle = resolve;
-    });
     // The view includes its server's name, and a seed's name is learned only after connecting.
     this.#unsubscribe = fleet.connection.subscribe(() => this.signal.invalidate());
     this.#feed = new Feed(fleet, id, this);
@@ -62,11 +57,15 @@ export class LiveBoard<State, Op> implements FeedOwner {
     if (this.#failure) return this.#failure;
     if (this.#feed.stalled !== undefined) return { kind: "stalled", reason: this.#feed.stalled };
     if (expected !== undefined) return { kind: "diverged", seq, expected };
-    return this.#isLoaded ? LIVE : CONNECTING;
+    return this.#isLoaded && this.replica.showsEveryEdit() ? LIVE : CONNECTING;
+  }
+
+  hasFailed(): boolean {
+    return this.#failure !== undefined;
   }
 
   async ready(): Promise<BoardView<State, Op>> {
-    await this.#settled;
+    await this.#until(() => this.#isLoaded && this.status() !== CONNECTING);
     if (this.#failure) throw new TesseraError(this.#failure);
     return this.signal.current();
   }
@@ -85,6 +84,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
 
   onLocalChange(edit: LocalEdit): void {
     this.replica.onLocalChange(edit);
+    this.#wake();
     this.signal.invalidate();
   }
 
@@ -114,16 +114,14 @@ export class LiveBoard<State, Op> implements FeedOwner {
       this.#members = event.members;
     }
     if (this.replica.expected !== undefined) this.#feed.restart();
-    if (!this.#isLoaded && this.replica.seq >= 0 && this.replica.showConfirmed()) {
-      this.#isLoaded = true;
-      this.#settle();
-    }
+    this.#isLoaded ||= this.replica.seq >= 0 && this.replica.showConfirmed();
     this.#wake();
     this.signal.invalidate();
   }
 
   onChange(): void {
     this.presence.follow(this.#feed.link);
+    this.#wake();
     this.signal.invalidate();
   }
 
@@ -133,7 +131,6 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.#feed.close();
     this.presence.close();
     this.#unsubscribe();
-    this.#settle();
     this.#wake();
     this.signal.invalidate();
   }
@@ -176,6 +173,35 @@ export class LiveBoard<State, Op> implements FeedOwner {
       [this.#view, this.#members] = [snapshot.view, []];
     this.#held = snapshot.pending as readonly Held<Op>[];
     this.#recent = [];
+    if (!this.#isSearching) void this.#searchForOwnEdits();
+  }
+
+  /**
+   * Finds in the history which pending edits a snapshot contained. Their outcomes tell that too,
+   * and usually sooner, but an edit may be waiting for another board that is down.
+   */
+  async #searchForOwnEdits(): Promise<void> {
+    const board = this.#id;
+    const retries = this.#fleet.retries();
+    this.#isSearching = true;
+    for (;;) {
+      const after = this.replica.unsureAfter();
+      if (after === undefined || this.#failure) break;
+      const request = { type: "history", board, after } as const;
+      const page = await this.#fleet.ask<Ok<{ events: Applied<Op>[] }>>(board, request, retries);
+      if (isRetryable(page)) {
+        await retries.pause(page.retryAfterMs);
+        continue;
+      }
+      if (page.status !== "ok" || page.events[0]?.seq !== after + 1) break;
+      for (const event of page.events) {
+        const own = this.#outbox.find(event);
+        if (own && event.seq <= this.replica.seq) this.#outbox.onApplied(own, board, event.seq);
+      }
+      this.replica.onSearched(after, Math.min(after + page.events.length, this.replica.seq));
+      this.onChange();
+    }
+    this.#isSearching = false;
   }
 
   #show(): BoardView<State, Op> {

@@ -11,6 +11,26 @@ export interface Undoing {
   readonly rightAt?: number | undefined;
 }
 
+/** The stages of an edit, each with those that may come next. */
+const NEXT_STAGES = {
+  /** It waits behind another edit, and has never had a name, so no server has seen it. */
+  queued: ["withdrawn", "following", "leading", "ended"],
+  /** It is hidden while the edit that is to take its place is being made. */
+  withdrawn: ["queued", "replaced", "ended"],
+  /** It has left its pipelines, and waits to leave the store. */
+  replaced: ["ended"],
+  /** It waits behind another edit, and may have been sent. */
+  following: ["leading", "ended"],
+  /** Every earlier edit of its boards has ended. Only now is it retried, decided or given up. */
+  leading: ["decided", "ended"],
+  /** Its outcome is known, and waits for the store or for the watch. */
+  decided: ["ended"],
+  /** Its outcome has been reported. Closing the client ends an edit in any stage. */
+  ended: [],
+} as const;
+
+export type Stage = keyof typeof NEXT_STAGES;
+
 /**
  * One of this client's edits.
  *
@@ -24,6 +44,7 @@ export class LocalEdit implements Edit {
   parts: readonly Part[];
   state: Edit["state"] = { status: "pending" };
   readonly outcome: Promise<Outcome>;
+  isStored = false;
 
   /** The size of its JSON in UTF-8 when it was made. */
   readonly bytes: number;
@@ -36,10 +57,8 @@ export class LocalEdit implements Edit {
   readonly doubts = new Set<object>();
   /** The answer to an attempt that was made before the edit's turn. See `Pipeline`. */
   early: Promise<Answer<Verdict> | undefined> | undefined;
-  /** Whether every earlier edit of its boards has an outcome. */
-  hasTurn = false;
-  /** Whether a newer edit has taken its place. Its outcome waits for the store. */
-  isReplaced = false;
+  /** See `StoredEdit.cluster`. */
+  cluster: string | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   undoes: number | undefined;
   /** See `StoredEdit.guesses`. The edit is not sent while it has any. */
@@ -49,17 +68,16 @@ export class LocalEdit implements Edit {
   readonly standing: Standing;
   /** Whether the edit waits out an outage of any length, as one that a user sees pending must. */
   isKept = false;
-  /** Whether the outcome is known, although it may not have been reported yet. */
-  isDecided = false;
   /** The edit's `seq` on each board where it is known to have been applied. */
   readonly seqs = new Map<string, number>();
   /** Later edits that refer to this edit's provisional version, or undo it. */
   readonly dependents = new Set<LocalEdit>();
   readonly inverses = new Map<string, Undoing>();
 
+  #stage: Stage;
   #resolve: (outcome: Outcome) => void = () => {};
 
-  constructor({ id, parts, name, undoes, guesses = {} }: StoredEdit) {
+  constructor({ id, parts, cluster, name, undoes, guesses = {} }: StoredEdit) {
     this.id = id;
     this.standing = new Standing(id);
     this.parts = parts;
@@ -67,6 +85,8 @@ export class LocalEdit implements Edit {
     this.name = name;
     // A stored edit that already has a name may have been sent by the previous client.
     if (name) this.doubts.add(name);
+    this.#stage = name ? "following" : "queued";
+    this.cluster = cluster;
     this.undoes = undoes;
     this.guesses = new Map(Object.entries(guesses));
     this.outcome = new Promise((resolve) => {
@@ -76,6 +96,31 @@ export class LocalEdit implements Edit {
 
   get boards(): string[] {
     return this.parts.map((part) => part.board);
+  }
+
+  /** The board that decides the edit, and to which it is sent. */
+  get decider(): string {
+    return this.boards.toSorted()[0] ?? "";
+  }
+
+  get stage(): Stage {
+    return this.#stage;
+  }
+
+  advance(to: Stage): void {
+    const allowed: readonly Stage[] = NEXT_STAGES[this.#stage];
+    if (!allowed.includes(to)) throw new Error(`a ${this.#stage} edit cannot become ${to}`);
+    this.#stage = to;
+  }
+
+  /** Whether the outcome is known, although it may not have been reported yet. */
+  isDecided(): boolean {
+    return this.#stage === "replaced" || this.#stage === "decided" || this.#stage === "ended";
+  }
+
+  /** Whether a board shows the edit, as long as it has no `seq` there. */
+  mayYetApply(): boolean {
+    return this.#stage !== "withdrawn" && this.#stage !== "replaced" && this.#stage !== "ended";
   }
 
   isPending(): boolean {
@@ -126,6 +171,7 @@ export class LocalEdit implements Edit {
   }
 
   end(outcome: Outcome): void {
+    this.advance("ended");
     this.state = outcome;
     this.standing.hasFailed = outcome.status !== "confirmed" && this.seqs.size === 0;
     this.dependents.clear();
@@ -133,9 +179,9 @@ export class LocalEdit implements Edit {
   }
 
   toStored(): StoredEdit {
-    const { id, parts, name, undoes } = this;
+    const { id, parts, cluster, name, undoes } = this;
     const guesses = this.guesses.size > 0 ? Object.fromEntries(this.guesses) : undefined;
-    return { id, parts, name, undoes, guesses };
+    return { id, parts, cluster, name, undoes, guesses };
   }
 }
 
@@ -151,7 +197,8 @@ export function withVersions<Op>(
   });
 }
 
-function awaitedBy(op: unknown): number | undefined {
+/** Returns the id of the edit whose provisional version the operation names, if it names one. */
+export function awaitedBy(op: unknown): number | undefined {
   const version = (op as { ifVersion?: unknown } | null)?.ifVersion;
   return typeof version === "number" && version < 0 ? -version : undefined;
 }

@@ -4,9 +4,8 @@ export interface Model<State, Op> {
   readonly empty: unknown;
 
   /**
-   * Whether applying an edit to a state that already contains it is harmless. If it is not, an
-   * edit with an unknown outcome is hidden after a snapshot, which may or may not contain it,
-   * until the outcome is known.
+   * Whether applying an edit to a state that already contains it is harmless. If it is not, a board
+   * that is `connecting` hides the pending edits that its snapshot may or may not contain.
    */
   readonly idempotent: boolean;
 
@@ -26,9 +25,21 @@ export interface Model<State, Op> {
    */
   replacedBy?(ops: readonly Op[], before?: () => State): string[];
 
+  /**
+   * How an edit depends on an earlier one, which `editLatest` would like to drop. Without this,
+   * every later edit of a board counts as building on it.
+   */
+  relianceOf?(later: readonly Op[], earlier: readonly Op[]): Reliance;
+
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;
 }
+
+/**
+ * Without the earlier edit, the later one does the same (`none`), does the same or else has a
+ * conflict (`room`), or may do something else (`meaning`).
+ */
+export type Reliance = "none" | "room" | "meaning";
 
 /** A mutable copy of a board. The cost of an edit depends on its size, not on the board's. */
 export interface Copy<State, Op> {

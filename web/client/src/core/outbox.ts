@@ -1,18 +1,17 @@
 import type { Applied, BoardStatus, Edit, Outcome, Part } from "./api.ts";
 import type { Credentials } from "./credentials.ts";
 import { CLOSED, type Fleet } from "./fleet.ts";
+import { Keeper } from "./keeper.ts";
 import { LocalEdit, withVersions } from "./local-edit.ts";
 import { clientId } from "./names.ts";
 import { Pipeline } from "./pipeline.ts";
 import { Signal } from "./signal.ts";
 import type { Name, Store, StoredEdit } from "./store.ts";
 import { type Names, submit } from "./submission.ts";
+import { isMisdirected, misdirected, orphaned, oversized } from "./unsendable.ts";
+import { Versions } from "./versions.ts";
 
 const MAX_UNANSWERED = 10_000;
-/** An edit's provisional version can still be resolved for this many later edits. */
-const MAX_REMEMBERED = 1_000;
-/** The API's limit. A far larger edit gets no answer at all, since its connection is closed. */
-const MAX_EDIT_BYTES = 256 * 1_024;
 
 export interface OutboxOwner {
   /** May add the conflicting objects to a rejection. */
@@ -28,6 +27,16 @@ export interface OutboxOwner {
   showsGuessBesides(board: string, edit: LocalEdit): boolean;
   /** Replaces an undo's guesses with the right operations, or gives its rejection. */
   correct(undo: LocalEdit): Promise<Outcome | undefined>;
+  /** Resolves once the edits that other clients have left for these boards have their outcomes. */
+  olderEdits(boards: readonly string[]): Promise<unknown> | undefined;
+}
+
+/** How a new edit relates to earlier ones. */
+export interface Relations {
+  /** The edit is sent only if this one is applied. */
+  readonly undone?: LocalEdit;
+  /** See `Client.editLatest`. */
+  readonly key?: string;
 }
 
 /**
@@ -41,7 +50,7 @@ export class Outbox implements Names {
   readonly unanswered: Signal<readonly Edit[]>;
 
   readonly #fleet: Fleet;
-  readonly #store: Store;
+  readonly #keeper: Keeper;
   readonly #credentials: Credentials;
   readonly #random: string;
   readonly #owner: OutboxOwner;
@@ -51,15 +60,18 @@ export class Outbox implements Names {
   /** The edits that this client may yet resend, by name. */
   readonly #named = new Map<string, LocalEdit>();
   /**
-   * This client's own names that the store may still hold, in the order of `n`. The next client would
-   * resend those, so they are not settled even if their outcomes are known here.
+   * For each board, this client's own names that the store may still hold, in the order of `n`. The
+   * next client would resend those, so they are not settled even if their outcomes are known here.
    */
-  readonly #unsettled = new Set<Name>();
-  readonly #seqsById = new Map<number, ReadonlyMap<string, number>>();
+  readonly #unsettled = new Map<string, Set<Name>>();
+  readonly #versions = new Versions();
   readonly #seen = new Map<string, number>();
   /** How many of the open edits are replaced. */
   #replaced = 0;
+  /** Resolves once those have left the store, from which they would be sent after newer edits. */
+  #replacedAreGone: Promise<unknown> = Promise.resolve();
   #lastId = 0;
+  #lastRestoredId = 0;
   #lastN = 0;
 
   constructor(fleet: Fleet, store: Store, credentials: Credentials, owner: OutboxOwner) {
@@ -67,7 +79,11 @@ export class Outbox implements Names {
     this.#credentials = credentials;
     this.#random = fleet.environment.uniqueId();
     this.#fleet = fleet;
-    this.#store = store;
+    this.#keeper = new Keeper(fleet, store, {
+      onStored: () => this.unanswered.invalidate(),
+      // The write may be waiting for a client that took the edit, and has gone since.
+      onFailure: () => void owner.olderEdits([]),
+    });
     this.#owner = owner;
     this.unanswered = new Signal(fleet.environment, () => [...this.#open.values()]);
   }
@@ -81,55 +97,86 @@ export class Outbox implements Names {
     for (const record of stored.toSorted((a, b) => a.id - b.id)) {
       const edit = new LocalEdit(record);
       this.#lastId = edit.id;
+      this.#lastRestoredId = edit.id;
       edit.isKept = true;
+      edit.isStored = true;
       if (edit.name) this.#named.set(keyOf(edit.name), edit);
       this.#enqueue(edit);
     }
   }
 
+  nextId(): number {
+    return ++this.#lastId;
+  }
+
   /**
-   * Queues an edit. If `outcome` is given, the edit ends with it and is never sent. If `undone` is
-   * given, the edit is sent only if that one is applied.
+   * Queues an edit, in place of a withdrawn one with its key. If `outcome` is given, the edit ends
+   * with it and is never sent.
    */
-  add(parts: readonly Part[], outcome?: Outcome, undone?: LocalEdit, key?: string): Edit {
+  add(parts: readonly Part[], outcome?: Outcome, { undone, key }: Relations = {}): Edit {
     // Copy through JSON: that is what the server will see, and the caller may change its objects.
-    const edit = new LocalEdit({ id: ++this.#lastId, parts: JSON.parse(JSON.stringify(parts)) });
+    const copied = JSON.parse(JSON.stringify(parts));
+    const edit = new LocalEdit({ id: this.nextId(), parts: copied, cluster: this.#fleet.cluster });
     if (undone) edit.undo(undone, (board) => this.#owner.showsGuessBesides(board, undone));
     edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
     const early = outcome ?? this.#objection();
-    if (early === undefined) {
-      edit.key = key;
-      if (key !== undefined) this.#latest.set(key, edit);
-      this.#enqueue(edit);
-      // Errors can be ignored here, because the edit is written again before it is sent.
-      if (!edit.name) this.#store.write([edit.toStored()], []).catch(() => {});
-    } else {
+    if (early !== undefined) {
       edit.end(early);
       void edit.outcome.then(() => this.#owner.onOutcome(edit, early));
+      return edit;
     }
+    edit.parts = edit.parts.map(({ board, ops }) => ({
+      board,
+      ops: this.withVersions(board, ops),
+    }));
+    if (key !== undefined) {
+      const former = this.#latest.get(key);
+      if (former?.stage === "withdrawn") this.#replace(former, edit);
+      edit.key = key;
+      this.#latest.set(key, edit);
+    }
+    this.#enqueue(edit);
+    // Its outcome can be ignored here, because the edit is written again before it is sent.
+    if (!edit.name) void this.#keeper.save(edit);
     return edit;
   }
 
-  /** Ends the last edit with this key, if it is unsent, unneeded, and a newer one can be made. */
-  replace(key: string): void {
+  /**
+   * Hides the last edit with this key while `makeNext` runs, if no server has seen it and no later
+   * edit needs it. It comes back unless a new edit with that key has been queued.
+   *
+   * @param isNeeded is asked for each board, when that no longer shows the edit
+   */
+  without(
+    key: string,
+    isNeeded: (edit: LocalEdit, board: string, later: readonly LocalEdit[]) => boolean,
+    makeNext: () => Edit,
+  ): Edit {
     const edit = this.#latest.get(key);
-    if (!edit || edit.name || edit.isDecided || edit.dependents.size > 0) return;
-    const isShut = (board: string) => isReadOnly(this.#owner.statusOf(board));
-    if (this.#pipelinesLedBy(edit).length > 0 || edit.boards.some(isShut)) return;
-    edit.isReplaced = true;
-    this.#replaced++;
-    for (const id of edit.awaited()) this.#open.get(id)?.dependents.delete(edit);
-    this.#leavePipelines(edit);
+    const isFree = edit?.stage === "queued" && edit.dependents.size === 0;
+    if (!isFree || this.#pipelinesLedBy(edit).length > 0) return makeNext();
+    const putBack = () => {
+      if (edit.stage !== "withdrawn") return;
+      edit.advance("queued");
+      this.#owner.onChange(edit);
+    };
+    const behind = (board: string) => this.#pipelines.get(board)?.behind(edit) ?? [];
+    edit.advance("withdrawn");
     this.#owner.onChange(edit);
-    const message = "a newer edit with the same key took its place";
-    void this.#finish(edit, { status: "failed", reason: "replaced", message });
+    try {
+      if (edit.boards.some((board) => isNeeded(edit, board, behind(board)))) putBack();
+      return makeNext();
+    } finally {
+      putBack();
+    }
   }
 
   /** Resolves provisional versions in operations that were built from a slightly stale view. */
   withVersions<Op>(board: string, ops: readonly Op[]): Op[] {
-    return withVersions(ops, (id) =>
-      (this.#open.get(id)?.seqs ?? this.#seqsById.get(id))?.get(board),
-    );
+    return withVersions(ops, (id) => {
+      const fate = this.#open.get(id)?.seqs.get(board) ?? this.#versions.fateOf(board, id);
+      return typeof fate === "number" ? fate : undefined;
+    });
   }
 
   openOn(board: string): LocalEdit[] {
@@ -159,7 +206,7 @@ export class Outbox implements Names {
   /** A watch reports only durable edits, so an event counts as a confirmation. */
   onApplied(edit: LocalEdit, board: string, seq: number): void {
     edit.onApplied(board, seq);
-    const outcome = edit.hasTurn ? seenApplied(edit) : undefined;
+    const outcome = edit.stage === "leading" ? seenApplied(edit) : undefined;
     if (outcome) void this.#finish(edit, outcome);
     else this.#owner.onChange(edit);
   }
@@ -170,29 +217,39 @@ export class Outbox implements Names {
     const name = { client: this.client, n: ++this.#lastN, at, after };
     edit.name = name;
     this.#named.set(keyOf(name), edit);
-    this.#unsettled.add(name);
+    for (const board of edit.boards)
+      this.#unsettled.set(board, (this.#unsettled.get(board) ?? new Set()).add(name));
+    edit.cluster ??= this.#fleet.cluster;
     // Store the name before sending. Otherwise a reload could resend the edit under another name.
-    edit.naming = this.#write([edit], [], [former]);
+    edit.naming = Promise.all([this.#keeper.save(edit), this.#replacedAreGone]).then(
+      ([failure]) => {
+        this.#settle(edit, former);
+        return failure;
+      },
+    );
     return name;
   }
 
   earlyPartsOf(edit: LocalEdit): readonly Part[] | undefined {
     const nOf = (id: number) => {
-      const { name, isDecided } = this.#open.get(id) ?? {};
-      return name?.client === (edit.name?.client ?? this.client) && !isDecided ? name.n : 0;
+      const awaited = this.#open.get(id);
+      const name = awaited?.isDecided() ? undefined : awaited?.name;
+      return name?.client === (edit.name?.client ?? this.client) ? name.n : 0;
     };
     const isPlain = edit.parts.length === 1 && edit.undoes === undefined && edit.guesses.size === 0;
-    if (!isPlain || !edit.awaited().every(nOf)) return undefined;
+    if (!isPlain || isMisdirected(this.#fleet, edit) || !edit.awaited().every(nOf))
+      return undefined;
     return edit.parts.map(({ board, ops }) => ({
       board,
       ops: withVersions(ops, (id) => -nOf(id)),
     }));
   }
 
-  settledFor(name: Name): number | undefined {
+  /** Only the edit's own boards get the mark, so an edit that waits for another holds back none. */
+  settledFor(edit: LocalEdit, name: Name): number | undefined {
     if (name.client !== this.client) return undefined;
-    const [lowest = name] = this.#unsettled;
-    return Math.min(lowest.n, name.n) - 1;
+    const lowestOn = (board: string) => this.#unsettled.get(board)?.values().next().value ?? name;
+    return Math.min(name.n, ...edit.boards.map((board) => lowestOn(board).n)) - 1;
   }
 
   isStalled(edit: LocalEdit): boolean {
@@ -201,6 +258,7 @@ export class Outbox implements Names {
 
   close(): void {
     const { reason, message } = CLOSED;
+    this.#pipelines.clear();
     for (const edit of [...this.#open.values()]) {
       this.#end(edit, seenApplied(edit) ?? { status: "unknown", reason, message });
     }
@@ -215,11 +273,21 @@ export class Outbox implements Names {
     return isFull ? { status: "failed", reason: "backlog", message } : undefined;
   }
 
+  /** One write exchanges the two, so that a reload finds one of them. */
+  #replace(former: LocalEdit, edit: LocalEdit): void {
+    former.advance("replaced");
+    this.#replaced++;
+    for (const id of former.awaited()) this.#open.get(id)?.dependents.delete(former);
+    for (const board of former.boards) this.#pipelines.get(board)?.drop(former);
+    this.#owner.onChange(former);
+    const message = "a newer edit with the same key took its place";
+    const gone = this.#keeper.remove(former, [edit]).then((failure) => {
+      this.#end(former, failure ?? { status: "failed", reason: "replaced", message });
+    });
+    this.#replacedAreGone = this.#replacedAreGone.then(() => gone);
+  }
+
   #enqueue(edit: LocalEdit): void {
-    edit.parts = edit.parts.map(({ board, ops }) => ({
-      board,
-      ops: this.withVersions(board, ops),
-    }));
     for (const id of edit.awaited()) this.#open.get(id)?.dependents.add(edit);
     this.#open.set(edit.id, edit);
     for (const board of edit.boards) {
@@ -238,24 +306,27 @@ export class Outbox implements Names {
   }
 
   #beginIfFirst(edit: LocalEdit): void {
-    if (edit.hasTurn || this.#pipelinesLedBy(edit).length < edit.parts.length) return;
-    edit.hasTurn = true;
-    void Promise.resolve().then(async () => {
-      let outcome = seenApplied(edit) ?? orphaned(edit);
-      if (edit.guesses.size > 0) outcome ??= await this.#owner.correct(edit);
-      const successors = () =>
-        edit.parts.length === 1 ? this.#pipelinesLedBy(edit)[0] : undefined;
-      outcome ??= oversized(edit) ?? (await submit(this.#fleet, this, edit, successors));
-      if (outcome !== undefined) await this.#finish(edit, outcome);
-    });
+    if (this.#pipelinesLedBy(edit).length < edit.parts.length) return;
+    const { stage } = edit;
+    if (stage !== "queued" && stage !== "following") return;
+    edit.advance("leading");
+    const isNew = stage === "queued" && edit.id > this.#lastRestoredId;
+    const older = isNew ? this.#owner.olderEdits(edit.boards) : undefined;
+    void Promise.resolve(older).then(() => this.#lead(edit));
   }
 
-  #leavePipelines(edit: LocalEdit): void {
-    for (const board of edit.boards) {
-      const pipeline = this.#pipelines.get(board);
-      if (pipeline?.remove(edit)) this.#beginIfFirst(pipeline.first);
-      else this.#pipelines.delete(board);
+  async #lead(edit: LocalEdit): Promise<void> {
+    const fleet = this.#fleet;
+    const elsewhere = edit.cluster !== fleet.cluster && (await misdirected(fleet, edit));
+    if (elsewhere) {
+      await this.#keeper.save(edit);
+      return this.#end(edit, elsewhere);
     }
+    let outcome = seenApplied(edit) ?? orphaned(edit, this.#versions);
+    if (edit.guesses.size > 0) outcome ??= await this.#owner.correct(edit);
+    const successors = () => (edit.parts.length === 1 ? this.#pipelinesLedBy(edit)[0] : undefined);
+    outcome ??= oversized(edit) ?? (await submit(fleet, this, edit, successors));
+    if (outcome !== undefined) await this.#finish(edit, outcome);
   }
 
   /** Takes back a name under which the edit can never be applied, and returns it. */
@@ -267,34 +338,30 @@ export class Outbox implements Names {
     return name;
   }
 
-  /** Settles the names once the store has dropped them. Gives an outcome if the store fails. */
-  async #write(
-    put: LocalEdit[],
-    remove: number[],
-    dropped: (Name | undefined)[],
-  ): Promise<Outcome | undefined> {
-    try {
-      await this.#store.write(
-        put.map((edit) => edit.toStored()),
-        remove,
-      );
-    } catch (error) {
-      return { status: "unknown", reason: "store", message: String(error) };
+  /** Call this once the store has dropped the name. */
+  #settle(edit: LocalEdit, name: Name | undefined): void {
+    for (const board of edit.boards) {
+      const names = this.#unsettled.get(board);
+      if (name && names?.delete(name) && names.size === 0) this.#unsettled.delete(board);
     }
-    for (const name of dropped) if (name) this.#unsettled.delete(name);
-    return undefined;
   }
 
   async #finish(edit: LocalEdit, outcome: Outcome): Promise<void> {
-    if (!edit.isPending() || edit.isDecided) return;
-    edit.isDecided = true;
-    if (outcome.status === "confirmed") this.#remember(edit, outcome.seqs);
-    const dependents = [...edit.dependents].filter((it) => !it.isReplaced);
+    // The watch and the answer both tell of a confirmation.
+    if (edit.stage !== "leading") return;
+    edit.advance("decided");
+    this.#remember(edit, outcome);
+    const dependents = [...edit.dependents];
     // Those that were sent early name a version which will never exist.
     const isVoid = outcome.status === "rejected" || outcome.status === "failed";
-    const voided = isVoid ? dependents.map((dependent) => this.#unname(dependent)) : [];
+    const dropped = new Map([[edit, edit.name]]);
+    if (isVoid) for (const each of dependents) dropped.set(each, this.#unname(each));
     const explained = this.#owner.explain(outcome);
-    const forgotten = this.#write(dependents, [edit.id], [edit.name, ...voided]);
+    const forgotten = this.#keeper.remove(edit, dependents).then((failure) => {
+      for (const [each, name] of dropped) this.#settle(each, name);
+      if (failure) this.#remember(edit, failure);
+      return failure;
+    });
     // An edit that remains in the store might still be applied, even if it was rejected: once the
     // board has forgotten that, the next client sends it under a new name.
     if (outcome.status !== "confirmed") return this.#end(edit, (await forgotten) ?? explained);
@@ -308,14 +375,14 @@ export class Outbox implements Names {
     this.#end(edit, explained);
   }
 
-  #remember(edit: LocalEdit, seqs: Readonly<Record<string, number>>): void {
-    for (const [board, seq] of Object.entries(seqs)) {
+  #remember(edit: LocalEdit, outcome: Outcome): void {
+    for (const [board, seq] of Object.entries(outcome.status === "confirmed" ? outcome.seqs : {})) {
       edit.onApplied(board, seq);
       this.see(board, seq);
     }
-    this.#seqsById.set(edit.id, edit.seqs);
-    const [oldest = 0] = this.#seqsById.keys();
-    if (this.#seqsById.size > MAX_REMEMBERED) this.#seqsById.delete(oldest);
+    const otherwise = outcome.status === "unknown" ? "unknown" : "not applied";
+    for (const board of edit.boards)
+      this.#versions.remember(board, edit.id, edit.seqs.get(board) ?? otherwise);
   }
 
   #end(edit: LocalEdit, outcome: Outcome): void {
@@ -323,41 +390,23 @@ export class Outbox implements Names {
     if (edit.name) this.#named.delete(keyOf(edit.name));
     if (edit.key !== undefined && this.#latest.get(edit.key) === edit)
       this.#latest.delete(edit.key);
+    if (edit.stage === "replaced") this.#replaced--;
     edit.end(outcome);
-    if (edit.isReplaced) this.#replaced--;
-    else this.#leavePipelines(edit);
+    for (const board of edit.boards) {
+      const pipeline = this.#pipelines.get(board);
+      if (pipeline?.first !== edit) continue;
+      if (pipeline.advance()) this.#beginIfFirst(pipeline.first);
+      else this.#pipelines.delete(board);
+    }
     this.unanswered.invalidate();
     this.#owner.onChange(edit);
     this.#owner.onOutcome(edit, outcome);
   }
 }
 
-export function isReadOnly(status: BoardStatus | undefined): boolean {
-  return status?.kind === "stalled" || status?.kind === "failed";
-}
-
 function seenApplied(edit: LocalEdit): Outcome | undefined {
   const isWhole = edit.seqs.size > 0 && edit.seqs.size >= edit.parts.length;
   return isWhole ? { status: "confirmed", seqs: Object.fromEntries(edit.seqs) } : undefined;
-}
-
-/** Fails an edit that is due to be sent but still depends on an edit that was not applied. */
-function orphaned(edit: LocalEdit): Outcome | undefined {
-  if (edit.awaited().length === 0) return undefined;
-  if (edit.name) {
-    const message = "it builds on an earlier edit whose outcome is unknown";
-    return { status: "unknown", reason: "changed", message };
-  }
-  const message = "it builds on an earlier edit that was not applied";
-  return { status: "rejected", board: edit.boards[0] ?? "", reason: "changed", message, hit: [] };
-}
-
-function oversized(edit: LocalEdit): Outcome | undefined {
-  if (edit.name) return undefined;
-  const text = edit.parts.map((part) => JSON.stringify(part.ops)).join("");
-  if (new TextEncoder().encode(text).length <= MAX_EDIT_BYTES) return undefined;
-  const message = `an edit takes at most ${MAX_EDIT_BYTES} bytes`;
-  return { status: "failed", reason: "too_large", message };
 }
 
 function keyOf(name: { client: string; n: number }): string {

@@ -52,9 +52,18 @@ export class Pipeline implements Successors {
     this.#fill();
   }
 
-  /** Removes the first edit or one that was never sent. Returns false if none is left. */
-  remove(edit: LocalEdit): boolean {
-    if (this.#waiting.delete(edit)) return true;
+  /** Returns the edits that were made after one that is still queued. */
+  behind(queued: LocalEdit): LocalEdit[] {
+    return [...this.#waiting].filter((edit) => edit.id > queued.id);
+  }
+
+  /** Removes an edit that has been replaced, and so was never sent. */
+  drop(replaced: LocalEdit): void {
+    this.#waiting.delete(replaced);
+  }
+
+  /** Removes the first edit, which has ended. Returns false if none is left. */
+  advance(): boolean {
     const next = this.#sent.shift() ?? this.#waiting.values().next().value;
     if (next === undefined) return false;
     this.#waiting.delete(next);
@@ -95,12 +104,14 @@ export class Pipeline implements Successors {
       const previous = (this.#sent[this.#underWay - 1] ?? this.first).name;
       const now = this.#fleet.time() ?? 0;
       const mayFollow =
+        next.stage !== "withdrawn" &&
         previous?.client === (next.name?.client ?? this.#names.client) &&
         now - previous.at < MAX_AGE_MILLIS &&
         this.#isUsable(this.#link) &&
         this.#names.earlyPartsOf(next) !== undefined;
       if (!mayFollow) return;
       if (this.#waiting.delete(next)) this.#sent.push(next);
+      if (next.stage === "queued") next.advance("following");
       this.#underWay++;
       this.#bytes += next.bytes;
       if (next.name === undefined) this.#names.rename(next, now);

@@ -1,4 +1,4 @@
-import type { Applied, PendingPart } from "./api.ts";
+import type { Applied, Edit, PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Conflict, Copy, IsReplaced, Model } from "./model.ts";
 import { Replacements } from "./replacements.ts";
@@ -25,8 +25,14 @@ export class Replica<State, Op> {
   readonly #overlay = new Set<LocalEdit>();
   /** Those of the overlay that have their `seq`. */
   readonly #confirmed: LocalEdit[] = [];
-  /** Edits that had already been sent when a snapshot arrived, and so may be included in it. */
-  readonly #unsure = new WeakSet<LocalEdit>();
+  /** Edits that a snapshot may or may not contain, each with a `seq` at which it was not applied. */
+  readonly #unsure = new Map<LocalEdit, number>();
+  #snapshotSeq = -1;
+  /**
+   * While some are unsure, the agreed state from before the snapshot, and the edits that it lacks.
+   * Those stay on show, or the user's next edit would be made on a state without her last ones.
+   */
+  #before: { copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
   /** The agreed state as it was at `seq`, with confirmed edits on top. */
   #ahead: { seq: number; copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
   /** Copies with an edit on them whose result depends on edits that the watch has yet to bring. */
@@ -47,16 +53,64 @@ export class Replica<State, Op> {
 
   /** Throws if the state is not of this model. */
   onSnapshot(snapshot: Snapshot): void {
+    const before = { copy: this.#agreed, edits: new Set(this.#overlay) };
     this.#agreed = this.#model.load(snapshot.state);
+    this.#snapshotSeq = snapshot.seq;
+    const wasSound = this.seq >= 0 && this.expected === undefined;
+    if (!wasSound) this.#before = undefined;
+    else if (this.#unsure.size === 0) this.#before = before;
     if (snapshot.seq !== this.seq) this.replacements.onGap(snapshot.seq);
     if (this.expected !== undefined) this.#ahead = undefined;
     for (const edit of this.#overlay) {
       const sentAfter = edit.name?.after[edit.boards.indexOf(this.#board)];
-      if (sentAfter !== undefined && sentAfter < snapshot.seq) this.#unsure.add(edit);
+      const absentAt = Math.max(sentAfter ?? Infinity, wasSound ? this.seq : 0);
+      if (absentAt < snapshot.seq && !edit.seqs.has(this.#board) && !this.#unsure.has(edit))
+        this.#unsure.set(edit, absentAt);
       // An earlier copy of the board may have seen it applied behind an edit that is still pending.
       if ((edit.seqs.get(this.#board) ?? Infinity) <= snapshot.seq) this.#overlay.delete(edit);
     }
+    if (this.#unsure.size === 0) this.#before = undefined;
     this.#arriveAt(snapshot, this.#agreed.hash() === snapshot.hash);
+  }
+
+  /** The `seq` after which the history would tell which pending edits a snapshot contained. */
+  unsureAfter(): number | undefined {
+    return this.#unsure.size === 0 ? undefined : Math.min(...this.#unsure.values());
+  }
+
+  /** Each of this client's edits in the history from `after` up to `seq` has been given its `seq`. */
+  onSearched(after: number, seq: number): void {
+    for (const [edit, absentAt] of this.#unsure) {
+      if (absentAt < after) continue;
+      if (seq >= this.#snapshotSeq) this.#onSure(edit);
+      else this.#unsure.set(edit, Math.max(absentAt, seq));
+    }
+  }
+
+  /** Whether the state that is shown has each pending edit once, unless that conflicts. */
+  showsEveryEdit(): boolean {
+    // A rebase finds out whether the confirmed edits fit on the earlier state.
+    if (this.#before) this.rebased();
+    return this.#unsure.size === 0 || this.#before !== undefined;
+  }
+
+  /** Whether one of the later edits builds on this one, which is withdrawn. */
+  isNeeded(edit: LocalEdit, later: readonly LocalEdit[]): boolean {
+    const opsOf = (it: LocalEdit) => it.opsOn(this.#board) as readonly Op[];
+    const needRoom = new Set<Edit>();
+    try {
+      for (const each of later) {
+        const reliance = this.#model.relianceOf?.(opsOf(each), opsOf(edit)) ?? "meaning";
+        if (reliance === "meaning") return true;
+        if (reliance === "room") needRoom.add(each);
+      }
+    } catch {
+      // One of the edits is malformed, which the server will say.
+      return true;
+    }
+    if (needRoom.size === 0) return false;
+    if (this.seq < 0 || !this.showsEveryEdit()) return true;
+    return this.rebased().pending.some((it) => it.conflict && needRoom.has(it.edit));
   }
 
   /** `own` is the local edit that the event shows, if any. */
@@ -83,6 +137,8 @@ export class Replica<State, Op> {
   onLocalChange(edit: LocalEdit): void {
     const isNew = !this.#overlay.has(edit) && !this.#isOver(edit) && edit.seqs.size === 0;
     this.#overlay.add(edit);
+    if (isNew) this.#before?.edits.add(edit);
+    if (edit.seqs.has(this.#board) || !edit.isPending()) this.#onSure(edit);
     if (this.#isOver(edit)) this.#overlay.delete(edit);
     else if (edit.seqs.has(this.#board) && edit.id > (this.#confirmed.at(-1)?.id ?? 0))
       this.#confirmed.push(edit);
@@ -115,15 +171,22 @@ export class Replica<State, Op> {
   rebased(): { readonly shown: Copy<State, Op>; readonly pending: readonly PendingPart<Op>[] } {
     if (this.#rebased === undefined) {
       this.showConfirmed();
-      const base = this.#ahead?.copy ?? this.#agreed;
-      this.#rebased = { shown: this.#overlay.size === 0 ? this.#agreed : base.fork(), pending: [] };
+      const base = this.#before?.copy ?? this.#ahead?.copy ?? this.#agreed;
+      const edits = [...(this.#before?.edits ?? this.#overlay)];
+      this.#rebased = { shown: edits.length === 0 ? this.#agreed : base.fork(), pending: [] };
       if (this.#guessed.has(base)) this.#guessed.add(this.#rebased.shown);
-      this.#added = [...this.#overlay];
+      this.#added = edits.filter((edit) => edit.seqs.has(this.#board) || edit.mayYetApply());
     }
     const { shown, pending } = this.#rebased;
     for (const edit of this.#added.splice(0)) {
-      const conflict = this.#ahead?.edits.has(edit) ? undefined : this.#put(edit, shown);
-      pending.push({ edit, ops: edit.opsOn(this.#board) as readonly Op[], conflict });
+      const isInBase = !this.#before && this.#ahead?.edits.has(edit);
+      const conflict = isInBase ? undefined : this.#put(edit, shown);
+      if (conflict && this.#before && edit.seqs.has(this.#board)) {
+        [this.#before, this.#rebased] = [undefined, undefined];
+        return this.rebased();
+      }
+      if (this.#overlay.has(edit))
+        pending.push({ edit, ops: edit.opsOn(this.#board) as readonly Op[], conflict });
     }
     return this.#rebased;
   }
@@ -131,7 +194,7 @@ export class Replica<State, Op> {
   /** Tells what has been replaced between one of this client's edits and the state that is shown. */
   replacedSince(undone: LocalEdit): IsReplaced {
     const { pending } = this.rebased();
-    const edits = [...this.#overlay];
+    const edits = pending.map((part) => part.edit as LocalEdit);
     for (const [index, edit] of edits.entries()) {
       if (edit.isPending()) edit.standing.hasFailed = pending[index]?.conflict !== undefined;
     }
@@ -151,15 +214,17 @@ export class Replica<State, Op> {
   #put(edit: LocalEdit, copy: Copy<State, Op>): Conflict | undefined {
     const ops = edit.opsOn(this.#board) as readonly Op[];
     const seq = edit.seqs.get(this.#board);
-    const mayBeIn = seq === undefined && this.#unsure.has(edit);
+    // The edits behind an unsure one were made on a state that had it.
+    const mayBeIn = seq === undefined && this.#unsure.size > 0 && !this.#before;
     if (this.seq < 0 || (mayBeIn && !this.#model.idempotent)) return undefined;
     try {
       const conflict = copy.check(ops);
       if (conflict) return conflict;
       if (edit.guesses.size > 0 || !this.#model.isGuarded?.(ops)) this.#guessed.add(copy);
-      if (!mayBeIn) {
+      if (!(mayBeIn && this.#unsure.has(edit)) && this.#overlay.has(edit)) {
         const [oldest] = this.#overlay;
-        const next = edit === oldest && edit.guesses.size === 0 ? this.seq + 1 : 0;
+        const isNext = edit === oldest && edit.guesses.size === 0 && !this.#before;
+        const next = isNext ? this.seq + 1 : 0;
         const rightAt = this.#guessed.has(copy) ? next : undefined;
         edit.inverses.set(this.#board, { inverse: copy.inverse(ops), rightAt });
       }
@@ -169,6 +234,12 @@ export class Replica<State, Op> {
       // The server will reject the edit with a reason. Until then it must not break the view.
       return { reason: "malformed", message: String(error), hit: [] };
     }
+  }
+
+  #onSure(edit: LocalEdit): void {
+    if (!this.#unsure.delete(edit)) return;
+    this.#rebased = undefined;
+    if (this.#unsure.size === 0) this.#before = undefined;
   }
 
   #arriveAt({ seq, hash }: { seq: number; hash: string }, agrees: boolean): void {
@@ -189,7 +260,7 @@ export class Replica<State, Op> {
    */
   #isOver(edit: LocalEdit): boolean {
     const seq = edit.seqs.get(this.#board);
-    return seq === undefined ? !edit.isPending() || edit.isReplaced : seq <= this.seq;
+    return seq === undefined ? !edit.isPending() || edit.stage === "replaced" : seq <= this.seq;
   }
 
   #confirmedAt(seq: number): LocalEdit | undefined {

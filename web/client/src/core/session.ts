@@ -1,11 +1,12 @@
-import type { Applied, Board, Client, Edit, Outcome, Part, Retention } from "./api.ts";
+import type { Applied, Board, BoardStatus, Client, Edit, Outcome, Part, Retention } from "./api.ts";
 import { Credentials, type TokenSource } from "./credentials.ts";
 import type { Environment } from "./environment.ts";
 import { CLOSED, Fleet } from "./fleet.ts";
+import { Leftovers } from "./leftovers.ts";
 import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Model } from "./model.ts";
-import { isReadOnly, Outbox } from "./outbox.ts";
+import { Outbox, type Relations } from "./outbox.ts";
 import { tellEach } from "./signal.ts";
 import { NO_STORE, type Store } from "./store.ts";
 import { TesseraError } from "./wire.ts";
@@ -45,34 +46,52 @@ export class Session implements Client {
   readonly unanswered: Client["unanswered"];
 
   readonly #fleet: Fleet;
+  readonly #store: Store;
   readonly #outbox: Outbox;
+  readonly #leftovers: Leftovers;
   readonly #boards = new Map<string, { live: LiveBoard<unknown, unknown>; users: number }>();
   readonly #listeners = new Set<(edit: Edit, outcome: Outcome) => void>();
 
   static async start(environment: Environment, options: Options): Promise<Session> {
     const { servers, discover = true, silenceMs, patienceMs = 30_000 } = options;
-    const { store = NO_STORE } = options;
+    const store = options.store?.forClient?.() ?? options.store ?? NO_STORE;
     const credentials = await Credentials.from(environment, options.token);
     const fleet = new Fleet(environment, credentials, { servers, discover, silenceMs, patienceMs });
     const session = new Session(fleet, store, credentials);
-    session.#outbox.restore(await store.load(credentials.subject));
+    try {
+      session.#outbox.restore(await store.load(credentials.subject, fleet));
+    } catch (error) {
+      session.close();
+      throw error;
+    }
+    // More edits may have been left by a client that knew this cluster by other URLs.
+    const restored = Promise.all(session.unanswered.current().map((edit) => edit.outcome));
+    fleet.onClusterKnown = () => void restored.then(() => session.#leftovers.send([]));
+    if (fleet.cluster !== undefined) fleet.onClusterKnown();
     return session;
   }
 
   private constructor(fleet: Fleet, store: Store, credentials: Credentials) {
     this.subject = credentials.subject;
     this.#fleet = fleet;
+    this.#store = store;
+    const onOutcome = (edit: Edit, outcome: Outcome) =>
+      tellEach(fleet.environment, this.#listeners, edit, outcome);
+    const correct = (undo: LocalEdit) => this.#correct(undo);
+    const nextId = () => this.#outbox.nextId();
+    this.#leftovers = new Leftovers(fleet, store, credentials, { nextId, onOutcome, correct });
     this.#outbox = new Outbox(fleet, store, credentials, {
       explain: (outcome) => this.#explain(outcome),
       onChange: (edit) => {
         for (const board of edit.boards) this.#live(board)?.onLocalChange(edit);
       },
-      onOutcome: (edit, outcome) => tellEach(fleet.environment, this.#listeners, edit, outcome),
+      onOutcome,
       statusOf: (board) => this.#live(board)?.status(),
       caughtUp: (board) => this.#live(board)?.caughtUp(),
       showsGuessBesides: (board, edit) =>
         this.#live(board)?.replica.showsGuessBesides(edit) ?? true,
-      correct: (undo) => this.#correct(undo),
+      correct,
+      olderEdits: (boards) => this.#leftovers.send(boards),
     });
     this.connection = fleet.connection;
     this.unanswered = this.#outbox.unanswered;
@@ -80,6 +99,8 @@ export class Session implements Client {
 
   open<State, Op>(id: string, model: Model<State, Op>): Board<State, Op> {
     if (this.#fleet.closed) throw new TesseraError(CLOSED);
+    // The board may have been made since, or the user may have gained the right to read it.
+    if (this.#boards.get(id)?.live.hasFailed()) this.#boards.delete(id);
     const entry = this.#boards.get(id) ?? {
       live: new LiveBoard(this.#fleet, this.#outbox, id, model as Model<unknown, unknown>),
       users: 0,
@@ -99,7 +120,11 @@ export class Session implements Client {
         return () => live.ownEditListeners.delete(entry);
       },
       peers: live.presence.peers,
-      edit: (...ops) => this.edit({ board: id, ops }),
+      edit: (...ops) => {
+        const refusal = isOpen ? refusalOf(id, live.status()) : undefined;
+        const part = { board: id, ops };
+        return refusal ? this.#outbox.add([part], refusal) : this.edit(part);
+      },
       part: (...ops) => ({ board: id, ops }),
       check: (...ops) => live.replica.rebased().shown.check(this.#outbox.withVersions(id, ops)),
       announce: (data) => live.presence.announce(data),
@@ -109,7 +134,7 @@ export class Session implements Client {
       close: () => {
         if (isOpen && --entry.users === 0) {
           live.onFailed({ reason: "closed", message: `${id} was closed` });
-          this.#boards.delete(id);
+          if (this.#boards.get(id) === entry) this.#boards.delete(id);
         }
         isOpen = false;
       },
@@ -121,18 +146,21 @@ export class Session implements Client {
   }
 
   editLatest(key: string, make: () => Part | readonly Part[]): Edit {
-    this.#outbox.replace(key);
-    return this.#edit([make()].flat(), undefined, key);
+    // Nobody has seen an edit of a board that is not open, so another key's edit cannot build on it.
+    const isNeeded = (edit: LocalEdit, board: string, later: readonly LocalEdit[]) =>
+      this.#live(board)?.replica.isNeeded(edit, later) ??
+      later.some((it) => it.key === undefined || it.isKept);
+    return this.#outbox.without(key, isNeeded, () => this.#edit([make()].flat(), { key }));
   }
 
-  #edit(parts: readonly Part[], undone?: LocalEdit, key?: string): Edit {
+  #edit(parts: readonly Part[], relations?: Relations): Edit {
     if (new Set(parts.map((part) => part.board)).size < parts.length) {
       throw new Error("an edit names each board once; put its operations in one part");
     }
-    const shut = parts.find(({ board }) => isReadOnly(this.#live(board)?.status()));
-    const message = `${shut?.board} is read-only, since no server within reach can edit it`;
-    const refusal: Outcome | undefined = shut && { status: "failed", reason: "read_only", message };
-    const edit = this.#outbox.add(parts, refusal, undone, key);
+    const [refusal] = parts.flatMap(
+      ({ board }) => refusalOf(board, this.#live(board)?.status()) ?? [],
+    );
+    const edit = this.#outbox.add(parts, refusal, relations);
     for (const { board } of parts) {
       const live = this.#live(board);
       if (live) tellEach(this.#fleet.environment, live.ownEditListeners);
@@ -156,7 +184,7 @@ export class Session implements Client {
       if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
       if (ops.length > 0) parts.push({ board, ops });
     }
-    if (parts.length > 0) return this.#edit(parts, edit as LocalEdit);
+    if (parts.length > 0) return this.#edit(parts, { undone: edit as LocalEdit });
     const message = "the edit changed nothing";
     return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
   }
@@ -196,14 +224,19 @@ export class Session implements Client {
   }
 
   close(): void {
+    if (this.#fleet.closed) return;
     for (const { live } of this.#boards.values()) live.onFailed(CLOSED);
     this.#boards.clear();
     this.#fleet.close();
     this.#outbox.close();
+    this.#leftovers.close();
+    this.#store.close?.();
   }
 
+  /** A copy that failed before it had a state says nothing about the board as it is now. */
   #live(board: string): LiveBoard<unknown, unknown> | undefined {
-    return this.#boards.get(board)?.live;
+    const live = this.#boards.get(board)?.live;
+    return live?.hasFailed() && live.replica.seq < 0 ? undefined : live;
   }
 
   #explain(outcome: Outcome): Outcome {
@@ -224,4 +257,11 @@ export class Session implements Client {
     if (answer.status !== "ok") throw new TesseraError(answer);
     return { retainDays: answer.retainDays, oldestSeq: answer.oldestSeq };
   }
+}
+
+/** Gives the outcome of a new edit, if a copy with this status takes none. */
+function refusalOf(board: string, status: BoardStatus | undefined): Outcome | undefined {
+  if (status?.kind !== "stalled" && status?.kind !== "failed") return undefined;
+  const why = status.kind === "failed" ? status.message : "no server within reach can edit it";
+  return { status: "failed", reason: "read_only", message: `${board} is read-only, since ${why}` };
 }

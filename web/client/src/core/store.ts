@@ -2,21 +2,47 @@ import type { Part } from "./api.ts";
 
 /** Keeps unanswered edits for the next client, after a reload or a restart. */
 export interface Store {
-  /** Takes over the edits that were left for this subject. Called once, first. */
-  load(subject: string): Promise<StoredEdit[]>;
+  /** If this is present, each client calls it first, and then uses only the store that it returns. */
+  forClient?(): Store;
+
+  /** Takes over the edits that were left for this subject and cluster. Called once, first. */
+  load(subject: string, home?: Home): Promise<StoredEdit[]>;
+
+  /** Takes over those that other clients have left since. They get their ids from `nextId`. */
+  adopt?(nextId: () => number): Promise<StoredEdit[]>;
 
   /**
-   * Writes and removes edits atomically, after every earlier write. It must fail if another client
-   * has since taken over one of these edits, because two clients would give the edit two names and
-   * it would be applied twice.
+   * Writes and removes edits atomically, after every earlier write. It must fail with `TakenOver` if
+   * another client has since taken over one of these edits, because two clients would give the edit
+   * two names and it would be applied twice. After any other failure the write is repeated.
    */
   write(put: readonly StoredEdit[], remove: readonly number[]): Promise<void>;
+
+  /** Leaves the edits to the next client, once the writes that are under way have ended. */
+  close?(): void;
+}
+
+/** The cluster for which a client's edits are meant. */
+export interface Home {
+  /** The URLs that the client was given. */
+  readonly servers: readonly string[];
+  /** Tells the cluster from any other. It is undefined until a server has told it. */
+  readonly cluster: string | undefined;
+}
+
+/** See `Store.write`. */
+export class TakenOver extends Error {
+  constructor() {
+    super("another client has taken over this edit");
+  }
 }
 
 /** An edit in the store, as plain JSON. */
 export interface StoredEdit {
   readonly id: number;
   readonly parts: readonly Part[];
+  /** See `Home.cluster`. The edit is sent to no other. */
+  readonly cluster?: string | undefined;
   /** Present if it may have been sent. */
   readonly name?: Name | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */

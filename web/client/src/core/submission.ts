@@ -1,17 +1,11 @@
 import type { Applied, Outcome, Part } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
+import { searchHistory } from "./history-search.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
 import type { Retries } from "./retry.ts";
 import type { Name } from "./store.ts";
-import {
-  type Answer,
-  type Denial,
-  isRetryable,
-  type Ok,
-  type Snapshot,
-  type Verdict,
-} from "./wire.ts";
+import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
@@ -30,7 +24,7 @@ export interface Names {
   /** Returns the parts with which the edit can be sent before its turn, if it can. */
   earlyPartsOf(edit: LocalEdit): readonly Part[] | undefined;
   /** Returns the `settled` value to send with a request under this name. */
-  settledFor(name: Name): number | undefined;
+  settledFor(edit: LocalEdit, name: Name): number | undefined;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
 }
@@ -56,11 +50,11 @@ export async function attempt(
 ): Promise<Answer<Verdict>> {
   const { name, parts, follows } = sent;
   const { client, n, at } = name;
-  const settled = names.settledFor(name);
+  const settled = names.settledFor(edit, name);
   const boards = Object.fromEntries(parts.map((part) => [part.board, part.ops]));
   const request = { client, n, at, settled, follows, timeoutMs: ATTEMPT_MILLIS, boards };
   edit.doubts.add(sent);
-  const answer = await fleet.ask<Verdict>(deciderOf(edit), { type: "edit", ...request }, retries);
+  const answer = await fleet.ask<Verdict>(edit.decider, { type: "edit", ...request }, retries);
   // A refusal says nothing about the other attempts.
   if (answer.status === "refused" || answer.status === "invalid") edit.doubts.delete(sent);
   return answer;
@@ -90,12 +84,12 @@ export async function submit(
     return environment.now() < deadline;
   };
   const retries = fleet.retries(deadline);
-  const decider = deciderOf(edit);
+  const decider = edit.decider;
   const search = (sent: Name, answer: Denial) =>
     searchHistory(fleet, names, edit, sent, answer, successors()?.clearSeqs);
   let name = edit.name;
 
-  while (edit.isPending()) {
+  while (edit.stage === "leading") {
     if (name === undefined) {
       const at = fleet.time();
       if (at === undefined) {
@@ -174,72 +168,4 @@ export async function submit(
     }
   }
   return undefined;
-}
-
-/**
- * Looks up the outcome of an edit that is too old to resend. Returns undefined if no server can
- * tell now.
- *
- * No copy of such an edit can still be applied, so the history is conclusive. A partitioned
- * replica may serve an incomplete history, so a default read first establishes how far the search
- * must go.
- */
-async function searchHistory(
-  fleet: Fleet,
-  names: Names,
-  edit: LocalEdit,
-  name: Name,
-  why: Denial,
-  clearSeqs: Map<string, number> | undefined,
-): Promise<Outcome | undefined> {
-  const cannotTell = (no: Denial) => (isRetryable(no) ? undefined : ended("unknown", no));
-  const seqs: Record<string, number> = {};
-  let isOvertaken = false;
-  for (const [index, board] of edit.boards.entries()) {
-    const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
-    if (head.status !== "ok") return cannotTell(head);
-    const start = Math.max(name.after[index] ?? 0, clearSeqs?.get(name.client) ?? 0);
-    // A restore that keeps `seq`s takes a board back, so the edit may lie before the start.
-    if (head.seq < start) return ended("unknown", why);
-    let found: Applied<unknown> | undefined;
-    // `seq` jumps at an accepted loss, and the edit may be among those that were lost.
-    let hasJumped = false;
-    for (let after = start; !found && !isOvertaken && after < head.seq; ) {
-      const request = { type: "history", board, after } as const;
-      const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
-      if (page.status !== "ok") return cannotTell(page);
-      const last = page.events.at(-1);
-      // Only a current replica gives an empty page, so nothing follows the jump yet.
-      if (last === undefined) return ended("unknown", why);
-      hasJumped ||= page.events[0]?.seq !== after + 1;
-      found = page.events.find(
-        (event) =>
-          event.subject === names.subject && event.client === name.client && event.n === name.n,
-      );
-      const open = found ?? page.events.find((it) => it.client === name.client && names.find(it));
-      isOvertaken = open !== found;
-      after = last.seq;
-      if (!hasJumped) clearSeqs?.set(name.client, open ? open.seq - 1 : after);
-    }
-    if (found !== undefined) seqs[board] = found.seq;
-    else if (hasJumped) return ended("unknown", why);
-  }
-  // A loss can leave an edit on some of its boards, so one board cannot answer for the others.
-  const count = Object.keys(seqs).length;
-  if (count === edit.boards.length) return { status: "confirmed", seqs };
-  if (count > 0) return ended("unknown", why);
-  if (isOvertaken) {
-    // An edit that follows this one was applied, so this one must not be tried again.
-    const message = "it was rejected, for a reason that the board has forgotten";
-    return { status: "rejected", board: deciderOf(edit), reason: "expired", message, hit: [] };
-  }
-  return ended("failed", { reason: "expired", message: "history shows it was not applied" });
-}
-
-function deciderOf(edit: LocalEdit): string {
-  return edit.boards.toSorted()[0] ?? "";
-}
-
-function ended(status: "failed" | "unknown", why: { reason: string; message: string }): Outcome {
-  return { status, reason: why.reason, message: why.message };
 }

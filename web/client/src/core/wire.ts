@@ -1,6 +1,6 @@
 /** The WebSocket's messages, as docs/api.md gives them. */
 
-import type { Applied, Held } from "./api.ts";
+import type { Applied, Held, Outcome, Server } from "./api.ts";
 
 export interface Request {
   readonly type:
@@ -35,6 +35,12 @@ export type Verdict =
       readonly message: string;
       readonly retryAfterMs?: number;
     };
+
+export interface Cluster {
+  readonly id?: string;
+  readonly server: string;
+  readonly servers: readonly Server[];
+}
 
 export interface Snapshot {
   readonly seq: number;
@@ -72,6 +78,14 @@ export function isRetryable(answer: { readonly status: string }): answer is Deni
   readonly status: "refused" | "unknown";
 } {
   return answer.status === "refused" || answer.status === "unknown";
+}
+
+/** The outcome of an edit that is given up. */
+export function ended(
+  status: "failed" | "unknown",
+  why: { reason: string; message: string },
+): Outcome {
+  return { status, reason: why.reason, message: why.message };
 }
 
 /** A request that failed permanently. */

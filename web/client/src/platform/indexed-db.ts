@@ -1,135 +1,257 @@
-import { type DBSchema, type IDBPDatabase, openDB } from "idb";
-import { withVersions } from "../core/local-edit.ts";
-import type { Store, StoredEdit } from "../core/store.ts";
+import type { IDBPDatabase, IDBPObjectStore } from "idb";
+import { type Home, type Store, type StoredEdit, TakenOver } from "../core/store.ts";
+import {
+  belongsTo,
+  identityOf,
+  makerOf,
+  merged,
+  openDatabase,
+  type Row,
+  rangeOf,
+  type Schema,
+} from "./edit-rows.ts";
 import { randomId } from "./environment.ts";
+import { BROWSER_LIVENESS, type Liveness } from "./liveness.ts";
 
-/** Edits that no client has taken over are deleted after this long. */
-const KEEP_MILLIS = 7 * 24 * 3_600_000;
+type Tab = Pick<Storage, "getItem" | "setItem">;
+type Rows<Mode extends IDBTransactionMode> = IDBPObjectStore<Schema, ["edits"], "edits", Mode>;
 
-type Row = StoredEdit & { shelf: string; subject: string; savedAt: number };
-
-interface Schema extends DBSchema {
-  edits: { key: [shelf: string, id: number]; value: Row; indexes: { savedAt: number } };
+interface Write {
+  readonly put: readonly StoredEdit[];
+  readonly remove: readonly number[];
 }
 
-/** Tells which clients are still running. */
-export interface Liveness {
-  /** Marks a client as running until its tab is closed. */
-  register(shelf: string): Promise<void>;
-  running(): Promise<ReadonlySet<string | undefined>>;
-}
-
-/** Browsers have locks only on HTTPS and `localhost`. Without them every other tab looks closed. */
-const WEB_LOCKS: Liveness = {
-  async register(shelf) {
-    const locks = globalThis.navigator?.locks;
-    if (locks === undefined) return;
-    await new Promise((held, failed) => {
-      locks.request(shelf, () => new Promise(() => held(undefined))).catch(failed);
-    });
-  },
-  async running() {
-    const state = await globalThis.navigator?.locks?.query();
-    return new Set(state?.held?.map((lock) => lock.name));
-  },
-};
+/** This page's stores that are writing their last edits. The next client waits for those. */
+const closing = new Set<Promise<unknown>>();
 
 /**
- * Keeps unanswered edits across a reload, and after their tab is closed.
- *
- * All tabs share the database, so each client has its own key prefix (`shelf`). A new client moves
- * to its own prefix the edits of its subject's clients that no longer run. It also moves those of
- * its tab's previous client, which session storage names, since that client's lock may outlast a
- * reload by a moment. Taking edits from a client that does still run, as a duplicated tab does, is
- * safe: that client finds that they are gone, and does not send them.
+ * Keeps unanswered edits across a reload, and after their tab is closed. Any number of clients may
+ * be given the same store, whatever their subjects and clusters.
  */
 export function indexedDbStore(
   name = "tessera",
-  tab: Pick<Storage, "getItem" | "setItem"> = sessionStorage,
-  liveness = WEB_LOCKS,
+  tab: Tab = sessionStorage,
+  liveness = BROWSER_LIVENESS,
 ): Store {
-  const shelf = randomId();
-  const shelved = new Set<number>();
-  let database: IDBPDatabase<Schema>;
-  let owner: string;
-
-  return {
-    async load(subject) {
-      owner = subject;
-      database = await openDB<Schema>(name, 1, {
-        upgrade(created) {
-          const edits = created.createObjectStore("edits", { keyPath: ["shelf", "id"] });
-          edits.createIndex("savedAt", "savedAt");
-        },
-      });
-      await liveness.register(shelf);
-      const running = await liveness.running();
-      // The tab records both prefixes during the move, in case it is reloaded in the middle.
-      const key = `${name} ${subject}`;
-      const earlier: string[] = JSON.parse(tab.getItem(key) ?? "[]");
-      tab.setItem(key, JSON.stringify([shelf, ...earlier]));
-
-      const { store, done } = database.transaction("edits", "readwrite");
-      const stale = IDBKeyRange.upperBound(Date.now() - KEEP_MILLIS);
-      for (const old of await store.index("savedAt").getAllKeys(stale)) await store.delete(old);
-      const left = (await store.index("savedAt").getAll()).filter(
-        (row) =>
-          earlier.includes(row.shelf) || (row.subject === subject && !running.has(row.shelf)),
-      );
-      const edits = renumbered(left);
-      await Promise.all([
-        ...left.map((row) => store.delete([row.shelf, row.id])),
-        ...edits.map((row) => store.put({ ...row, shelf, subject })),
-        done,
-      ]);
-
-      tab.setItem(key, JSON.stringify([shelf]));
-      for (const edit of edits) shelved.add(edit.id);
-      return edits.map(({ id, parts, name, undoes, guesses }) => ({
-        id,
-        parts,
-        name,
-        undoes,
-        guesses,
-      }));
-    },
-
-    async write(put, remove) {
-      // The write must be durable. If a power cut lost the name, the edit could be sent under
-      // another.
-      const { store, done } = database.transaction("edits", "readwrite", { durability: "strict" });
-      const touched = [...put.map((edit) => edit.id), ...remove];
-      const found = await Promise.all(touched.map((id) => store.getKey([shelf, id])));
-      if (touched.some((id, i) => shelved.has(id) && found[i] === undefined)) {
-        throw new Error("another tab has taken over this edit");
-      }
-      await Promise.all([
-        ...put.map((edit) => store.put({ ...edit, shelf, subject: owner, savedAt: Date.now() })),
-        ...remove.map((id) => store.delete([shelf, id])),
-        done,
-      ]);
-      for (const edit of put) shelved.add(edit.id);
-      for (const id of remove) shelved.delete(id);
-    },
-  };
+  return new Shelf(name, tab, liveness);
 }
 
 /**
- * Puts several clients' edits in one sequence, client by client. Each client counted its ids from
- * 1, so they are shifted, together with the provisional versions that refer to them.
+ * One client's part of the database that all tabs share, which is a prefix of its keys.
+ *
+ * A client moves to its own shelf the edits of its subject and cluster whose clients no longer run.
+ * It is safe to be wrong about that: a client that still runs finds its edits gone, does not send
+ * them, and holds back its newer ones until they have left the database.
  */
-function renumbered(rows: readonly Row[]): Row[] {
-  const merged: Row[] = [];
-  for (const shelf of new Set(rows.map((row) => row.shelf))) {
-    const shift = merged.at(-1)?.id ?? 0;
-    for (const row of rows.filter((each) => each.shelf === shelf).sort((a, b) => a.id - b.id)) {
-      const parts = row.parts.map(({ board, ops }) => ({
-        board,
-        ops: withVersions(ops, (id) => -(id + shift)),
-      }));
-      const undoes = row.undoes === undefined ? undefined : row.undoes + shift;
-      merged.push({ ...row, id: row.id + shift, parts, undoes });
+class Shelf implements Store {
+  readonly #id = randomId();
+  readonly #name: string;
+  readonly #tab: Tab;
+  readonly #liveness: Liveness;
+  /** The edits that this client has put on its shelf, and the database in which it did so. */
+  readonly #shelved = new Map<number, Pick<Row, "savedAt" | "origin"> & { database: string }>();
+  #subject: string | undefined;
+  #home: Home | undefined;
+  #database: IDBPDatabase<Schema> | undefined;
+  /** The end of the last job. Jobs run one at a time, in order. */
+  #idle: Promise<unknown> = Promise.resolve();
+  /** The writes that wait for the next transaction, which gives an error for each that it refuses. */
+  #batch: { writes: Write[]; refusals: Promise<Map<Write, Error>> } | undefined;
+  #isClosed = false;
+
+  constructor(name: string, tab: Tab, liveness: Liveness) {
+    this.#name = name;
+    this.#tab = tab;
+    this.#liveness = liveness;
+  }
+
+  /** Unlike the rest, this is not copied into `{ ...store, write }`, whose `write` it would skip. */
+  forClient(): Store {
+    return new Shelf(this.#name, this.#tab, this.#liveness);
+  }
+
+  readonly load = async (subject: string, home?: Home): Promise<StoredEdit[]> => {
+    if (this.#subject !== undefined) throw new Error("this store has had a client; make a new one");
+    [this.#subject, this.#home] = [subject, home];
+    await Promise.all([...closing, this.#liveness.register(this.#id)]);
+    // The mark of this tab's previous client may outlast a reload by a moment. The tab records both
+    // shelves during the move, in case it is reloaded in the middle.
+    const key = `${this.#name} ${subject}`;
+    const earlier: string[] = JSON.parse(this.#tab.getItem(key) ?? "[]");
+    this.#tab.setItem(key, JSON.stringify([this.#id, ...earlier]));
+    let lastId = 0;
+    const edits = await this.#takeOver(earlier, (former) => {
+      lastId = Math.max(lastId + 1, former);
+      return lastId;
+    });
+    this.#tab.setItem(key, JSON.stringify([this.#id]));
+    return edits;
+  };
+
+  /** This is not copied either, since it would skip a changed `load`. */
+  adopt(nextId: () => number): Promise<StoredEdit[]> {
+    return this.#inTurn(async () => (this.#isClosed ? [] : this.#takeOver([], nextId)));
+  }
+
+  readonly write = async (put: readonly StoredEdit[], remove: readonly number[]): Promise<void> => {
+    if (this.#isClosed) throw new Error("the store is closed");
+    if (this.#batch === undefined) {
+      const writes: Write[] = [];
+      const refusals = this.#inTurn(() => {
+        this.#batch = undefined;
+        return this.#commit(writes);
+      });
+      this.#batch = { writes, refusals };
+    }
+    const write = { put, remove };
+    this.#batch.writes.push(write);
+    const refusal = (await this.#batch.refusals).get(write);
+    if (refusal) throw refusal;
+  };
+
+  readonly close = (): void => {
+    this.#isClosed = true;
+    void this.#inTurn(async () => {
+      this.#database?.close();
+      await this.#liveness.release?.(this.#id);
+    });
+    const closed: Promise<unknown> = this.#idle.then(() => closing.delete(closed));
+    closing.add(closed);
+  };
+
+  #inTurn<T>(job: () => Promise<T>): Promise<T> {
+    const result = this.#idle.then(job);
+    this.#idle = result.catch(() => {});
+    return result;
+  }
+
+  /** A browser may close a connection at any time, so one that has failed is not used again. */
+  async #transact<Mode extends "readonly" | "readwrite", T>(
+    mode: Mode,
+    work: (rows: Rows<Mode>, database: string) => Promise<T>,
+  ): Promise<T> {
+    this.#database ??= await openDatabase(this.#name);
+    try {
+      // If a power cut lost an edit's name, the edit could be sent under another.
+      const transaction = this.#database.transaction("edits", mode, { durability: "strict" });
+      const worked = work(transaction.store, identityOf(this.#database));
+      // The browser would commit the half that was done, unless it has already given up.
+      worked.catch(() => transaction.abort()).catch(() => {});
+      return (await Promise.all([worked, transaction.done]))[0];
+    } catch (error) {
+      this.#database.close();
+      this.#database = undefined;
+      throw error;
     }
   }
-  return merged;
+
+  async #commit(writes: readonly Write[]): Promise<Map<Write, Error>> {
+    const refusals = new Map<Write, Error>();
+    const changes = new Map<number, Row | undefined>();
+    const database = await this.#transact("readwrite", async (rows, database) => {
+      const taken = await this.#takenOf(writes.flatMap(idsOf), rows, database);
+      const now = Date.now();
+      for (const write of writes) {
+        const places = idsOf(write).map((id) => taken.get(id));
+        if (places.includes("elsewhere")) {
+          refusals.set(
+            write,
+            new Error("another tab has taken over this edit, and still sends it"),
+          );
+        } else if (places.includes("nowhere")) {
+          refusals.set(write, new TakenOver());
+        } else {
+          for (const edit of write.put) changes.set(edit.id, this.#rowOf(edit, now));
+          for (const id of write.remove) changes.set(id, undefined);
+        }
+      }
+      await Promise.all(
+        [...changes].map(async ([id, row]) => (row ? rows.put(row) : rows.delete([this.#id, id]))),
+      );
+      return database;
+    });
+    for (const [id, row] of changes) {
+      if (row) this.#onShelved(row, database);
+      else this.#shelved.delete(id);
+    }
+    return refusals;
+  }
+
+  /**
+   * Finds which of these edits another client has taken, and whether that one still has them. One
+   * that is missing because the whole database was deleted is still this client's.
+   */
+  async #takenOf(ids: readonly number[], rows: Rows<"readwrite">, database: string) {
+    const due = ids.filter((id) => this.#shelved.get(id)?.database === database);
+    due.sort((a, b) => a - b);
+    const keys = due.length > 0 ? await rows.getAllKeys(rangeOf(this.#id, due[0], due.at(-1))) : [];
+    const present = new Set(keys.map(([, id]) => id));
+    const missing = due.filter((id) => !present.has(id));
+    const origins = new Set(missing.length > 0 ? (await rows.getAll()).map((it) => it.origin) : []);
+    const isKept = (id: number) => origins.has(this.#shelved.get(id)?.origin);
+    return new Map(missing.map((id) => [id, isKept(id) ? "elsewhere" : "nowhere"] as const));
+  }
+
+  #rowOf(edit: StoredEdit, now: number): Row {
+    const { savedAt = now, origin = `${this.#id} ${edit.id}` } = this.#shelved.get(edit.id) ?? {};
+    const row = { ...edit, shelf: this.#id, subject: this.#subject ?? "", savedAt, origin };
+    // If another cluster has turned out to be at these URLs, they no longer stand for the edit's.
+    return { ...row, servers: belongsTo(this.#home, row) ? this.#home?.servers : [] };
+  }
+
+  #onShelved({ id, savedAt, origin }: Row, database: string): void {
+    this.#shelved.set(id, { savedAt, origin, database });
+  }
+
+  async #takeOver(earlier: string[], nextId: (former: number) => number): Promise<StoredEdit[]> {
+    const left = await this.#leftShelves(earlier);
+    if (left.length === 0) return [];
+    const { moved, database } = await this.#transact("readwrite", async (rows, database) => {
+      const all = (await rows.getAll()).filter((row) => this.#mayTake(row));
+      // If another client has taken some of one maker's edits already, the later ones would pass them.
+      const makers = new Set(all.filter((row) => left.includes(row.shelf)).map(makerOf));
+      const taken = all.filter((row) => makers.has(makerOf(row)));
+      const moved = merged(taken, nextId).map((row) => ({
+        ...row,
+        shelf: this.#id,
+        origin: row.origin ?? `${this.#id} ${row.id}`,
+      }));
+      await Promise.all([
+        ...taken.map((row) => rows.delete([row.shelf, row.id])),
+        ...moved.map((row) => rows.put(row)),
+      ]);
+      return { moved, database };
+    });
+    for (const row of moved) this.#onShelved(row, database);
+    return moved.map(({ shelf, subject, savedAt, origin, servers, ...edit }) => edit);
+  }
+
+  /** Lists the shelves that have edits for this client, and whose own clients seem to have gone. */
+  async #leftShelves(earlier: readonly string[]): Promise<string[]> {
+    const shelves = await this.#transact("readonly", async (rows) => {
+      const found: string[] = [];
+      for (let cursor = await rows.openCursor(); cursor; ) {
+        const { shelf, subject } = cursor.value;
+        const isOthers = shelf !== this.#id && subject === this.#subject;
+        const isFound = this.#mayTake(cursor.value);
+        if (isFound) found.push(shelf);
+        cursor = await cursor.continue(isOthers && !isFound ? undefined : [shelf, Infinity]);
+      }
+      return found;
+    });
+    if (shelves.length === 0) return [];
+    const running = await this.#liveness.running();
+    const left = shelves.filter((shelf) => !running?.has(shelf) || earlier.includes(shelf));
+    const doubtful = left.filter((shelf) => running?.has(shelf) ?? true);
+    const present = doubtful.length > 0 ? await this.#liveness.rollCall?.(doubtful) : undefined;
+    return left.filter((shelf) => !present?.has(shelf));
+  }
+
+  #mayTake(row: Row): boolean {
+    return row.shelf !== this.#id && row.subject === this.#subject && belongsTo(this.#home, row);
+  }
+}
+
+function idsOf({ put, remove }: Write): number[] {
+  return [...put.map((edit) => edit.id), ...remove];
 }

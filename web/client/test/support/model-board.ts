@@ -5,6 +5,8 @@ import type { Plan } from "../../src/models/berth-plan/index.ts";
 /** A board as the servers agree on it, with every state that it has had. */
 export class ModelBoard {
   readonly events: Applied<unknown>[] = [];
+  /** The edits before this one are no longer kept. */
+  oldestSeq = 1;
   readonly #model: Model<unknown, unknown>;
   readonly #copy: Copy<unknown, unknown>;
   readonly #states: { state: unknown; hash: string }[] = [];

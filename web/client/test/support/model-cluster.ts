@@ -55,6 +55,7 @@ interface Connection {
 
 /** A model of the servers of docs/api.md, which shows every behaviour that the contract allows. */
 export class ModelCluster {
+  id = "1234567800000001";
   readonly received: Received[] = [];
   readonly health: Record<ServerName, "up" | "dead" | "paused" | "cut off"> = {
     s1: "up",
@@ -88,6 +89,7 @@ export class ModelCluster {
   readonly #boards = new Map<string, ModelBoard>();
   readonly #connections = new Set<Connection>();
   readonly #outcomes = new Map<string, object>();
+  /** Each board has its own mark for a sender, which any edit of that board raises. */
   readonly #settled = new Map<string, number>();
   readonly #contents = new Map<string, string>();
 
@@ -207,6 +209,7 @@ export class ModelCluster {
       ok({ time: this.time() });
     } else if (type === "cluster") {
       ok({
+        id: this.id,
         server: connection.server,
         servers: SERVERS.map((name) => ({ name, url: urlOf(name) })),
       });
@@ -221,6 +224,10 @@ export class ModelCluster {
     } else if (type === "read") {
       const { atLeast = board.seq } = request;
       ok(board.snapshot(Math.max(atLeast, board.seq - Math.floor(3 * this.#world.random()))));
+    } else if (type === "retention") {
+      ok({ retainDays: 7, oldestSeq: board.oldestSeq });
+    } else if (type === "history" && request.after + 1 < board.oldestSeq) {
+      answer(denial("invalid", "gone"));
     } else if (type === "history") {
       ok({ events: board.events.filter((event) => event.seq > request.after).slice(0, 2) });
     } else if (type === "watch" && this.snapshotFrame && request.after < board.seq) {
@@ -280,12 +287,15 @@ export class ModelCluster {
     if (at > this.time() + 60_000) return denial("invalid", "malformed");
     // Outcomes are forgotten as early as the contract allows.
     if (at < this.time() - REMEMBER_MILLIS) return denial("invalid", "expired");
-    if (n <= (this.#settled.get(sender) ?? 0)) return denial("invalid", "settled");
+    const marks = Object.keys(boards).map((board) => `${sender} ${board}`);
+    if (marks.some((mark) => n <= (this.#settled.get(mark) ?? 0)))
+      return denial("invalid", "settled");
     if (follows !== undefined && !this.#outcomes.has(name)) {
-      const before = this.#remembered(sender, follows);
+      const before = this.#remembered(sender, Object.keys(boards)[0] ?? "", follows);
       if (!before || before.reason === "held") return denial("refused", "out_of_order");
     }
-    this.#settled.set(sender, Math.max(settled ?? 0, this.#settled.get(sender) ?? 0));
+    for (const mark of marks)
+      this.#settled.set(mark, Math.max(settled ?? 0, this.#settled.get(mark) ?? 0));
     const outcome =
       this.#outcomes.get(name) ??
       (held
@@ -297,9 +307,11 @@ export class ModelCluster {
 
   #remembered(
     sender: string,
+    board: string,
     n: number,
   ): { reason?: string; seqs?: Record<string, number> } | undefined {
-    return n > (this.#settled.get(sender) ?? 0) ? this.#outcomes.get(`${sender} ${n}`) : undefined;
+    const settled = this.#settled.get(`${sender} ${board}`) ?? 0;
+    return n > settled ? this.#outcomes.get(`${sender} ${n}`) : undefined;
   }
 
   /** Puts in the `seq`s that negative versions stand for, or gives undefined if one is not known. */
@@ -309,7 +321,7 @@ export class ModelCluster {
     for (const [board, ops] of Object.entries(resolved)) {
       for (const op of ops) {
         if (op.ifVersion === undefined || op.ifVersion >= 0) continue;
-        op.ifVersion = this.#remembered(sender, -op.ifVersion)?.seqs?.[board];
+        op.ifVersion = this.#remembered(sender, board, -op.ifVersion)?.seqs?.[board];
         if (op.ifVersion === undefined) return undefined;
       }
     }
@@ -325,7 +337,13 @@ export class ModelCluster {
     }
     for (const [board, ops] of Object.entries(boards)) {
       const others = Object.keys(boards).filter((other) => other !== board);
-      seqs[board] = this.board(board).apply({ ...name, board, ops, with: others });
+      seqs[board] = this.board(board).apply({
+        ...name,
+        board,
+        ops,
+        time: this.time(),
+        with: others,
+      });
       for (const connection of this.#connections) {
         const lag = this.watchLagMillis * (0.5 + this.#world.random() / 2);
         this.#world.after(lag, () => this.#feed(connection, board));

@@ -1,6 +1,6 @@
 import type { Environment, Socket, SocketListener } from "../../src/core/environment.ts";
 import { type Options, Session } from "../../src/core/session.ts";
-import type { Store, StoredEdit } from "../../src/core/store.ts";
+import { type Store, type StoredEdit, TakenOver } from "../../src/core/store.ts";
 import { ModelCluster, SERVERS, urlOf } from "./model-cluster.ts";
 
 /** A simulated clock, seeded randomness and a model cluster, in which the real client core runs. */
@@ -80,6 +80,8 @@ export class World {
 /** A disk that takes a moment, and loses what it has not yet written when its tab is reloaded. */
 export class ModelDisk {
   readonly edits = new Map<number, StoredEdit>();
+  /** Decides whether a write fails. */
+  fails = (_put: readonly StoredEdit[], _remove: readonly number[]) => false;
   readonly #world: World;
   #owner: Store | undefined;
 
@@ -97,7 +99,8 @@ export class ModelDisk {
         const written = structuredClone(put);
         return new Promise((resolve, reject) =>
           this.#world.after(3, () => {
-            if (this.#owner !== store) return reject(new Error("taken over"));
+            if (this.#owner !== store) return reject(new TakenOver());
+            if (this.fails(written, remove)) return reject(new Error("the disk is full"));
             for (const edit of written) this.edits.set(edit.id, edit);
             for (const id of remove) this.edits.delete(id);
             resolve();

@@ -4,12 +4,14 @@ import { explain, type Kind } from "./conflicts.ts";
 import { completed, Draft } from "./draft.ts";
 import { inverseOf, replacedBy } from "./inverse.ts";
 import { type Call, isQuayGuard, type Plan, type PlanOp, reusedBy } from "./plan.ts";
+import { relianceOf } from "./reliance.ts";
 
 export const berthPlan: Model<Plan, PlanOp> = {
   empty: { berths: [], cranes: [], calls: {} },
   idempotent: true,
   explain,
   replacedBy,
+  relianceOf,
   isGuarded: (ops) =>
     ops.every(
       (op) =>

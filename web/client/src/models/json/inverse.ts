@@ -20,7 +20,7 @@ const MAX_GUARD_DEPTH = 56;
  */
 export function replacedBy(ops: readonly PatchOp[], before?: () => Json): string[] {
   const isCarried = ops.some(
-    (op) => "from" in op && arrayAround(op.path) !== undefined && !isReordering(op),
+    (op) => hasSource(op) && arrayAround(op.path) !== undefined && !isReordering(op),
   );
   const tree = before && isCarried ? new Tree(before()) : undefined;
   return ops.flatMap((op) => {
@@ -28,12 +28,17 @@ export function replacedBy(ops: readonly PatchOp[], before?: () => Json): string
     const keys = op.op === "move" ? [op.from, op.path] : [op.path];
     const array = arrayAround(op.path);
     if (array !== undefined && op.op !== "remove" && !isReordering(op)) {
-      const element = "from" in op ? valueAt(tree?.share(), stepsOf(op.from)) : op.value;
+      const element = hasSource(op) ? valueAt(tree?.share(), stepsOf(op.from)) : op.value;
       if (element !== undefined) keys.push(arrivalOf(element, array));
     }
     tree?.patch([op]);
     return keys;
   });
+}
+
+/** Any other operation may have a member `from` too, which means nothing. */
+function hasSource(op: PatchOp): op is Extract<PatchOp, { from: string }> {
+  return op.op === "move" || op.op === "copy";
 }
 
 function isReordering(op: PatchOp): boolean {

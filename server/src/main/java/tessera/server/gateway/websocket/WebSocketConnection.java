@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -284,19 +283,21 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
    * advertises.
    */
   private void listServers(String ref, RequestCharge charge) {
-    bridge.<Map.Entry<ServerId, List<Service.ServerInfo>>>inquire(
+    record Listing(long cluster, ServerId server, List<Service.ServerInfo> servers) {}
+    bridge.<Listing>inquire(
         (service, found, failed) ->
-            service.servers(all -> found.accept(Map.entry(service.name(), all)), failed),
-        found -> ResponseJson.bytesOfServers(found.getValue()),
+            service.servers(
+                all -> found.accept(new Listing(service.cluster(), service.name(), all)), failed),
+        found -> ResponseJson.bytesOfServers(found.servers()),
         charge,
         found ->
             sender.ok(
                 ref,
-                json ->
-                    ResponseJson.servers(
-                        json.field("server", found.getKey().name()),
-                        found.getValue(),
-                        securityConfig::urlOf)),
+                json -> {
+                  json.field("id", Long.toHexString(found.cluster()));
+                  json.field("server", found.server().name());
+                  ResponseJson.servers(json, found.servers(), securityConfig::urlOf);
+                }),
         refusal -> sender.answer(ref, refusal));
   }
 

@@ -1,0 +1,86 @@
+import type { Applied, Outcome, Retention } from "./api.ts";
+import type { Fleet } from "./fleet.ts";
+import type { LocalEdit } from "./local-edit.ts";
+import type { Name } from "./store.ts";
+import type { Names } from "./submission.ts";
+import { type Denial, ended, isRetryable, type Snapshot } from "./wire.ts";
+
+/** An edit's `time` is less than this before its `at`, which may be a minute ahead of one clock. */
+const CLOCK_SLACK_MILLIS = 300_000;
+/** Less is enough where the edit is also too young for the board's retention to have dropped it. */
+const YOUNG_SLACK_MILLIS = 1_000;
+const DAY_MILLIS = 86_400_000;
+
+/**
+ * Looks up the outcome of an edit that is too old to resend. Returns undefined if no server can
+ * tell now.
+ *
+ * No copy of such an edit can still be applied, so the history is conclusive. A partitioned
+ * replica may serve an incomplete history, so a default read first establishes how far the search
+ * must go. Edits that are no longer kept leave it in doubt, unless they are older than this one.
+ */
+export async function searchHistory(
+  fleet: Fleet,
+  names: Names,
+  edit: LocalEdit,
+  name: Name,
+  why: Denial,
+  clearSeqs: Map<string, number> | undefined,
+): Promise<Outcome | undefined> {
+  const cannotTell = (no: Denial) => (isRetryable(no) ? undefined : ended("unknown", no));
+  const seqs: Record<string, number> = {};
+  let isOvertaken = false;
+  for (const [index, board] of edit.boards.entries()) {
+    const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
+    if (head.status !== "ok") return cannotTell(head);
+    const start = Math.max(name.after[index] ?? 0, clearSeqs?.get(name.client) ?? 0);
+    // A restore that keeps `seq`s takes a board back, so the edit may lie before the start.
+    if (head.seq < start) return ended("unknown", why);
+    let found: Applied<unknown> | undefined;
+    // `seq` jumps at an accepted loss, and the edit may be among those that were lost or dropped.
+    let hasJumped = false;
+    let searched = start;
+    let slackMillis = CLOCK_SLACK_MILLIS;
+    for (let after = start; !found && !isOvertaken && after < head.seq; ) {
+      const request = { type: "history", board, after } as const;
+      const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
+      if (page.status === "invalid" && page.reason === "gone") {
+        const kept = await fleet.askWithRetries<Retention>(board, { type: "retention", board });
+        if (kept.status !== "ok") return cannotTell(kept);
+        if (kept.oldestSeq - 1 <= after || kept.oldestSeq > head.seq) return cannotTell(page);
+        after = kept.oldestSeq - 1;
+        const ageMillis = (fleet.time() ?? Number.POSITIVE_INFINITY) - name.at;
+        if (ageMillis + CLOCK_SLACK_MILLIS < kept.retainDays * DAY_MILLIS)
+          slackMillis = YOUNG_SLACK_MILLIS;
+        continue;
+      }
+      if (page.status !== "ok") return cannotTell(page);
+      const last = page.events.at(-1);
+      // Only a current replica gives an empty page, so nothing follows the jump yet.
+      if (last === undefined) return ended("unknown", why);
+      const { seq, time = Number.POSITIVE_INFINITY } = page.events[0] ?? last;
+      hasJumped ||= seq !== searched + 1 && time >= name.at - slackMillis;
+      found = page.events.find(
+        (event) =>
+          event.subject === names.subject && event.client === name.client && event.n === name.n,
+      );
+      const open = found ?? page.events.find((it) => it.client === name.client && names.find(it));
+      isOvertaken = open !== found;
+      after = last.seq;
+      searched = after;
+      if (!hasJumped) clearSeqs?.set(name.client, open ? open.seq - 1 : after);
+    }
+    if (found !== undefined) seqs[board] = found.seq;
+    else if (hasJumped) return ended("unknown", why);
+  }
+  // A loss can leave an edit on some of its boards, so one board cannot answer for the others.
+  const count = Object.keys(seqs).length;
+  if (count === edit.boards.length) return { status: "confirmed", seqs };
+  if (count > 0) return ended("unknown", why);
+  if (isOvertaken) {
+    // An edit that follows this one was applied, so this one must not be tried again.
+    const message = "it was rejected, for a reason that the board has forgotten";
+    return { status: "rejected", board: edit.decider, reason: "expired", message, hit: [] };
+  }
+  return ended("failed", { reason: "expired", message: "history shows it was not applied" });
+}

@@ -1,0 +1,65 @@
+import type { Edit, Outcome } from "./api.ts";
+import type { Credentials } from "./credentials.ts";
+import type { Fleet } from "./fleet.ts";
+import { Outbox, type OutboxOwner } from "./outbox.ts";
+import type { Store } from "./store.ts";
+
+export interface LeftoversOwner {
+  nextId(): number;
+  onOutcome(edit: Edit, outcome: Outcome): void;
+  correct: OutboxOwner["correct"];
+}
+
+/**
+ * Sends the edits that the user's other clients have left in the store since this one started.
+ *
+ * If they waited for the next client, they would overwrite what the user has done here meanwhile.
+ * They have an outbox of their own, because they go before the edits that this client has queued.
+ * The boards show them when they are applied, like a colleague's.
+ */
+export class Leftovers {
+  readonly #store: Store;
+  readonly #owner: LeftoversOwner;
+  readonly #newOutbox: () => Outbox;
+  #outbox: Outbox | undefined;
+  #search: Promise<void> | undefined;
+  #isClosed = false;
+
+  constructor(fleet: Fleet, store: Store, credentials: Credentials, owner: LeftoversOwner) {
+    this.#store = store;
+    this.#owner = owner;
+    this.#newOutbox = () =>
+      new Outbox(fleet, store, credentials, {
+        explain: (outcome) => outcome,
+        onChange() {},
+        onOutcome: owner.onOutcome,
+        statusOf: () => undefined,
+        caughtUp: () => undefined,
+        showsGuessBesides: () => true,
+        correct: owner.correct,
+        olderEdits: () => void this.send([]),
+      });
+  }
+
+  /** Looks for such edits, and resolves once those of these boards have their outcomes. */
+  send(boards: readonly string[]): Promise<unknown> | undefined {
+    this.#search ??= this.#store
+      .adopt?.(() => this.#owner.nextId())
+      .catch(() => []) // If the store stays out of order, each failed write starts a new search.
+      .then((stored) => {
+        this.#search = undefined;
+        if (stored.length === 0 || this.#isClosed) return;
+        this.#outbox ??= this.#newOutbox();
+        this.#outbox.restore(stored);
+      });
+    return this.#search?.then(() => {
+      const older = boards.flatMap((board) => this.#outbox?.openOn(board) ?? []);
+      return Promise.all(older.map((edit) => edit.outcome));
+    });
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#outbox?.close();
+  }
+}

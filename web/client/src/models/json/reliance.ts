@@ -1,0 +1,25 @@
+import type { Reliance } from "../../core/model.ts";
+import type { PatchOp } from "./patch.ts";
+
+/** A patch builds on an earlier one if it uses a place that this one writes, or one around or in it. */
+export function relianceOf(later: readonly PatchOp[], earlier: readonly PatchOp[]): Reliance {
+  const written = earlier.flatMap(writtenBy);
+  const isWritten = (path: string) => written.some((it) => isIn(path, it) || isIn(it, path));
+  const usesOne = (op: PatchOp) =>
+    isWritten(op.path) || ((op.op === "move" || op.op === "copy") && isWritten(op.from));
+  // Within one patch, an index that an earlier operation has shifted may name a written element.
+  const shiftsOne = (op: PatchOp) => writtenBy(op).some(isWritten);
+  return later.some((op) => usesOne(op) || shiftsOne(op)) ? "meaning" : "none";
+}
+
+function writtenBy(op: PatchOp): string[] {
+  if (op.op === "test") return [];
+  if (op.op === "replace") return [op.path];
+  // An element that comes or goes gives the others new indexes, and so writes the whole array.
+  const paths = op.op === "move" ? [op.from, op.path] : [op.path];
+  return paths.map((path) => path.replace(/\/(\d+|-)$/, ""));
+}
+
+function isIn(path: string, container: string): boolean {
+  return path.startsWith(container) && (path[container.length] ?? "/") === "/";
+}

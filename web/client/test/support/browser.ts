@@ -1,0 +1,42 @@
+import "fake-indexeddb/auto";
+import { IDBFactory } from "fake-indexeddb";
+import type { Options } from "../../src/core/session.ts";
+import { type Client, indexedDbStore, type Store } from "../../src/index.ts";
+import type { World } from "./world.ts";
+
+/** A browser's profile in a simulated world, with the real store on an IndexedDB in memory. */
+export class Browser {
+  readonly #world: World;
+  readonly #running = new Set<string>();
+
+  constructor(world: World) {
+    this.#world = world;
+    globalThis.indexedDB = new IDBFactory();
+  }
+
+  /** Gives the store of a new tab. One that is `blind` takes every other client for closed. */
+  tab({ blind = false } = {}): Store {
+    const session = new Map<string, string>();
+    return indexedDbStore(
+      "tessera",
+      {
+        getItem: (key) => session.get(key) ?? null,
+        setItem: (key, value) => session.set(key, value),
+      },
+      {
+        register: async (shelf) => void this.#running.add(shelf),
+        release: async (shelf) => void this.#running.delete(shelf),
+        running: async () => (blind ? new Set() : this.#running),
+      },
+    );
+  }
+
+  connect(subject: string, store = this.tab(), options: Partial<Options> = {}): Promise<Client> {
+    return this.#world.connect(subject, { store, ...options });
+  }
+
+  /** The database works in turns of the event loop, of which the world takes one for each step. */
+  async run(millis: number): Promise<void> {
+    for (let step = 0; step < 200; step++) await this.#world.run(millis / 200);
+  }
+}

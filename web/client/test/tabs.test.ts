@@ -1,0 +1,252 @@
+import { forceCloseDatabase } from "fake-indexeddb";
+import fc from "fast-check";
+import { deleteDB } from "idb";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+import type { Client, Edit } from "../src/index.ts";
+import { json } from "../src/models/json/index.ts";
+import { BROWSER_LIVENESS } from "../src/platform/liveness.ts";
+import { Browser } from "./support/browser.ts";
+import { SERVERS } from "./support/model-cluster.ts";
+import { assertProperty } from "./support/seeds.ts";
+import { World } from "./support/world.ts";
+
+let world: World;
+let browser: Browser;
+let wallMillis = 0;
+
+function begin(seed = 1): void {
+  world = new World(seed);
+  world.cluster.create("notes", json, []);
+  browser = new Browser(world);
+}
+
+beforeEach(() => {
+  vi.spyOn(Date, "now").mockImplementation(() => 1_800_000_000_000 + ++wallMillis);
+  begin();
+});
+afterEach(() => void vi.restoreAllMocks());
+
+const append = (client: Client, value: unknown) =>
+  client.edit({ board: "notes", ops: [{ op: "add", path: "/-", value }] });
+const applied = () => world.cluster.board("notes").snapshot().state as unknown[];
+
+function setNetwork(isUp: boolean): void {
+  for (const server of SERVERS) world.cluster.set(server, isUp ? "up" : "dead");
+}
+
+/** The client makes an edit that does not arrive, and is closed. */
+async function leave(client: Client, value: unknown): Promise<void> {
+  world.cluster.fate = () => "lost";
+  client.open("notes", json);
+  await browser.run(200);
+  append(client, value);
+  await browser.run(200);
+  client.close();
+  await browser.run(200);
+  world.cluster.fate = () => "served";
+}
+
+describe("the edit of a closed client", () => {
+  test("is resumed by the next one, although its tab is still open", async () => {
+    await leave(await browser.connect("ines"), "old");
+    await browser.connect("ines");
+    await browser.run(1_000);
+    expect(applied()).toEqual(["old"]);
+  });
+
+  test("goes before the next edit of a tab that was already open", async () => {
+    const other = await browser.connect("ines");
+    other.open("notes", json);
+    await leave(await browser.connect("ines"), "old");
+
+    append(other, "new");
+    await browser.run(1_000);
+    await browser.connect("ines");
+    await browser.run(1_000);
+
+    expect(applied()).toEqual(["old", "new"]);
+  });
+
+  test("is kept whatever the browser's clock says", async () => {
+    await leave(await browser.connect("ines"), "old");
+    wallMillis += 400 * 86_400_000;
+    await browser.connect("ines");
+    await browser.run(1_000);
+    expect(applied()).toEqual(["old"]);
+  });
+
+  test("is not sent by the next user of the same store", async () => {
+    const store = browser.tab();
+    await leave(await browser.connect("ines", store), "hers");
+    await leave(await browser.connect("omar", store), "his");
+    for (const subject of ["omar", "ines"]) {
+      await browser.connect(subject, store);
+      await browser.run(1_000);
+    }
+
+    expect(applied()).toEqual(["his", "hers"]);
+    expect(world.cluster.board("notes").events.map((it) => it.subject)).toEqual(["omar", "ines"]);
+  });
+
+  test.each(["http://s1", "http://s2"])(
+    "is not sent to another cluster at %s, and waits for its own",
+    async (url) => {
+      await leave(await browser.connect("ines"), "old");
+      const own = world.cluster.id;
+      world.cluster.id = "7777777700000001";
+      const stranger = await browser.connect("ines", browser.tab(), { servers: [url] });
+      stranger.open("notes", json);
+      await browser.run(1_000);
+      stranger.close();
+      expect(applied()).toEqual([]);
+
+      // Its own has been restored from a backup meanwhile, and has another address.
+      world.cluster.id = `${own.slice(0, -8)}00000002`;
+      (await browser.connect("ines", browser.tab(), { servers: ["http://s3"] })).open(
+        "notes",
+        json,
+      );
+      await browser.run(1_000);
+      expect(applied()).toEqual(["old"]);
+    },
+  );
+});
+
+test("an edit that an earlier release has stored is sent", async () => {
+  const opening = indexedDB.open("tessera", 1);
+  opening.onupgradeneeded = () => {
+    const edits = opening.result.createObjectStore("edits", { keyPath: ["shelf", "id"] });
+    edits.createIndex("savedAt", "savedAt");
+    const parts = [{ board: "notes", ops: [{ op: "add", path: "/-", value: "old" }] }];
+    const name = { client: "former", n: 3, at: world.cluster.time(), after: [0] };
+    edits.put({ id: 3, parts, name, shelf: "5f2c", subject: "ines", savedAt: Date.now() });
+  };
+
+  await browser.connect("ines");
+  await browser.run(1_000);
+
+  expect(world.cluster.board("notes").events).toMatchObject([{ client: "former", n: 3 }]);
+});
+
+test.each([false, true])(
+  "a tab whose edit was taken over sends its next after it, if the taker closes: %s",
+  async (closes) => {
+    world.cluster.knowsFollows = false;
+    const first = await browser.connect("ines");
+    setNetwork(false);
+    append(first, "old");
+    await browser.run(200);
+    const taker = await browser.connect("ines", browser.tab({ blind: true }));
+    append(first, "new");
+    world.cluster.fate = ({ boards }) =>
+      JSON.stringify(boards).includes("old") ? "refused" : "served";
+    setNetwork(true);
+    await browser.run(2_000);
+
+    if (closes) taker.close();
+    world.cluster.fate = () => "served";
+    await browser.run(20_000);
+
+    expect(applied()).toEqual(["old", "new"]);
+  },
+);
+
+test("a loop of edits is stored in one transaction", async () => {
+  setNetwork(false);
+  const client = await browser.connect("ines");
+  const transactions = vi.spyOn(IDBDatabase.prototype, "transaction");
+
+  const edits = Array.from({ length: 1_000 }, (_, n) => append(client, n));
+  await world.until(() => edits.every((edit) => edit.isStored));
+
+  expect(transactions.mock.calls.filter(([, mode]) => mode === "readwrite")).toHaveLength(1);
+});
+
+test.each(["closed", "deleted"])(
+  "edits go on after the browser has %s the database",
+  async (how) => {
+    const opened = vi.spyOn(indexedDB, "open");
+    const client = await browser.connect("ines");
+    setNetwork(false);
+    const before = append(client, "before");
+    await browser.run(200);
+
+    forceCloseDatabase(opened.mock.results[0]?.value.result);
+    if (how === "deleted") await deleteDB("tessera");
+    const after = append(client, "after");
+    setNetwork(true);
+    await browser.run(2_000);
+
+    expect([before.state.status, after.state.status]).toEqual(["confirmed", "confirmed"]);
+    expect(applied()).toEqual(["before", "after"]);
+  },
+);
+
+test("a running client answers a roll call, which needs no Web Locks, and a closed one does not", async () => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"] });
+  await BROWSER_LIVENESS.register("shelf");
+  const whileRunning = await BROWSER_LIVENESS.rollCall?.(["shelf"]);
+  await BROWSER_LIVENESS.release?.("shelf");
+  vi.useRealTimers();
+
+  expect(whileRunning).toEqual(new Set(["shelf"]));
+  expect(await BROWSER_LIVENESS.rollCall?.(["shelf"])).toEqual(new Set());
+});
+
+test("whoever signs in and out of whichever tab, edits apply once, as their user's and in order", async () => {
+  const SUBJECTS = ["ines", "omar"];
+  const step = fc.record({
+    kind: fc.constantFrom("edit", "edit", "edit", "sign in", "sign out", "wait", "up", "down"),
+    tab: fc.nat(2),
+    subject: fc.constantFrom("ines", ...SUBJECTS),
+  });
+  const fates = fc.subarray(["refused", "held", "doubled", "lost", "unanswered"] as const);
+  const story = [
+    fc.integer(),
+    fc.boolean(),
+    fates,
+    fc.array(step, { maxLength: 50, size: "max" }),
+  ] as const;
+  const property = fc.asyncProperty(...story, async (seed, blind, faults, steps) => {
+    begin(seed);
+    world.cluster.fate = () => faults[Math.floor(world.random() * 12)] ?? "served";
+    const stores = [browser.tab(), browser.tab(), browser.tab({ blind })];
+    const clients: (Client | undefined)[] = [await browser.connect("ines", stores[0])];
+    const made: { edit: Edit; by: Client; after: number[] }[] = [];
+
+    for (const { kind, tab, subject } of steps) {
+      const client = clients[tab];
+      if (kind === "edit" && client) {
+        // An edit goes after its client's own. If none of those waits, it goes after its user's too,
+        // unless their client still runs.
+        const isIdle = clients.every((it) => !it?.unanswered.current().length) && !blind;
+        const isAlone = clients.filter((it) => it?.subject === client.subject).length === 1;
+        const precedes = (by: Client) =>
+          by === client || (isIdle && isAlone && by.subject === client.subject);
+        const after = made.flatMap(({ by }, value) => (precedes(by) ? value : []));
+        made.push({ edit: append(client, made.length), by: client, after });
+      } else if (kind === "sign in" || kind === "sign out") {
+        client?.close();
+        clients[tab] = kind === "sign in" ? await browser.connect(subject, stores[tab]) : undefined;
+        await browser.run(1);
+      } else if (kind === "wait") await browser.run(100);
+      else if (kind !== "edit") setNetwork(kind === "up");
+    }
+    setNetwork(true);
+    for (const subject of SUBJECTS) clients.push(await browser.connect(subject));
+    await world.until(() => clients.every((it) => !it?.unanswered.current().length));
+    await world.until(() => applied().length >= made.length);
+    await browser.run(6_000); // For the late copies.
+    for (const client of clients) client?.close();
+
+    const order = applied() as number[];
+    expect(order.toSorted((a, b) => a - b)).toEqual(made.map((_, value) => value));
+    for (const [value, { edit, by, after }] of made.entries()) {
+      const place = order.indexOf(value);
+      expect(["confirmed", "unknown"]).toContain(edit.state.status);
+      expect(world.cluster.board("notes").events[place]?.subject).toBe(by.subject);
+      expect(order.slice(0, place)).toEqual(expect.arrayContaining(after));
+    }
+  });
+  await assertProperty(property, { numRuns: Number(process.env.RUNS ?? 150) });
+});
