@@ -32,13 +32,14 @@ public interface ArchiveFolder {
    */
   void run(Runnable work, Runnable done);
 
-  /** Returns the names of the committed files, and removes what a crash has left of others. */
+  /** Returns the names of the committed files. */
   List<String> list() throws IOException;
 
+  /** Returns 0 if the file is known to be gone. */
   long sizeOf(String name) throws IOException;
 
   /**
-   * Reads from a file. Bytes that are lost, even with their whole file, are returned as zeros.
+   * Reads from a file. Bytes beyond its end are returned as zeros.
    *
    * @throws IOException if they cannot be read, which says nothing about them
    */
@@ -48,9 +49,6 @@ public interface ArchiveFolder {
 
   /** Removes the file if it exists. A crash may bring it back. */
   void delete(String name) throws IOException;
-
-  /** Writes again the files that another program has deleted, if their bytes can still be had. */
-  default void putBackDeleted() throws IOException {}
 
   /** Returns the room for an archive that has this size now. */
   Space space(long usedBytes) throws IOException;

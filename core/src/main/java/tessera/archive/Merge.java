@@ -9,7 +9,8 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Replaces consecutive packs, or a single one, by a new pack. It leaves out entries that are
- * damaged, that a newer pack has too, or that are no longer wanted.
+ * damaged, that a newer pack has too, or that are no longer wanted. If anything else cannot be
+ * read, it ends without any effect.
  */
 final class Merge implements Task {
   private final PackStore store;
@@ -46,16 +47,19 @@ final class Merge implements Task {
     long bytes = 0;
     int generation = 0;
     for (Pack pack : store.packs()) {
-      if (pack.isDamaged() && room.affordsCopyOf(pack.bytes())) {
+      if (pack.isDamaged() && !pack.isPartlyUnreadable() && room.affordsCopyOf(pack.bytes())) {
         return Optional.of(new Merge(store, List.of(pack), stream -> 0));
       }
-      boolean isSmall = takes(pack.bytes(), settings, room);
-      if (!isSmall || pack.name().generation(settings.fanIn()) != generation) {
+      boolean isTaken =
+          takes(pack.bytes(), settings, room)
+              && !pack.isPartlyUnreadable()
+              && !store.overlapsAnother(pack);
+      if (!isTaken || pack.name().generation(settings.fanIn()) != generation) {
         alike.clear();
         bytes = 0;
         generation = pack.name().generation(settings.fanIn());
       }
-      if (isSmall) {
+      if (isTaken) {
         alike.add(pack);
         bytes += pack.bytes();
       }
@@ -92,6 +96,9 @@ final class Merge implements Task {
         store.replace(packs, writer.finish());
       }
       return inputs.isEmpty();
+    } catch (Pack.UnreadableException e) {
+      writer.abandon();
+      return true;
     } catch (IOException e) {
       writer.abandon();
       throw e;
@@ -118,7 +125,7 @@ final class Merge implements Task {
   /** Queues the input at its next wanted entry, if it has one. */
   private void offer(Input input) throws IOException {
     while (input.index >= input.entries.size()) {
-      Run run = input.cursor.next();
+      Run run = input.cursor.nextOfAll();
       if (run == null) {
         return;
       }

@@ -3,9 +3,13 @@ package tessera.archive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
@@ -16,7 +20,9 @@ import tessera.base.MalformedException;
  * of entries, and among them the pages of its index, which list the {@link Run}s. It ends with a
  * block that lists the pages, and that block's length. Only that list is kept in memory.
  *
- * <p>A damaged block reads as an empty one, and marks the pack.
+ * <p>A <em>damaged</em> block was read, and fails its checksum. It counts as an empty one, and
+ * marks the pack for rewriting. An <em>unreadable</em> block may be sound, so nothing is concluded
+ * from it, and the pack stays for as long as that block is wanted.
  */
 final class Pack {
   /** Where a block is in the file. */
@@ -45,12 +51,32 @@ final class Pack {
     }
   }
 
+  /** Says that the disk does not give a part of this pack at present. */
+  static final class UnreadableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableException(String file, IOException cause) {
+      super("the history's file " + file + " cannot be read: " + cause.getMessage(), cause);
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Pack.class);
+  private static final long UNKNOWN_SIZE = -1;
+
+  /** Stands for the file itself among the unreadable blocks. */
+  private static final Block INODE = new Block(0, 0);
+
   private final ArchiveFolder folder;
   private final BlockCodec codec;
   private final PackName name;
   private final String file;
-  private final long bytes;
-  private @Nullable List<Page> pages;
+
+  /** The blocks whose latest read has failed. */
+  private final Set<Block> unreadable = new LinkedHashSet<>();
+
+  private long bytes;
+  private boolean hasReadabilityChanged;
+  private List<Page> pages = List.of();
   private boolean isDamaged;
 
   Pack(ArchiveFolder folder, BlockCodec codec, PackName name, long bytes) {
@@ -61,20 +87,47 @@ final class Pack {
     this.bytes = bytes;
   }
 
+  /** Opens a pack that an earlier process has written, even if it cannot be read now. */
+  static Pack found(ArchiveFolder folder, BlockCodec codec, PackName name) {
+    var pack = new Pack(folder, codec, name, UNKNOWN_SIZE);
+    pack.tryToRead(INODE);
+    return pack;
+  }
+
   PackName name() {
     return name;
   }
 
   long bytes() {
-    return bytes;
+    return Math.max(0, bytes);
   }
 
   boolean isDamaged() {
     return isDamaged;
   }
 
+  boolean isPartlyUnreadable() {
+    return !unreadable.isEmpty();
+  }
+
+  /** Returns whether the latest read of the block has failed. */
+  boolean isUnreadable(Block block) {
+    return unreadable.contains(block);
+  }
+
+  void retryUnreadable() {
+    List.copyOf(unreadable).forEach(this::tryToRead);
+  }
+
+  /** Returns whether a block has failed or recovered since the last call. */
+  boolean pollReadabilityChange() {
+    boolean hasChanged = hasReadabilityChanged;
+    hasReadabilityChanged = false;
+    return hasChanged;
+  }
+
   List<Page> pages() throws IOException {
-    if (pages == null) {
+    if (pages.isEmpty()) { // A sound pack has a page.
       pages = readPages();
     }
     return pages;
@@ -82,8 +135,10 @@ final class Pack {
 
   /** Reads the list of pages from the file, even if it is in memory. */
   List<Page> readPages() throws IOException {
-    long end = Math.max(0, bytes - Integer.BYTES);
-    int length = ByteBuffer.wrap(folder.read(file, end, Integer.BYTES)).getInt();
+    bytesOf(INODE);
+    long end = bytes - Integer.BYTES;
+    byte[] trailer = bytesOf(new Block(end, Integer.BYTES));
+    int length = trailer.length == 0 ? 0 : ByteBuffer.wrap(trailer).getInt();
     return read(
         new Block(end - length, length),
         (content, size) -> {
@@ -156,10 +211,36 @@ final class Pack {
     isDamaged |= !BlockCodec.isSound(bytesOf(block), name.placeOf(block.offset));
   }
 
-  private byte[] bytesOf(Block block) throws IOException {
+  private void tryToRead(Block block) {
+    try {
+      bytesOf(block);
+    } catch (UnreadableException e) {
+      LOG.debug("A block stays unreadable", e);
+    }
+  }
+
+  private byte[] bytesOf(Block block) throws UnreadableException {
+    try {
+      byte[] stored = readFile(block);
+      hasReadabilityChanged |= unreadable.remove(block);
+      return stored;
+    } catch (IOException e) {
+      var failure = new UnreadableException(file, e);
+      if (unreadable.isEmpty()) {
+        LOG.warn("Peers must stand in, because {}", failure.getMessage());
+      }
+      hasReadabilityChanged |= unreadable.add(block);
+      throw failure;
+    }
+  }
+
+  private byte[] readFile(Block block) throws IOException {
+    if (bytes == UNKNOWN_SIZE) {
+      bytes = folder.sizeOf(file);
+    }
     boolean isInFile =
         block.offset >= 0
-            && block.length >= 0
+            && block.length > 0
             && block.length <= Math.min(BlockCodec.MAX_BYTES, bytes - block.offset);
     return isInFile ? folder.read(file, block.offset, block.length) : new byte[0];
   }

@@ -18,11 +18,26 @@ final class PackCursor {
     this.reader = pack.reader();
   }
 
-  /** Returns the next run, or null at the end. */
+  /** Returns the next run that is not known to be unreadable, or null at the end. */
   @Nullable Run next() throws IOException {
+    while (true) {
+      try {
+        Run run = nextOfAll();
+        if (run == null || !pack.isUnreadable(run.block())) {
+          return run;
+        }
+      } catch (Pack.UnreadableException e) {
+        if (nextPage == 0) {
+          return null; // The list of pages is what cannot be read.
+        }
+      }
+    }
+  }
+
+  /** Returns the next run, or null at the end. It fails rather than leave one out. */
+  @Nullable Run nextOfAll() throws IOException {
     while (!runs.hasNext() && nextPage < pack.pages().size()) {
-      runs = pack.runsOn(pack.pages().get(nextPage)).iterator();
-      nextPage++;
+      runs = pack.runsOn(pack.pages().get(nextPage++)).iterator();
     }
     return runs.hasNext() ? runs.next() : null;
   }

@@ -4,8 +4,10 @@ import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,18 @@ final class PackStore {
   /** A part of a run that no newer pack has. */
   private record Piece(Pack pack, Run run, Ranges.Range ordinals) {}
 
+  /** A read of a bad sector can keep a disk busy for seconds, so the retries become rarer. */
+  private static final int MAX_LOOKS_PER_RETRY = 64;
+
   private final ArchiveFolder folder;
   private final int blockBytes;
   private final BlockCodec codec = new BlockCodec();
+  private final Set<PackName> overlapping = new HashSet<>();
   private @Nullable List<Pack> packs;
   private long lastBatch;
   private long damagedPacks;
+  private long readabilityChanges;
+  private long looksSinceChange;
 
   PackStore(ArchiveFolder folder, int blockBytes) {
     this.folder = folder;
@@ -63,20 +71,51 @@ final class PackStore {
 
   private List<Pack> load() throws IOException {
     var found = new ArrayList<Pack>();
-    lastBatch = 0;
+    Pack widest = null;
     for (PackName name :
         folder.list().stream()
             .flatMap(file -> PackName.parse(file).stream())
             .sorted(comparingLong(PackName::firstBatch).thenComparingLong(it -> -it.lastBatch()))
             .toList()) {
-      if (name.lastBatch() <= lastBatch) {
+      Pack pack = Pack.found(folder, codec, name);
+      if (widest == null || name.lastBatch() > widest.name().lastBatch()) {
+        widest = pack;
+      } else if (isMergedInto(pack, widest)) {
         folder.delete(name.file()); // A crash came between a merge and this deletion.
+        continue;
       } else {
-        found.add(new Pack(folder, codec, name, folder.sizeOf(name.file())));
-        lastBatch = name.lastBatch();
+        overlapping.addAll(List.of(name, widest.name()));
       }
+      found.add(pack);
     }
+    lastBatch = widest == null ? 0 : widest.name().lastBatch();
+    found.sort(comparingLong(pack -> pack.name().lastBatch()));
     return found;
+  }
+
+  /** The names are no proof, since the wider pack may be unreadable, damaged or a stranger's. */
+  private static boolean isMergedInto(Pack pack, Pack wider) throws IOException {
+    var cursor = new PackCursor(pack);
+    try {
+      for (Run run = cursor.nextOfAll(); run != null; run = cursor.nextOfAll()) {
+        Ranges lacking = run.ordinals();
+        for (Run copy : wider.runsOf(run.stream(), run.after(), run.last())) {
+          wider.check(copy.block());
+          lacking = lacking.minus(copy.ordinals());
+        }
+        if (!lacking.isEmpty() || wider.isDamaged()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (Pack.UnreadableException e) {
+      return false;
+    }
+  }
+
+  /** Such a pack cannot be merged with others, since the result might get an existing name. */
+  boolean overlapsAnother(Pack pack) {
+    return overlapping.contains(pack.name());
   }
 
   long lastBatch() {
@@ -88,8 +127,27 @@ final class PackStore {
     return damagedPacks;
   }
 
-  void putBackDeleted() throws IOException {
-    folder.putBackDeleted();
+  /** Counts the packs that may have entries which cannot be read now. */
+  long unreadablePacks() throws IOException {
+    return packs().stream().filter(Pack::isPartlyUnreadable).count();
+  }
+
+  /**
+   * Returns a number that moves whenever a block fails or recovers. Call it at each look, since it
+   * is also what tries the unreadable blocks again.
+   */
+  long readabilityChanges() throws IOException {
+    looksSinceChange++;
+    if (Long.bitCount(looksSinceChange) == 1 || looksSinceChange % MAX_LOOKS_PER_RETRY == 0) {
+      packs().forEach(Pack::retryUnreadable);
+    }
+    for (Pack pack : packs()) {
+      if (pack.pollReadabilityChange()) {
+        readabilityChanges++;
+        looksSinceChange = 0;
+      }
+    }
+    return readabilityChanges;
   }
 
   Room room() throws IOException {
@@ -134,18 +192,27 @@ final class PackStore {
     }
   }
 
-  /** Adds the entries that follow to the page, up to this ordinal or the first that is lacking. */
+  /**
+   * Adds the entries that follow to the page, up to this ordinal or the first that is lacking.
+   *
+   * @throws IOException if that one may be in a part that cannot be read
+   */
   void read(long stream, EntryPage page, long last) throws IOException {
     long after = page.last();
     var pieces = new TreeMap<Long, Piece>();
     Ranges lacking = Ranges.of(after, last);
+    Pack.UnreadableException failure = null;
     for (int i = lacking.isEmpty() ? 0 : packs().size(); i > 0 && !lacking.isEmpty(); i--) {
       Pack pack = packs().get(i - 1);
-      for (Run run : pack.runsOf(stream, after, last)) {
-        for (Ranges.Range range : lacking.within(run.ordinals()).ranges()) {
-          pieces.put(range.after(), new Piece(pack, run, range));
+      try {
+        for (Run run : pack.runsOf(stream, after, last)) {
+          for (Ranges.Range range : lacking.within(run.ordinals()).ranges()) {
+            pieces.put(range.after(), new Piece(pack, run, range));
+          }
+          lacking = lacking.minus(run.ordinals());
         }
-        lacking = lacking.minus(run.ordinals());
+      } catch (Pack.UnreadableException e) {
+        failure = e;
       }
     }
     for (Piece piece : pieces.values()) {
@@ -157,6 +224,9 @@ final class PackStore {
           page.offer(entry);
         }
       }
+    }
+    if (failure != null && !page.isFull() && page.last() < last) {
+      throw failure;
     }
   }
 }

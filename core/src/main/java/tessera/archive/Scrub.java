@@ -11,6 +11,10 @@ final class Scrub implements Task {
   /** With the usual pause between two steps, this makes 70 GB in a day. */
   private static final int STORED_BYTES_PER_STEP = 4 << 20;
 
+  private interface Check {
+    void run() throws IOException;
+  }
+
   private final PackStore store;
   private long lastBatchRead;
   private @Nullable Pack current;
@@ -28,13 +32,14 @@ final class Scrub implements Task {
         continue;
       }
       if (cursor == null || !pack.equals(current)) {
-        pack.readPages();
+        check(pack::readPages);
         current = pack;
         cursor = new PackCursor(pack);
       }
       for (Run run = cursor.next(); run != null; run = cursor.next()) {
         if (run.start() == 0) {
-          pack.check(run.block());
+          Pack.Block block = run.block();
+          check(() -> pack.check(block));
           bytes += run.block().length();
         }
         if (bytes >= STORED_BYTES_PER_STEP) {
@@ -44,5 +49,13 @@ final class Scrub implements Task {
       lastBatchRead = pack.name().lastBatch();
     }
     return true;
+  }
+
+  private static void check(Check check) throws IOException {
+    try {
+      check.run();
+    } catch (Pack.UnreadableException noted) {
+      // The pack remembers the block, and those after it must be checked too.
+    }
   }
 }

@@ -95,7 +95,6 @@ final class Upkeep {
   private void look(boolean maySurvey) {
     store.submit(
         () -> {
-          store.putBackDeleted();
           Room now = store.room();
           return new Look(
               now, store.lastBatch(), store.damagedPacks(), Merge.due(store, settings, now));

@@ -8,9 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Operations on paths that never take an error for an answer, and never overwrite a file. */
 public final class CarefulFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(CarefulFiles.class);
+
   private CarefulFiles() {}
 
   /** Unlike {@link Files#exists}, this throws if the answer is not known. */
@@ -20,6 +24,14 @@ public final class CarefulFiles {
       return true;
     } catch (NoSuchFileException e) {
       return false;
+    }
+  }
+
+  /** Sets aside what another program has written here, if anything. It may be the only copy. */
+  static void displace(Path path) throws IOException {
+    if (exists(path) && Files.size(path) > 0) {
+      LOG.warn(
+          "{} is not what this server wrote, and is now {}", path, setAside(path, ".displaced"));
     }
   }
 

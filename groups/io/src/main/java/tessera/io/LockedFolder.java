@@ -14,10 +14,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The log's folder, which one process at a time holds by a lock on a file in it. */
 final class LockedFolder implements Closeable {
   static final Path LOCK = Path.of("log.lock");
+
+  /** The folders that this process holds. */
+  private static final Set<LockedFolder> HELD = ConcurrentHashMap.newKeySet();
 
   private final FileChannel lock;
   private final FileIdentity lockIdentity;
@@ -36,7 +41,8 @@ final class LockedFolder implements Closeable {
   private LockedFolder(Path path, FileChannel lock) throws IOException {
     this.lock = lock;
     Path above = path.toAbsolutePath().resolve("..").normalize();
-    this.surroundings = Files.exists(above.resolve(LOCK)) ? above.resolve("..").normalize() : above;
+    this.surroundings =
+        CarefulFiles.exists(above.resolve(LOCK)) ? above.resolve("..").normalize() : above;
     this.lockIdentity = FileIdentity.of(path.resolve(LOCK));
     this.identity = FileIdentity.of(path);
     this.entries = FileChannel.open(path, READ);
@@ -51,7 +57,9 @@ final class LockedFolder implements Closeable {
       if (lock.tryLock() == null) {
         throw new IOException(path + " is in use by another server");
       }
-      return new LockedFolder(path, lock);
+      var folder = new LockedFolder(path, lock);
+      HELD.add(folder);
+      return folder;
     } catch (OverlappingFileLockException e) {
       lock.close();
       throw new IOException(path + " is in use by this process already", e);
@@ -70,6 +78,16 @@ final class LockedFolder implements Closeable {
         channel.force(true);
       }
     }
+  }
+
+  /** Returns whether each held folder that has this path in it is in place. */
+  static boolean areInPlaceAround(Path path) throws IOException {
+    for (LockedFolder folder : HELD) {
+      if (path.startsWith(folder.identity.path()) && !folder.isInPlace()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isInPlace() throws IOException {
@@ -114,6 +132,7 @@ final class LockedFolder implements Closeable {
 
   @Override
   public void close() throws IOException {
+    HELD.remove(this);
     try (lock;
         entries) {
       opened.close();

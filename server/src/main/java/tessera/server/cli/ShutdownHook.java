@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.io.FileGuard;
 import tessera.node.GracefulShutdown;
 import tessera.server.gateway.Gateway;
 import tessera.server.runtime.ServiceThread;
@@ -20,6 +21,10 @@ final class ShutdownHook implements AutoCloseable {
 
   /** A protocol thread that is stuck must not keep the process alive. */
   private static final long PATIENCE_NANOS = GracefulShutdown.PATIENCE_NANOS + SECONDS.toNanos(1);
+
+  private static final Duration PUT_BACK_PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration NOTICE_PATIENCE = Duration.ofSeconds(2);
 
   private final Thread hook;
 
@@ -35,6 +40,8 @@ final class ShutdownHook implements AutoCloseable {
       LOG.info("Told to stop: handing over tokens and clients");
       protocol.execute(gracefulShutdown::begin);
       gateway.drainConnections(notice);
+      // A log that has just been destroyed must know it, so that the stop waits for its rewrite.
+      boolean unused = FileGuard.awaitAll(NOTICE_PATIENCE);
       // This comes last, so that it also covers a token that a view change has moved here
       // meanwhile.
       var relieved = new CountDownLatch(1);
@@ -44,6 +51,9 @@ final class ShutdownHook implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+    if (!FileGuard.awaitAll(PUT_BACK_PATIENCE)) {
+      LOG.warn("Stopping, though some files may not be in their places");
     }
     Logging.finish();
     Runtime.getRuntime().halt(0);

@@ -14,26 +14,33 @@ class ArchiveFilesTest {
   @Test
   void aFileExistsFromItsCommitUntilTheArchiveItselfDeletesIt(@TempDir Path data)
       throws IOException {
-    var files = new ArchiveFiles(data.resolve("archive"), (own, disk) -> disk, Runnable::run);
-    assertThat(files.list()).isEmpty();
-    ArchiveFolder.NewFile whole = files.create("whole");
-    whole.append(new byte[] {1, 2, 3}, 2);
-    whole.commit();
-    whole.abandon();
-    files.create("whole").append(new byte[] {9}, 1);
+    Path folder = data.resolve("archive");
+    try (var files = open(folder)) {
+      assertThat(files.list()).isEmpty();
+      ArchiveFolder.NewFile whole = files.create("1-1.pack");
+      whole.append(new byte[] {1, 2, 3}, 2);
+      whole.commit();
+      whole.abandon();
+      files.create("1-1.pack").append(new byte[] {9}, 1);
+    }
 
-    assertThat(files.list()).containsExactly("whole");
-    assertThat(data.resolve("archive").toFile().list()).containsExactly("whole");
-    assertThat(files.read("whole", 1, 3)).containsExactly(2, 0, 0);
+    try (var files = open(folder)) {
+      assertThat(folder.toFile().list()).containsExactly("1-1.pack");
+      Files.move(folder, data.resolve("bin"));
+      assertThat(files.list()).containsExactly("1-1.pack");
+      assertThat(files.read("1-1.pack", 1, 3)).containsExactly(2, 0, 0);
+    }
+    assertThat(folder.resolve("1-1.pack")).hasBinaryContent(new byte[] {1, 2});
 
-    Files.delete(data.resolve("archive/whole"));
-    Files.delete(data.resolve("archive"));
-    files.putBackDeleted();
-    assertThat(data.resolve("archive/whole")).hasBinaryContent(new byte[] {1, 2});
+    try (var files = open(folder)) {
+      files.delete("1-1.pack");
+      assertThat(files.list()).isEmpty();
+    }
+    assertThat(folder).isEmptyDirectory();
+  }
 
-    files.delete("whole");
-    files.putBackDeleted();
-    assertThat(files.list()).isEmpty();
+  private static ArchiveFiles open(Path folder) {
+    return new ArchiveFiles(folder, (own, disk) -> disk, Runnable::run);
   }
 
   @Test

@@ -13,6 +13,14 @@ import tessera.archive.ArchiveFolder;
 
 /** The archive's files on a {@link SimulatedDisk}. It outlives the processes that use it. */
 public final class SimulatedArchive {
+  /** Chooses the reads that fail. A question for a file's size is a read of no bytes. */
+  public interface ReadErrors {
+    ReadErrors NONE = (name, offset, length) -> false;
+    ReadErrors ALL = (name, offset, length) -> true;
+
+    boolean hit(String name, long offset, int length);
+  }
+
   /** Ends the work that a power loss interrupts. */
   private static final class PowerLoss extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -27,6 +35,7 @@ public final class SimulatedArchive {
   private long usedBytes;
   private long changesBeforePowerLoss = Long.MAX_VALUE;
   private boolean isUnavailable;
+  private ReadErrors readErrors = ReadErrors.NONE;
 
   SimulatedArchive(LongSupplier freeBytes, LongSupplier totalBytes) {
     this.freeBytes = freeBytes;
@@ -49,6 +58,17 @@ public final class SimulatedArchive {
   /** Sets whether no file can be opened, as in a process without a free descriptor. */
   public void setUnavailable(boolean isUnavailable) {
     this.isUnavailable = isUnavailable;
+  }
+
+  /** Makes reads fail from now on. No byte changes. */
+  public void setReadErrors(ReadErrors errors) {
+    readErrors = errors;
+  }
+
+  private void requireReadable(String name, long offset, int length) throws IOException {
+    if (readErrors.hit(name, offset, length)) {
+      throw new IOException("Input/output error");
+    }
   }
 
   /** Flips a bit of the file, cuts it short or removes it. */
@@ -120,13 +140,15 @@ public final class SimulatedArchive {
       }
 
       @Override
-      public long sizeOf(String name) {
+      public long sizeOf(String name) throws IOException {
+        requireReadable(name, 0, 0);
         return files.getOrDefault(name, new byte[0]).length;
       }
 
       @Override
       public byte[] read(String name, long offset, int length) throws IOException {
         requireAvailable();
+        requireReadable(name, offset, length);
         byte[] file = files.getOrDefault(name, new byte[0]);
         int start = (int) Math.min(offset, file.length);
         return Arrays.copyOfRange(file, start, start + length);

@@ -1,0 +1,89 @@
+package tessera.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Another program changes a folder in which an earlier process has left one file. */
+final class GuardedFolderTest {
+  @TempDir Path folder;
+  private Path own;
+  private GuardedFolder files;
+
+  @BeforeEach
+  void open() throws IOException {
+    own = Files.writeString(folder.resolve("1.pack"), "own");
+    files = new GuardedFolder(folder, name -> name.endsWith(".pack"));
+  }
+
+  @Test
+  void aFileThatWasNeverReadIsPutBackBeforeItsGuardEnds() throws IOException {
+    try (var unused = FileGuard.start("guard", files::putBack)) {
+      Files.delete(own);
+    }
+
+    assertThat(own).hasContent("own");
+  }
+
+  @Test
+  void aReplacedFileIsPutBackAndEachStrangerIsKept() throws IOException {
+    for (String stranger : new String[] {"", "first", "second"}) {
+      Files.move(Files.writeString(folder.resolve("copy"), stranger), own, ATOMIC_MOVE);
+
+      assertThat(files.putBack()).isTrue();
+      assertThat(own).hasContent("own");
+    }
+
+    assertThat(folder.resolve("1.pack.displaced")).hasContent("first");
+    assertThat(folder.resolve("1.pack.displaced-2")).hasContent("second");
+  }
+
+  @Test
+  void aStrangerWithANewNameIsSetAside() throws IOException {
+    Files.writeString(folder.resolve("2.pack"), "stranger");
+    Files.writeString(folder.resolve("notes"), "of another kind");
+
+    assertThat(files.putBack()).isTrue();
+
+    assertThat(folder.toFile().list()).containsOnly("1.pack", "2.pack.displaced", "notes");
+  }
+
+  @Test
+  void aChangeToADeletedFileGoesToTheWholeFile() throws IOException {
+    Files.delete(own);
+
+    files.change("1.pack", file -> file.write(UTF_8.encode("er"), 3));
+
+    assertThat(own).hasContent("owner");
+  }
+
+  @Test
+  void aFailedReadIsAnError() throws IOException {
+    Files.createDirectory(folder.resolve("2.pack"));
+    files = new GuardedFolder(folder, name -> name.endsWith(".pack"));
+
+    assertThatIOException().isThrownBy(() -> files.read("2.pack", 0, 1));
+  }
+
+  @Test
+  void nothingIsWrittenWhereTheLogsFolderWas(@TempDir Path parent) throws IOException {
+    Path data = parent.resolve("data");
+    try (var unused = LockedFolder.take(data)) {
+      Files.writeString(data.resolve("1.pack"), "own");
+      files = new GuardedFolder(data, name -> name.endsWith(".pack"));
+      Files.move(data, parent.resolve("moved"));
+      Files.createDirectory(data);
+
+      assertThat(files.putBack()).isFalse();
+      assertThat(data).isEmptyDirectory();
+    }
+  }
+}

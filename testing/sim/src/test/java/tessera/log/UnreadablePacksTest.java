@@ -1,0 +1,76 @@
+package tessera.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.archive.EntryPage;
+import tessera.log.ArchiveFixture.Owner;
+import tessera.sim.world.SimulatedArchive.ReadErrors;
+
+/** Reads of an archive's files fail, although no byte has changed. */
+final class UnreadablePacksTest {
+  private final ArchiveFixture archive = new ArchiveFixture(1, 1);
+  private final Owner owner = archive.owners.get(0);
+
+  @BeforeEach
+  void fill() {
+    owner.append(500, 100);
+    owner.checkpoint();
+    archive.awaitUpkeep();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void errorsThatPassCostNothing(boolean isAtStart) {
+    List<String> files = archive.folder.names();
+    archive.folder.setReadErrors(ReadErrors.ALL);
+    if (isAtStart) {
+      archive.restart();
+    }
+    archive.awaitUpkeep();
+    var outcomes = new ArrayList<String>();
+    owner.stream.read(
+        new EntryPage(0, 1, 1), () -> outcomes.add("page"), () -> outcomes.add("failure"));
+    archive.awaitUpkeep();
+    assertThat(outcomes).containsExactly("failure");
+
+    archive.folder.setReadErrors(ReadErrors.NONE);
+    archive.awaitUpkeep();
+
+    assertThat(archive.folder.names()).isEqualTo(files);
+    owner.assertHoldsAllFrom(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatStaysUnreadableIsKeptAndItsEntriesAreCopied(boolean isWholeFile) {
+    String bad = archive.folder.names().get(0);
+    archive.folder.setReadErrors(
+        (name, offset, length) -> name.equals(bad) && (isWholeFile || (offset == 0 && length > 0)));
+    archive.restart();
+    owner.append(500, 100);
+
+    archive.awaitUpkeep();
+    owner.mend();
+    archive.awaitUpkeep();
+
+    owner.assertHoldsAllFrom(1);
+    assertThat(archive.folder.names()).contains(bad);
+  }
+
+  @Test
+  void aFileWithAWiderNameReplacesNoPackWhoseEntriesItLacks() throws Exception {
+    archive.rig.disk.openArchiveFolder(Runnable::run).create("1-999.pack").commit();
+
+    archive.restart();
+    owner.append(500, 100);
+    archive.awaitUpkeep();
+
+    owner.assertHoldsAllFrom(1);
+  }
+}
