@@ -27,6 +27,15 @@ public final class CarefulFiles {
     }
   }
 
+  /** Unlike {@link Files#isDirectory}, this throws if the answer is not known. */
+  public static boolean isFolder(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
   /** Sets aside what another program has written here, if anything. It may be the only copy. */
   static void displace(Path path) throws IOException {
     if (exists(path) && Files.size(path) > 0) {

@@ -42,8 +42,7 @@ public final class FileGuard implements AutoCloseable {
   public static FileGuard start(String name, BooleanSupplier check) {
     var guard = new FileGuard(name, check);
     var unused =
-        guard.thread.scheduleWithFixedDelay(
-            guard::check, CHECK_MILLIS, CHECK_MILLIS, MILLISECONDS);
+        guard.thread.scheduleWithFixedDelay(guard::check, CHECK_MILLIS, CHECK_MILLIS, MILLISECONDS);
     ALL.add(guard);
     return guard;
   }
@@ -60,9 +59,7 @@ public final class FileGuard implements AutoCloseable {
 
   private boolean await(long deadlineNanos) {
     try {
-      while (!thread
-          .submit(this::check)
-          .get(deadlineNanos - System.nanoTime(), NANOSECONDS)) {
+      while (!thread.submit(this::check).get(deadlineNanos - System.nanoTime(), NANOSECONDS)) {
         if (deadlineNanos - System.nanoTime() < 0) {
           return false;
         }

@@ -1,13 +1,10 @@
 package tessera.server.audit;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,14 +12,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.io.CarefulFiles;
 import tessera.io.FileSync;
+import tessera.io.GuardedFolder;
 import tessera.server.audit.AuditLog.Cursor;
 import tessera.server.audit.AuditLog.Page;
 
@@ -34,12 +36,15 @@ final class JournalFiles {
   private static final Logger LOG = LoggerFactory.getLogger("Audit");
   private static final String SUFFIX = ".audit";
   private static final int NAME_CHARS = 16;
+  private static final Pattern NAME =
+      Pattern.compile("[0-9a-f]".repeat(NAME_CHARS) + Pattern.quote(SUFFIX));
   private static final byte[] NOTHING = new byte[0];
 
   /** This is several times the longest possible line. */
   private static final int PAGE_BYTES = 256 << 10;
 
   private final Path folder;
+  private final GuardedFolder files;
   private final JournalReserve reserve;
   private final FileSync sync;
   private boolean isReserveAllocated;
@@ -50,38 +55,64 @@ final class JournalFiles {
   /** How many bytes of each journal are synced. It is null until the folder has been checked. */
   private @Nullable NavigableMap<Long, Long> lengths;
 
+  /** The journals that could not be checked yet. Later actions must not wait for them. */
+  private final Set<Long> unread = new LinkedHashSet<>();
+
   JournalFiles(Path folder, Path reserve, FileSync sync) {
     this.reserve = new JournalReserve(reserve, sync);
     this.sync = sync;
     this.folder = folder;
+    this.files = new GuardedFolder(folder, NAME.asMatchPredicate());
+  }
+
+  /** See {@link GuardedFolder#putBack()}. Unlike the rest, this is called by a guard's thread. */
+  boolean putBack() {
+    boolean areJournalsInPlace = files.putBack();
+    return reserve.putBack() && areJournalsInPlace;
   }
 
   /** Returns each journal's length. The first call checks every file. */
   NavigableMap<Long, Long> lengths() throws IOException {
     if (lengths == null) {
-      var found = new TreeMap<Long, Long>(Long::compareUnsigned);
-      try (var paths = Files.newDirectoryStream(folder, "[0-9a-f]".repeat(NAME_CHARS) + SUFFIX)) {
-        for (Path path : paths) {
-          long journal =
-              HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, NAME_CHARS);
-          try {
-            found.put(journal, recover(journal));
-          } catch (IOException e) {
-            // Later actions must not wait for it. A peer's copy has the same bytes, and mends it.
-            LOG.error("{} is left out until a peer sends it again: {}", path, e.toString());
-          }
-        }
-      }
+      files.names().forEach(name -> unread.add(HexFormat.fromHexDigitsToLong(name, 0, NAME_CHARS)));
       syncFolder();
-      lengths = found;
-      try {
-        reserve.load(piece -> addToTail(piece, found));
-      } catch (IOException e) {
-        LOG.warn("Cannot read the audit log's reserve; peers will send it again: {}", e.toString());
-      }
+      lengths = new TreeMap<>(Long::compareUnsigned);
+      check(lengths);
       allocateReserve();
     }
     return lengths;
+  }
+
+  /** Tries the files again that could not be read, and returns whether none is left. */
+  boolean checkAgain() throws IOException {
+    if (!isChecked()) {
+      check(lengths());
+    }
+    return isChecked();
+  }
+
+  private boolean isChecked() {
+    return lengths != null && unread.isEmpty() && reserve.isJudged();
+  }
+
+  private void check(Map<Long, Long> lengths) {
+    for (long journal : List.copyOf(unread)) {
+      try {
+        long length = recover(journal);
+        unread.remove(journal);
+        if (length >= lengths.getOrDefault(journal, 0L)) { // A peer may have sent it meanwhile.
+          lengths.put(journal, length);
+          tails.remove(journal);
+        }
+      } catch (IOException e) {
+        LOG.error("{} is left out until it can be read: {}", pathOf(journal), e.toString());
+      }
+    }
+    try {
+      reserve.load(unread::contains, piece -> addToTail(piece, lengths));
+    } catch (IOException e) {
+      LOG.error("The audit log's reserve is not used until it can be read: {}", e.toString());
+    }
   }
 
   /**
@@ -168,13 +199,15 @@ final class JournalFiles {
   }
 
   private void write(long journal, long offset, byte[] bytes) throws IOException {
-    try (var file = FileChannel.open(pathOf(journal), CREATE, WRITE)) {
-      var rest = ByteBuffer.wrap(bytes);
-      while (rest.hasRemaining()) {
-        file.write(rest, offset + rest.position());
-      }
-      sync.force(file, pathOf(journal), false);
-    }
+    files.change(
+        nameOf(journal),
+        file -> {
+          var rest = ByteBuffer.wrap(bytes);
+          while (rest.hasRemaining()) {
+            file.write(rest, offset + rest.position());
+          }
+          sync.force(file, pathOf(journal), false);
+        });
     if (offset == 0) {
       syncFolder();
     }
@@ -194,6 +227,9 @@ final class JournalFiles {
 
   /** Returns the entries from the cursor on, of as many journals as it takes to fill a page. */
   Page page(Cursor from) throws IOException {
+    if (from.equals(Cursor.START)) {
+      checkAgain();
+    }
     var entries = new ArrayList<byte[]>();
     long bytes = 0;
     Cursor next = from;
@@ -251,25 +287,25 @@ final class JournalFiles {
         setAside(path, sound);
       }
     }
-    try (var file = FileChannel.open(path, WRITE)) {
-      // The sync is needed even if nothing is cut: the last run may have crashed before its own.
-      sync.force(file.truncate(sound), path, true);
-    }
+    // The sync is needed even if nothing is cut: the last run may have crashed before its own.
+    long length = sound;
+    files.change(nameOf(journal), file -> sync.force(file.truncate(length), path, true));
     return sound;
   }
 
   private void setAside(Path path, long damagedAt) throws IOException {
     Path copy = path.resolveSibling(path.getFileName() + ".damaged-at-" + damagedAt);
-    try (var file = FileChannel.open(Files.copy(path, copy, REPLACE_EXISTING), WRITE)) {
+    if (CarefulFiles.exists(copy)) {
+      CarefulFiles.setAside(copy, ".earlier");
+    }
+    try (var file = FileChannel.open(Files.copy(path, copy), WRITE)) {
       sync.force(file, copy, true);
     }
     LOG.warn("{} is damaged; it is kept as {}, and peers will send the rest again", path, copy);
   }
 
   private byte[] readFile(long journal, long offset, int maxBytes) throws IOException {
-    try (var file = FileChannel.open(pathOf(journal), READ)) {
-      return Channels.newInputStream(file.position(offset)).readNBytes(maxBytes);
-    }
+    return files.read(nameOf(journal), offset, maxBytes);
   }
 
   private void syncFolder() throws IOException {
@@ -279,6 +315,10 @@ final class JournalFiles {
   }
 
   private Path pathOf(long journal) {
-    return folder.resolve(HexFormat.of().toHexDigits(journal) + SUFFIX);
+    return folder.resolve(nameOf(journal));
+  }
+
+  private static String nameOf(long journal) {
+    return HexFormat.of().toHexDigits(journal) + SUFFIX;
   }
 }

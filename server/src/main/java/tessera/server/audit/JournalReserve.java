@@ -1,16 +1,18 @@
 package tessera.server.audit;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tessera.io.FileSync;
+import tessera.io.GuardedFolder;
 
 /**
  * A file that is allocated in advance, and takes what the journals cannot while the disk is full.
@@ -31,55 +33,89 @@ final class JournalReserve {
 
   private final Path path;
   private final FileSync sync;
+  private final String name;
+  private final GuardedFolder files;
   private int usedBytes;
+
+  /** The start of the file that may hold needed pieces, but could not be judged. */
+  private int unjudgedBytes;
 
   JournalReserve(Path path, FileSync sync) {
     this.sync = sync;
     this.path = path;
+    this.name = String.valueOf(path.getFileName());
+    this.files = new GuardedFolder(path.resolveSibling(""), name::equals);
   }
 
   /** Allocates whatever is missing of the file. */
   void allocate() throws IOException {
-    try (var file = FileChannel.open(path, CREATE, WRITE)) {
-      long size = file.size();
-      if (size < BYTES) {
-        write(file, ByteBuffer.allocate((int) (BYTES - size)), size);
-      }
-    }
+    files.change(
+        name,
+        file -> {
+          if (file.size() < BYTES) {
+            write(file, ByteBuffer.allocate((int) (BYTES - file.size())), file.size());
+          }
+        });
   }
 
-  /** Offers every sound piece in order. Those that are needed will not be overwritten. */
-  void load(Predicate<Piece> isNeeded) throws IOException {
-    var in = ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
-    while (in.remaining() >= HEADER_BYTES) {
-      int start = in.position();
-      int checksum = in.getInt();
-      int length = in.getInt();
-      long journal = in.getLong();
-      long offset = in.getLong();
-      if (length <= 0 || length > in.remaining() || checksum != checksum(in, start, length)) {
-        return;
-      }
-      var bytes = new byte[length];
-      in.get(bytes);
-      if (isNeeded.test(new Piece(journal, offset, bytes))) {
-        usedBytes = in.position();
+  /** See {@link GuardedFolder#putBack()}. */
+  boolean putBack() {
+    return files.putBack();
+  }
+
+  /**
+   * Offers every sound piece in order. Those that are needed will not be overwritten. Nor will
+   * those that cannot be read, or whose journal cannot be, until a later call has judged them.
+   */
+  void load(LongPredicate isUnread, Predicate<Piece> isNeeded) throws IOException {
+    unjudgedBytes = BYTES;
+    int unjudged = 0;
+    int end = 0;
+    for (Piece piece; (piece = pieceAt(end)) != null; ) {
+      end += HEADER_BYTES + piece.bytes().length;
+      if (isUnread.test(piece.journal())) {
+        unjudged = end;
+      } else if (isNeeded.test(piece)) {
+        usedBytes = Math.max(usedBytes, end);
       }
     }
+    unjudgedBytes = unjudged;
+  }
+
+  boolean isJudged() {
+    return unjudgedBytes == 0;
+  }
+
+  private @Nullable Piece pieceAt(int start) throws IOException {
+    if (files.names().isEmpty()) {
+      return null;
+    }
+    var header = ByteBuffer.wrap(files.read(name, start, HEADER_BYTES));
+    int length = header.limit() < HEADER_BYTES ? 0 : header.getInt(Integer.BYTES);
+    if (length <= 0 || length > BYTES) {
+      return null;
+    }
+    var in = ByteBuffer.wrap(files.read(name, start, HEADER_BYTES + length));
+    if (in.limit() < HEADER_BYTES + length || in.getInt() != checksum(in, 0, in.getInt())) {
+      return null;
+    }
+    return new Piece(
+        in.getLong(), in.getLong(), Arrays.copyOfRange(in.array(), HEADER_BYTES, in.limit()));
   }
 
   /** Adds and syncs a piece, unless more than {@code maxBytes} of the file would then be in use. */
   void add(Piece piece, int maxBytes) throws IOException {
     int length = piece.bytes().length;
-    if (usedBytes + HEADER_BYTES + length > maxBytes) {
+    int start = Math.max(usedBytes, unjudgedBytes);
+    if (start + HEADER_BYTES + length > maxBytes) {
       throw new IOException(path + " is full");
     }
     var out = ByteBuffer.allocate(HEADER_BYTES + length).putInt(0).putInt(length);
     out.putLong(piece.journal()).putLong(piece.offset()).put(piece.bytes());
     try (var file = FileChannel.open(path, WRITE)) {
-      write(file, out.putInt(0, checksum(out, 0, length)).flip(), usedBytes);
+      write(file, out.putInt(0, checksum(out, 0, length)).flip(), start);
     }
-    usedBytes += out.limit();
+    usedBytes = start + out.limit();
   }
 
   int usedBytes() {

@@ -20,6 +20,10 @@ import tessera.server.audit.AuditLog.Page;
 final class JournalStore {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
 
+  private static final long RECHECK_NANOS = SECONDS.toNanos(30);
+
+  private record Found(boolean isComplete, Map<Long, Long> lengths) {}
+
   private interface Operation<T> {
     T perform() throws IOException;
   }
@@ -45,13 +49,16 @@ final class JournalStore {
     this.clock = clock;
   }
 
-  /** Learns which journals earlier runs have left. */
+  /** Learns which journals earlier runs have left, and again later while some cannot be read. */
   void open(Runnable done) {
     run(
-        () -> Map.copyOf(files.lengths()),
+        () -> new Found(files.checkAgain(), Map.copyOf(files.lengths())),
         false,
         found -> {
-          found.forEach(this::noteLength);
+          found.lengths.forEach(this::noteLength);
+          if (!found.isComplete) {
+            clock.timer(() -> open(done)).setAfter(RECHECK_NANOS);
+          }
           done.run();
         });
   }

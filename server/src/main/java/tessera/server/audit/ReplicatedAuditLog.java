@@ -22,6 +22,7 @@ import tessera.api.Reply;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.GroupNode;
+import tessera.io.FileGuard;
 import tessera.io.FileSync;
 import tessera.link.Links;
 import tessera.liveness.Liveness.Verdict;
@@ -149,12 +150,9 @@ public final class ReplicatedAuditLog implements AuditLog {
     ServerId name = node.self().server();
     Executor fileThread =
         Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit", true));
-    var store =
-        new JournalStore(
-            new JournalFiles(folder, folder.resolve("audit.reserve"), sync),
-            fileThread,
-            protocolThread,
-            stack.clock());
+    var files = new JournalFiles(folder, folder.resolve("audit.reserve"), sync);
+    var unused = FileGuard.start("audit-guard", files::putBack);
+    var store = new JournalStore(files, fileThread, protocolThread, stack.clock());
     var fleet =
         new JournalReplicator.Fleet(
             () -> CopyPlacement.among(node.directory().positions(), name),

@@ -1,10 +1,10 @@
 package tessera.server.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import tessera.io.CarefulFiles;
 import tessera.io.ReadOnlyDisk;
 import tessera.runtime.Disk;
 import tessera.server.runtime.DataFolder;
@@ -31,7 +31,7 @@ record StoppedServer(DataFolder lock, List<Disk> disks, int lostLogs) implements
   private static List<Disk> disksIn(Path data) throws IOException {
     var disks = new ArrayList<Disk>();
     for (Path folder : LaneFolders.in(data)) {
-      if (Files.isDirectory(folder)) {
+      if (CarefulFiles.isFolder(folder)) {
         disks.add(new ReadOnlyDisk(folder));
       }
     }

@@ -3,11 +3,13 @@ package tessera.server.runtime;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.base.ServerId;
+import tessera.io.CarefulFiles;
 
 /**
  * Where a data folder keeps its lanes. Lane 0 has the folder itself, and lane 2 the subfolder
@@ -23,9 +25,17 @@ public final class LaneFolders {
   public static List<Path> in(Path data) {
     int count = storedCount(data);
     for (int lane = count; lane < ServerId.MAX_LANES; lane++) {
-      count = Files.isDirectory(of(data, lane)) ? lane + 1 : count;
+      count = exists(of(data, lane)) ? lane + 1 : count;
     }
     return IntStream.range(0, count).mapToObj(lane -> of(data, lane)).toList();
+  }
+
+  private static boolean exists(Path folder) {
+    try {
+      return CarefulFiles.isFolder(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   public static Path of(Path data, int lane) {

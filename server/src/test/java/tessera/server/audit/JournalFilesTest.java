@@ -1,0 +1,82 @@
+package tessera.server.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.io.FileSync;
+import tessera.server.audit.AuditLog.Cursor;
+
+final class JournalFilesTest {
+  private static final byte[] ENTRY = "{}".getBytes(UTF_8);
+  private static final byte[] LINE = JournalLines.lineOf(ENTRY);
+  private static final String JOURNAL = "0000000000000001.audit";
+  private static final String RESERVE = "audit.reserve";
+
+  private final FileSync sync = new FileSync(FileChannel::force, Assertions::fail);
+  @TempDir Path folder;
+
+  @Test
+  void deletedFilesArePutBack() throws IOException {
+    open().append(1, 0, LINE, true);
+    JournalFiles files = open();
+    Files.delete(folder.resolve(JOURNAL));
+    Files.delete(folder.resolve(RESERVE));
+
+    assertThat(files.putBack()).isTrue();
+
+    assertThat(folder.resolve(RESERVE)).hasSize(JournalReserve.BYTES);
+    assertThat(open().page(Cursor.START).entries()).containsExactly(ENTRY);
+  }
+
+  @Test
+  void aJournalThatCouldNotBeReadAtTheStartComesBack() throws IOException {
+    open().append(1, 0, LINE, true);
+    makeUnreadable(JOURNAL);
+    JournalFiles files = open();
+    assertThat(files.lengths()).isEmpty();
+
+    makeReadable(JOURNAL);
+
+    assertThat(files.page(Cursor.START).entries()).containsExactly(ENTRY);
+  }
+
+  @Test
+  void aReserveThatCouldNotBeReadIsNotOverwrittenAndComesBack() throws IOException {
+    var reserve = new JournalReserve(folder.resolve(RESERVE), sync);
+    reserve.allocate();
+    reserve.add(new JournalReserve.Piece(1, 0, LINE), JournalReserve.BYTES);
+    makeUnreadable(RESERVE);
+    JournalFiles files = open();
+    assertThat(files.lengths()).isEmpty();
+    makeReadable(RESERVE);
+    Files.createDirectory(folder.resolve("0000000000000002.audit")); // Writing it fails.
+
+    assertThatIOException().isThrownBy(() -> files.append(2, 0, LINE, true));
+
+    assertThat(files.checkAgain()).isTrue();
+    assertThat(files.read(1, 0, LINE.length)).isEqualTo(LINE);
+  }
+
+  private JournalFiles open() {
+    return new JournalFiles(folder, folder.resolve(RESERVE), sync);
+  }
+
+  /** A link to itself cannot be opened. */
+  private void makeUnreadable(String name) throws IOException {
+    Files.move(folder.resolve(name), folder.resolve("hidden"));
+    Files.createSymbolicLink(folder.resolve(name), Path.of(name));
+  }
+
+  private void makeReadable(String name) throws IOException {
+    Files.delete(folder.resolve(name));
+    Files.move(folder.resolve("hidden"), folder.resolve(name));
+  }
+}
