@@ -32,7 +32,6 @@ final class UnreadablePacksTest {
     if (isAtStart) {
       archive.restart();
     }
-    archive.awaitUpkeep();
     var outcomes = new ArrayList<String>();
     owner.stream.read(
         new EntryPage(0, 1, 1), () -> outcomes.add("page"), () -> outcomes.add("failure"));
