@@ -7,7 +7,9 @@
  * inherited, but the roster may shrink to two servers.
  *
  * With -DVOUCH an operator may vouch for a disk that never went back, and server 0 may start on a
- * current copy in another place, while the original stays beside its mark.
+ * current copy in another place, while the original stays beside its mark. A vouch excuses the
+ * admissions up to some number. With -DFAILED_PROPOSAL one proposal admits process 0 and fails, and
+ * views with lower numbers may follow among the servers that did not promise it.
  *
  * Server 0's second process stands for a start on another machine, which neither reads nor changes
  * the mark. Its disk is empty or, with -DCOPIED_DISK, a copy. With -DALONE it never starts.
@@ -20,8 +22,20 @@
 
 /* A proof is out of date if an earlier process of server 0 was admitted after the disk's last flush. */
 unsigned viewsAtStart : 3;
+
+/* The failed proposal's number lies just above view failedAbove. */
+byte promisedFailed;
+unsigned failedAbove : 3;
+bool isFailedPassed, excusesFailed;
+unsigned excused : 3;
+#define later(a, b) ((a) > (b) -> (a) : (b))
+#define currentThrough(p) later(process[p].flushedView, (p == 0) * (excusesFailed -> failedAbove : excused))
+#define onViewStarted() \
+  isFailedPassed = isFailedPassed || (reporters & promisedFailed) != 0; \
+  failedAbove = (promisedFailed == 0 || isFailedPassed -> failedAbove : views)
+
 #ifndef TRUST_OUTDATED
-#define outdatedBy(known) (((admissionsOf(0, known) & (only(viewsAtStart) - 1)) >> process[0].flushedView) != 0)
+#define outdatedBy(known) (((admissionsOf(0, known) & (only(viewsAtStart) - 1)) >> currentThrough(0)) != 0)
 #endif
 
 #include "two-processes.pml"
@@ -102,6 +116,8 @@ inline stop(goesBack, keepsMemory) {
   serial++;
   viewsAtStart = views;
   isHeir = false;
+  excused = 0;
+  excusesFailed = false;
   restart();
 #ifdef MARK
   if
@@ -133,7 +149,18 @@ inline vouch() {
 #ifndef VOUCH_WITHOUT_KEEPER
   for (i : 1 .. SERVERS - 1) { keptBy[i] = (hasRecordOf(keptBy[i]) -> 0 : keptBy[i]) }
 #endif
-  proven = proven | only(me)
+  proven = proven | only(me);
+
+  /* Any later admission is promised by both other servers, so it is above what either has promised. */
+#if defined(VOUCH_IS_UNDATED)
+  excused = VIEWS
+#elif defined(VOUCH_HAS_OWN_DATE)
+  excused = my.promise;
+  excusesFailed = has(promisedFailed, me) && failedAbove >= excused
+#else
+  excused = later(process[1].promise, process[2].promise);
+  excusesFailed = (promisedFailed & ~only(me)) != 0 && failedAbove >= excused
+#endif
 }
 
 active proctype Machine() {
@@ -144,7 +171,14 @@ active proctype Machine() {
   :: d_step { !hasOldDisk -> copyDisk() }
 #ifdef VOUCH
   :: d_step { serial <= STOPS && !hasOldDisk -> copyDisk(); stop(false, false); isAway = true }
-  :: d_step { isCurrent && !has(proven, me) && mayVouch -> vouch() }
+  :: d_step { isCurrent && !has(running, SERVERS) && serial > 1 && mayVouch -> vouch() }
+#endif
+#ifdef VOUCH_FOR_THE_COPY
+  :: d_step { has(running, SERVERS) && isSameState(my, process[SERVERS]) -> proven = proven | only(SERVERS) }
+#endif
+#ifdef FAILED_PROPOSAL
+  :: d_step { promisedFailed == 0 && serial > 1 -> promisedFailed = only(me); failedAbove = views }
+  :: d_step { promisedFailed == only(me) && !isFailedPassed -> promisedFailed = promisedFailed | only(1) }
 #endif
   :: d_step { serial <= STOPS -> stop(false, false) }
   :: d_step { serial <= STOPS && hasOldDisk -> stop(true, false) }

@@ -217,7 +217,10 @@ inline work(n) {
 
 /* ---- Changing the view ----------------------------------------------------------------------- */
 
-#define isReplaced(p, known) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> process[p].flushedView) != 0)
+#ifndef currentThrough
+#define currentThrough(p) process[p].flushedView /* A vouch can raise it; see inherited-proof.pml. */
+#endif
+#define isReplaced(p, known) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> currentThrough(p)) != 0)
 #define flushedEpochOf(p) (view[process[p].flushedView].epoch)
 
 inline judge() {
@@ -279,6 +282,9 @@ inline startView() {
   numbersRise = (reporters & set) != 0;
   lemma(numbersRise);
   views++;
+#ifdef onViewStarted
+  onViewStarted();
+#endif
   printf("processes %d report for view %d, which names %d\n", reporters, views, named);
 
   next.base = base;

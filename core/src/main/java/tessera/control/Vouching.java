@@ -28,7 +28,8 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
   private static final String NOT_TAKEN =
       "not every replica took the order: look at the status. A disk that has moved must go back to"
           + " its former machine, host name and path, and one that left its proof with a missing"
-          + " server needs that server back. Otherwise use accept-loss";
+          + " server needs that server back. One that lacks what its server last wrote is an old copy."
+          + " Otherwise use accept-loss";
 
   private static final String FROZEN =
       "board %s has since gone on without the copy on %s: bring back %s, or accept their loss";

@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,10 @@ import tessera.runtime.BootMark;
 /**
  * A {@link BootMark} in a locked file on a tmpfs, which is named for the log's folder. The file is
  * mapped, so setting the mark takes no system call and cannot fail.
+ *
+ * <p>A mark that was restored from a copy would speak for an old disk. So the mark is sealed with
+ * its file's time of change, which the kernel renews at any other program's write and lets nobody
+ * set. A mark with a broken seal counts as blank.
  */
 final class MappedBootMark implements BootMark, Closeable {
   static final Path SHARED_MEMORY = Path.of("/dev/shm");
@@ -38,7 +44,8 @@ final class MappedBootMark implements BootMark, Closeable {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final int WRITER = 0;
   private static final int BATCH = Long.BYTES;
-  private static final int BYTES = 2 * Long.BYTES;
+  private static final int SEAL = 2 * Long.BYTES;
+  private static final int BYTES = 3 * Long.BYTES;
 
   private final FileChannel file;
   private final ByteBuffer memory;
@@ -73,14 +80,27 @@ final class MappedBootMark implements BootMark, Closeable {
       if (file.tryLock() == null) {
         throw new IOException(path + " is in use by another server");
       }
-      if (file.size() < BYTES) {
-        file.write(ByteBuffer.allocate(BYTES), 0); // A full tmpfs must fail here, and not later.
+      long size = file.size();
+      if (size < BYTES) {
+        // A full tmpfs must fail here, and not later.
+        file.write(ByteBuffer.allocate((int) (BYTES - size)), size);
       }
-      return new MappedBootMark(file, placeOf(path));
+      var mark = new MappedBootMark(file, placeOf(tmpfs, folder));
+      long seal = sealOf(path);
+      // A server of disk format 11 leaves a mark without a seal, which must outlast its upgrade.
+      if (size != SEAL && mark.load(SEAL) != seal) {
+        mark.set(0, 0);
+      }
+      mark.store(SEAL, seal);
+      return mark;
     } catch (IOException | OverlappingFileLockException e) {
       file.close();
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  private static long sealOf(Path path) throws IOException {
+    return ((FileTime) Files.getAttribute(path, "unix:ctime", NOFOLLOW_LINKS)).to(NANOSECONDS);
   }
 
   static Path pathOf(Path tmpfs, Path folder) throws IOException {
@@ -88,14 +108,15 @@ final class MappedBootMark implements BootMark, Closeable {
     return tmpfs.resolve("tessera-" + UUID.nameUUIDFromBytes(name));
   }
 
-  private static long placeOf(Path mark) throws IOException {
+  /** Returns the {@link #place} of a folder, whether or not the tmpfs can be used. */
+  static long placeOf(Path tmpfs, Path folder) throws IOException {
     var names = new ByteArrayOutputStream();
     for (Path name : NAMES_OF_MACHINE) {
       if (Files.isReadable(name)) {
         Files.copy(name, names);
       }
     }
-    names.writeBytes(mark.toString().getBytes(UTF_8));
+    names.writeBytes(pathOf(tmpfs, folder).toString().getBytes(UTF_8));
     return UUID.nameUUIDFromBytes(names.toByteArray()).getLeastSignificantBits(); // It is never 0.
   }
 
@@ -106,18 +127,29 @@ final class MappedBootMark implements BootMark, Closeable {
 
   @Override
   public long writer() {
-    return (long) LONGS.getVolatile(memory, WRITER);
+    return load(WRITER);
   }
 
   @Override
   public long batch() {
-    return (long) LONGS.getVolatile(memory, BATCH);
+    return load(BATCH);
   }
 
   @Override
   public void set(long writer, long batch) {
-    LONGS.setVolatile(memory, WRITER, writer);
-    LONGS.setVolatile(memory, BATCH, batch);
+    store(WRITER, writer);
+    store(BATCH, batch);
+  }
+
+  private long load(int offset) {
+    return (long) LONGS.getVolatile(memory, offset);
+  }
+
+  /** Reads first, because a page that is mapped in by a write renews the file's time of change. */
+  private void store(int offset, long value) {
+    if (load(offset) != value) {
+      LONGS.setVolatile(memory, offset, value);
+    }
   }
 
   @Override

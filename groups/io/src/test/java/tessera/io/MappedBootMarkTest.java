@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static tessera.io.MappedBootMark.SHARED_MEMORY;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +50,52 @@ class MappedBootMarkTest {
       return mark.place();
     } finally {
       Files.delete(MappedBootMark.pathOf(SHARED_MEMORY, folder));
+    }
+  }
+
+  @Test
+  void aMarkThatWasRestoredFromACopyIsBlank() throws IOException {
+    Path path = MappedBootMark.pathOf(SHARED_MEMORY, folder);
+    byte[] copy;
+    try (var mark = MappedBootMark.open(SHARED_MEMORY, folder)) {
+      mark.set(7, 41);
+      copy = Files.readAllBytes(path);
+      mark.set(7, 42);
+    }
+
+    // The kernel's clock for files ticks only every few milliseconds.
+    Object sealed = Files.getAttribute(path, "unix:ctime");
+    do {
+      Files.write(path, copy);
+    } while (Files.getAttribute(path, "unix:ctime").equals(sealed));
+
+    try (var mark = MappedBootMark.open(SHARED_MEMORY, folder)) {
+      assertThat(mark.writer()).isZero();
+      assertThat(mark.batch()).isZero();
+    }
+  }
+
+  @Test
+  void theMarkOfTheReleaseWithoutSealsOutlastsTheUpgrade() throws IOException {
+    var released = ByteBuffer.allocate(16).order(ByteOrder.nativeOrder()).putLong(7).putLong(41);
+    Files.write(MappedBootMark.pathOf(SHARED_MEMORY, folder), released.array());
+
+    for (int start = 0; start < 2; start++) {
+      try (var mark = MappedBootMark.open(SHARED_MEMORY, folder)) {
+        assertThat(mark.writer()).isEqualTo(7);
+        assertThat(mark.batch()).isEqualTo(41);
+      }
+    }
+  }
+
+  /** Otherwise a copy of its folder could be vouched for on any machine. */
+  @Test
+  void aDiskWhoseMarkCannotBeOpenedStillKnowsItsPlace() throws IOException {
+    long place = placeAfterReboot(folder);
+    Files.createDirectory(MappedBootMark.pathOf(SHARED_MEMORY, folder));
+
+    try (var disk = FileDisk.open(folder, Runnable::run, line -> {})) {
+      assertThat(disk.bootMark().place()).isEqualTo(place);
     }
   }
 

@@ -13,8 +13,9 @@ import tessera.runtime.BootMark;
  *
  * @param id the incarnation of its first process
  * @param place where its mark is
+ * @param isDiskOld whether this process found a log that lacks batches which were synced here
  */
-public record Lineage(long id, long place) {
+public record Lineage(long id, long place, boolean isDiskOld) {
   private static final int LEDGER = 7;
 
   /** Returns the lineage of this process. Call this before the log's first flush. */
@@ -22,14 +23,15 @@ public record Lineage(long id, long place) {
     Ledger ledger = log.ledger(Log.Namespace.SERVER, LEDGER);
     byte[] state = ledger.state();
     long lineage = incarnation;
+    boolean isDiskOld = state != null && log.syncedBatch() < mark.batch();
     if (state != null && !ledger.wasDamaged()) {
       var in = new Decoder(state);
-      if (in.fixed64() == mark.writer() && log.syncedBatch() >= mark.batch()) {
+      if (in.fixed64() == mark.writer() && !isDiskOld) {
         lineage = in.fixed64();
       }
     }
     ledger.putState(new Encoder().fixed64(incarnation).fixed64(lineage).toBytes());
     log.onBatchSynced(batch -> mark.set(incarnation, batch));
-    return new Lineage(lineage, mark.place());
+    return new Lineage(lineage, mark.place(), isDiskOld);
   }
 }

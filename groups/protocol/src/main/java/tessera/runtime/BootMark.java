@@ -8,27 +8,28 @@ package tessera.runtime;
 public interface BootMark {
   long NOWHERE = 0;
 
-  /** Stands in where a machine has no such memory. */
-  BootMark NONE =
-      new BootMark() {
-        @Override
-        public long place() {
-          return NOWHERE;
-        }
+  /** Returns a stand-in for a place that has no such memory. */
+  static BootMark forgetful(long place) {
+    return new BootMark() {
+      @Override
+      public long place() {
+        return place;
+      }
 
-        @Override
-        public long writer() {
-          return 0;
-        }
+      @Override
+      public long writer() {
+        return 0;
+      }
 
-        @Override
-        public long batch() {
-          return 0;
-        }
+      @Override
+      public long batch() {
+        return 0;
+      }
 
-        @Override
-        public void set(long writer, long batch) {}
-      };
+      @Override
+      public void set(long writer, long batch) {}
+    };
+  }
 
   /** Identifies the machine and the folder. It is the same after a reboot. */
   long place();

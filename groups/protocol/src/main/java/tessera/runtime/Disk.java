@@ -121,7 +121,7 @@ public interface Disk {
 
   /** Returns the mark that this machine's memory keeps for the disk. */
   default BootMark bootMark() {
-    return BootMark.NONE;
+    return BootMark.forgetful(BootMark.NOWHERE);
   }
 
   /** Durably removes a segment. */

@@ -1,7 +1,10 @@
 package tessera.group.membership;
 
+import java.util.Comparator;
 import java.util.List;
+import tessera.base.Formats;
 import tessera.group.message.LogTrust;
+import tessera.group.message.MemberStatus;
 import tessera.group.message.ProofMessage;
 import tessera.group.message.ProofMessage.Step;
 import tessera.group.peer.GroupPeer;
@@ -87,9 +90,27 @@ public final class ProofHandover {
     if (isKeeperOutOfReach() || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
-    hardState.vouch();
+    hardState.vouch(resources.log().format() >= Formats.DATED_VOUCH ? passedNumber() : 0);
     resources.counters().vouched.increment();
     return true;
+  }
+
+  /**
+   * Returns a number that every later admission of another process will exceed. Such an admission
+   * needs the promises of a majority without this server, so it is the highest that enough peers
+   * have promised to meet any such majority. This replica's own promise would not do, since the
+   * others may never have heard of it. Nor would one that a peer is only about to log.
+   */
+  private long passedNumber() {
+    int enough = Math.max(1, peers.roster().size() - peers.roster().majority());
+    return peers.othersAlive(GroupPeer::isOnRoster).stream()
+        .map(GroupPeer::memberStatus)
+        .filter(status -> status.activity() != MemberStatus.Activity.CHANGING)
+        .map(MemberStatus::promise)
+        .sorted(Comparator.reverseOrder())
+        .skip(enough - 1)
+        .findFirst()
+        .orElse(0L);
   }
 
   private List<GroupPeer> provenPeers() {

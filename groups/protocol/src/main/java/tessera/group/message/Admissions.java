@@ -123,8 +123,7 @@ public record Admissions(List<Entry> entries) {
     }
     boolean isReplaced =
         voter.trust() == LogTrust.PROVEN
-            && !standing.isVouched()
-            && entry.processes.latestRivalOf(member.incarnation()) > standing.flushedView();
+            && entry.processes.latestRivalOf(member.incarnation()) > standing.currentThrough();
     return isReplaced ? voter.withTrust(LogTrust.INTACT) : voter;
   }
 

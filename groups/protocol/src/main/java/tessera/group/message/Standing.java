@@ -11,17 +11,29 @@ import tessera.base.Encoder;
  *     {@link #UNKNOWN_COPY} for a server that has no replica, or has not been heard
  * @param flushedView the latest view that this log was flushed into, or 0
  * @param flushedEpoch the epoch of that view's latest roster
- * @param isVouched whether an operator has vouched for the log since then
+ * @param vouchedThrough if an operator has vouched for the log since then, a view number below that
+ *     of any admission that follows the vouch, and otherwise {@link #NOT_VOUCHED}
  */
-public record Standing(long copy, long flushedView, long flushedEpoch, boolean isVouched) {
+public record Standing(long copy, long flushedView, long flushedEpoch, long vouchedThrough) {
+  public static final long NOT_VOUCHED = -1;
   public static final long UNKNOWN_COPY = 0;
-  public static final Standing UNKNOWN = new Standing(UNKNOWN_COPY, 0, 0, false);
+  public static final Standing UNKNOWN = new Standing(UNKNOWN_COPY, 0, 0, NOT_VOUCHED);
 
   static Standing read(Decoder in) {
-    return new Standing(in.fixed64(), in.number(), in.number(), in.flag());
+    return new Standing(in.fixed64(), in.number(), in.number(), in.number() - 1);
   }
 
+  /** Format 11 has a flag in the last place, so its vouches excuse no admission. */
   void write(Encoder out) {
-    out.fixed64(copy).number(flushedView).number(flushedEpoch).flag(isVouched);
+    out.fixed64(copy).number(flushedView).number(flushedEpoch).number(vouchedThrough + 1);
+  }
+
+  boolean isVouched() {
+    return vouchedThrough != NOT_VOUCHED;
+  }
+
+  /** No process that was admitted up to this number has acknowledged what this log lacks. */
+  long currentThrough() {
+    return Math.max(flushedView, vouchedThrough);
   }
 }

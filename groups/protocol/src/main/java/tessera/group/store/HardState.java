@@ -34,6 +34,9 @@ public final class HardState {
   /** The flushed epoch of such a log until its first flush. It has no admissions to miss. */
   private static final long ANY_EPOCH = Long.MAX_VALUE;
 
+  /** The place of the proof of a log that is known to be an old copy. No machine has it. */
+  private static final long WITH_A_LATER_DISK = -1;
+
   private final Ledger ledger;
   private final Lineage lineage;
   private Roster roster;
@@ -41,7 +44,8 @@ public final class HardState {
   private boolean intact;
   private boolean proven;
   private boolean isDeclaredLost;
-  private boolean isVouched;
+  private boolean wasFlushedInThisProcess;
+  private long vouchedThrough = Standing.NOT_VOUCHED;
   private long copy;
   private long flushedView;
   private long flushedEpoch;
@@ -52,7 +56,7 @@ public final class HardState {
   /** The lineage of processes that has this log's proof, or 0. */
   private long provenLineage;
 
-  /** Where the mark of the last lineage that had the proof is, unless it has given the proof up. */
+  /** Where the last process that was proven ran, unless it has given the proof up. */
   private long placeOfProof = BootMark.NOWHERE;
 
   /** The process that left the proof with a peer, or 0. */
@@ -100,7 +104,10 @@ public final class HardState {
       }
     }
     observeView(earlier.promise());
-    if (state == null || ledger.wasDamaged()) {
+    if (lineage.isDiskOld()) {
+      placeOfProof = WITH_A_LATER_DISK;
+    }
+    if (state == null || ledger.wasDamaged() || lineage.isDiskOld()) {
       save();
     }
   }
@@ -173,17 +180,24 @@ public final class HardState {
 
   /**
    * Records an operator's statement that this disk is not an old copy. It lasts until the next
-   * restart.
+   * restart, or the admission of another process. It says nothing new of a process that has been
+   * flushed, whose only rivals are those that have run beside it.
+   *
+   * @param through as in {@link Standing#vouchedThrough}
    */
-  public void vouch() {
-    proven |= intact;
-    isVouched = intact;
+  public void vouch(long through) {
+    if (intact && !(proven && wasFlushedInThisProcess)) {
+      proven = true;
+      vouchedThrough = through;
+      placeOfProof = lineage.place();
+      save();
+    }
   }
 
   /** Makes the replica count as if it had restarted on a disk that may be old. */
   public void dropProof() {
     proven = false;
-    isVouched = false;
+    vouchedThrough = Standing.NOT_VOUCHED;
     provenLineage = 0;
   }
 
@@ -235,7 +249,7 @@ public final class HardState {
     depositor = 0;
   }
 
-  /** Whether this may be a copy, whose original can still inherit the proof through its mark. */
+  /** Whether this may be a copy, whose original is still proven or can inherit the proof. */
   public boolean isProofElsewhere() {
     return placeOfProof != BootMark.NOWHERE && placeOfProof != lineage.place();
   }
@@ -275,7 +289,7 @@ public final class HardState {
   /** Describes this replica to the quorum rules. */
   public QuorumRule.Voter asVoter(boolean hasMessages) {
     return new QuorumRule.Voter(
-        trust(), hasMessages, new Standing(copy, flushedView, flushedEpoch, isVouched));
+        trust(), hasMessages, new Standing(copy, flushedView, flushedEpoch, vouchedThrough));
   }
 
   /** Returns the admissions that this replica knows of. None has a number above its promise. */
@@ -320,7 +334,8 @@ public final class HardState {
     proven = true;
     takeProof();
     intact = true;
-    isVouched = false;
+    wasFlushedInThisProcess = true;
+    vouchedThrough = Standing.NOT_VOUCHED;
     flushedView = view.number();
     flushedEpoch = view.roster().epoch();
     admissions = admissions.retain(view.configuration()::includes);

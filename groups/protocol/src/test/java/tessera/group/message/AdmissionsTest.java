@@ -36,10 +36,18 @@ class AdmissionsTest {
   @Test
   void aRestartThatWasAdmittedButNeverFlushedCostsTheNextNothing() {
     Admissions restarted = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 5, 8);
-    var vouched = new QuorumRule.Voter(PROVEN, true, new Standing(OLD_LOG, 5, 0, true));
+    var vouched = new QuorumRule.Voter(PROVEN, true, new Standing(OLD_LOG, 5, 0, 8));
 
     assertThat(restarted.judge(THIRD, voter(INTACT, OLD_LOG, 5)).trust()).isEqualTo(INTACT);
     assertThat(restarted.judge(THIRD, vouched).trust()).isEqualTo(PROVEN);
+  }
+
+  @Test
+  void anAdmissionAfterAVouchBeatsIt() {
+    var vouched = new QuorumRule.Voter(PROVEN, true, new Standing(OLD_LOG, 5, 0, 7));
+    Admissions copied = Admissions.NONE.admit(SECOND, voter(INTACT, OLD_LOG, 5), 5, 8);
+
+    assertThat(copied.judge(FIRST, vouched).trust()).isEqualTo(INTACT);
   }
 
   @Test
@@ -81,6 +89,7 @@ class AdmissionsTest {
   }
 
   private static QuorumRule.Voter voter(LogTrust trust, long copy, long flushedView) {
-    return new QuorumRule.Voter(trust, true, new Standing(copy, flushedView, 0, false));
+    return new QuorumRule.Voter(
+        trust, true, new Standing(copy, flushedView, 0, Standing.NOT_VOUCHED));
   }
 }

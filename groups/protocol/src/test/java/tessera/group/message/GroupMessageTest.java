@@ -32,11 +32,11 @@ final class GroupMessageTest {
   private static final LogEntry.ViewStart START =
       new LogEntry.ViewStart(300, 4, new View(9, List.of(new Member(SERVER, -5)), CHANGE));
   private static final QuorumRule.Voter WITNESS =
-      new QuorumRule.Voter(LogTrust.INTACT, true, new Standing(77, 9, 2, true));
+      new QuorumRule.Voter(LogTrust.INTACT, true, new Standing(77, 9, 2, 11));
   private static final Admissions ADMISSIONS =
       Admissions.NONE.admit(
           new Member(new ServerId("s1"), 5),
-          new QuorumRule.Voter(LogTrust.NONE, false, new Standing(5, 0, 0, false)),
+          new QuorumRule.Voter(LogTrust.NONE, false, new Standing(5, 0, 0, Standing.NOT_VOUCHED)),
           0,
           12);
   private static final List<GroupMessage> ONE_OF_EACH =

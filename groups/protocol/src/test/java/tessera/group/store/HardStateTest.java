@@ -23,7 +23,7 @@ class HardStateTest {
 
     var hardState =
         new HardState(
-            ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0), 7, new Lineage(7, 1));
+            ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0), 7, new Lineage(7, 1, false));
 
     assertThat(hardState.promise()).isEqualTo(9);
     assertThat(hardState.trust()).isEqualTo(LogTrust.INTACT);

@@ -380,7 +380,7 @@ final class DiskAssumption implements Observer {
     }
   }
 
-  private boolean isOld(ServerId server) {
+  boolean isOld(ServerId server) {
     return histories.values().stream().anyMatch(history -> isOld(history, server));
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedServer;
 
 /**
@@ -43,7 +44,11 @@ final class Replacements {
   }
 
   static void replace(FaultContext context, SimulatedServer victim) {
-    context.replacements.replace(victim);
+    if (context.random.oneIn(4)) {
+      context.replacements.vouchAndReplace(victim);
+    } else {
+      context.replacements.replace(victim, context.random.oneIn(5));
+    }
   }
 
   static void wake(FaultContext context, SimulatedServer victim) {
@@ -63,8 +68,31 @@ final class Replacements {
     asleep.clear();
   }
 
-  private void replace(SimulatedServer victim) {
-    boolean copiesDisk = context.random.oneIn(5);
+  /** The operator first vouches for a server that is cut off, and then starts a copy of it. */
+  private void vouchAndReplace(SimulatedServer victim) {
+    List<ServerId> alone = List.of(victim.id());
+    context.network().partition(alone);
+    context.fleet.restart(victim.id());
+    context.later(100 * MILLIS, () -> vouchIfTrue(victim));
+    context.later(
+        200 * MILLIS,
+        () -> {
+          replace(victim, true);
+          context.network().rejoin(alone);
+        });
+  }
+
+  private void vouchIfTrue(SimulatedServer server) {
+    if (server.isRunning()
+        && !context.disks.isOld(server.id())
+        && !context.disks.isHeld(server.id())) {
+      for (ObservedReplica replica : server.replicas()) {
+        server.inNextTurn(replica.copy().server().lane(), () -> replica.group().vouch());
+      }
+    }
+  }
+
+  private void replace(SimulatedServer victim, boolean copiesDisk) {
     if (!victim.isUp()
         || victim.isTerminating()
         || victim.folder().isDamaged()

@@ -106,6 +106,7 @@ public final class SimulatedServer {
     if (copiesDisk) {
       folder.restore(former.image());
     }
+    moveTo(SimulatedBootMark.FIRST_PLACE + formerMachines.size());
     config = configOf(id(), new Address(address().host(), address().port() + 1));
     network.connect(former);
     network.onMoved(this);
