@@ -18,7 +18,7 @@ final class ServerHealth {
   /** A server that answers this soon after it was suspected was only late. */
   private static final long MISTAKE_NANOS = SECONDS.toNanos(1);
 
-  private static final long REMEMBER_MISTAKE_NANOS = SECONDS.toNanos(30);
+  private static final long REMEMBER_LATENESS_NANOS = SECONDS.toNanos(30);
 
   /** This spans several of the longest backoffs. */
   private static final long CUT_OFF_NANOS = SECONDS.toNanos(10);
@@ -30,8 +30,8 @@ final class ServerHealth {
   private volatile boolean suspected;
   private volatile long suspectedAtNanos;
   private volatile long suspectedSinceNanos;
-  private volatile boolean mistaken;
-  private volatile long mistakenAtNanos;
+  private volatile boolean wasLate;
+  private volatile long lateAtNanos;
   private volatile boolean leaving;
   private volatile boolean hasFailed;
   private volatile boolean inQuestion;
@@ -85,8 +85,7 @@ final class ServerHealth {
     if (suspected && !leaving) {
       suspected = false;
       if (nowNanos - suspectedSinceNanos < MISTAKE_NANOS) {
-        mistakenAtNanos = nowNanos;
-        mistaken = true;
+        onLate(nowNanos);
         hasFailed = false;
       }
     }
@@ -132,8 +131,14 @@ final class ServerHealth {
     return lacksMajority && nowNanos - noMajorityAtNanos < CUT_OFF_NANOS;
   }
 
-  boolean wasLatelyMistakenForDead(long nowNanos) {
-    return mistaken && nowNanos - mistakenAtNanos < REMEMBER_MISTAKE_NANOS;
+  /** Notes that a silence of the server has turned out to be only a delay. */
+  void onLate(long nowNanos) {
+    lateAtNanos = nowNanos;
+    wasLate = true;
+  }
+
+  boolean wasRecentlyLate(long nowNanos) {
+    return wasLate && nowNanos - lateAtNanos < REMEMBER_LATENESS_NANOS;
   }
 
   boolean isSuspected(long nowNanos) {

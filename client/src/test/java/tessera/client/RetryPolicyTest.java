@@ -259,6 +259,23 @@ final class RetryPolicyTest {
   }
 
   @Test
+  void aServerThatHasAnsweredAfterSilencesGetsAWholeAttemptWhileOthersHearIt() {
+    var unused = session.edit(EAST);
+    Request first = world.next();
+    unused = world.openSession().edit(EAST);
+    world.next();
+    first.socket().stuck = true;
+    world.pass(500);
+    first.confirm("east", 1);
+    unused = session.edit(EAST);
+    world.next();
+    long sentMillis = world.millis;
+
+    assertThat(world.next().server()).isEqualTo("s2");
+    assertThat(world.millis - sentMillis).isBetween(2_000L, 2_700L);
+  }
+
+  @Test
   void aConnectionThatAloneIsSilentIsLeftWithinASecond() {
     var unused = session.edit(EAST);
     Request request = world.next();

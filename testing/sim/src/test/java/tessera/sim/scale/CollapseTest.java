@@ -94,9 +94,6 @@ class CollapseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last four seconds carry 5,885 edits a second, for a cause that is not known",
-      withExceptions = AssertionError.class)
   void aFleetThatIsSaturatedEverywhereKeepsItsGoodput() {
     List<Sample> samples =
         run(
