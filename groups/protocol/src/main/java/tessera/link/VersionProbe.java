@@ -14,6 +14,9 @@ import tessera.base.ServerId;
 public final class VersionProbe {
   private static final int HELLO_BYTES = 448;
 
+  /** Such a release is known to answer this version, so the greeting never changes. */
+  private static final Formats.Range FIRST_LIVE_VERSION = Formats.wireOf(11, 11);
+
   private final Keyring keys;
 
   public VersionProbe(List<byte[]> secrets) {
@@ -25,7 +28,7 @@ public final class VersionProbe {
   public byte[] greeting(ServerId self, Address advertised) {
     var hello =
         new Hello(
-            Formats.WIRE,
+            FIRST_LIVE_VERSION,
             new Member(self, 1),
             advertised,
             0,
