@@ -64,6 +64,7 @@ final class LiveUpgradeTest extends FleetScenario {
   void anIdleBoardLogsNothingAndAdoptsTheFormatWithItsNextEdit() {
     begin(2, 3);
     SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    confirm(north, B);
     upgradeAll();
     fleet.runFor(LONG_ENOUGH);
     long position = north.replicas().get(0).position();

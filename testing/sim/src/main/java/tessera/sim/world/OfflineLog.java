@@ -3,6 +3,7 @@ package tessera.sim.world;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import tessera.base.Build;
 import tessera.base.Metrics;
 import tessera.log.Log;
 import tessera.log.LogSettings;
@@ -17,12 +18,13 @@ public final class OfflineLog {
   /** Crashes the server first, if it is up. */
   public static Log of(SimulatedServer server) {
     server.crash();
-    return of(server.disk());
+    return of(server.disk(), server.build());
   }
 
-  static Log of(Disk disk) {
+  static Log of(Disk disk, Build build) {
     return SegmentedLog.recover(
         new ReadOnly(disk),
+        build,
         LogSettings.DEFAULT,
         new Clock(),
         new SplittableRandom(0),

@@ -279,7 +279,7 @@ public final class SimulatedServer {
     if (world.builds().isNextFormatWanted() && build.equals(world.builds().older())) {
       try {
         for (int lane = 0; lane < folder.lanes(); lane++) {
-          OfflineLog.of(folder.disk(lane));
+          OfflineLog.of(folder.disk(lane), build);
         }
       } catch (UnknownFormatException refusal) {
         lastWords = refusal.getMessage();
