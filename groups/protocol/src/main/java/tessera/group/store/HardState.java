@@ -271,10 +271,12 @@ public final class HardState {
   /**
    * Whether this is a sole survivor that has restarted. It is a quorum by itself, so nobody would
    * contradict it if its disk were an old copy from before the group grew again, or if the group
-   * had meanwhile been forced to go on without it. Only an operator can rule that out.
+   * had meanwhile been forced to go on without it. Only an operator can rule that out. Any other
+   * sole member waits if its disk is known to be old.
    */
   public boolean awaitsOperator() {
-    return roster.size() == 1 && roster.era() > 0 && !proven && !isStarter;
+    boolean isDoubted = roster.era() > 0 || placeOfProof == WITH_A_LATER_DISK;
+    return roster.size() == 1 && isDoubted && !proven && !isStarter;
   }
 
   /** Returns the promise: this replica acknowledges nothing in a view with a lower number. */
