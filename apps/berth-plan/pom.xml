@@ -33,5 +33,11 @@
       <artifactId>tessera-app-kit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-groups-protocol</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.testing.FreePorts;
 
 /** Runs the chat as three processes. The timeout only ends a test that has failed. */
 @Timeout(300)
@@ -31,13 +30,7 @@ final class ChatTest {
   @BeforeEach
   void chooseAddresses() throws IOException {
     Files.writeString(folder.resolve("secret"), "s".repeat(32));
-    var sockets = new ArrayList<DatagramSocket>();
-    for (String name : NAMES) {
-      var socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
-      sockets.add(socket);
-      addresses.add(name + "=127.0.0.1:" + socket.getLocalPort());
-    }
-    sockets.forEach(DatagramSocket::close);
+    NAMES.forEach(name -> addresses.add(name + "=127.0.0.1:" + FreePorts.one()));
   }
 
   @AfterEach

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.log.Log;
 import tessera.log.LogSettings;
+import tessera.testing.FreePorts;
 
 /** Follows the README's steps after a loss, on real servers. B and C have worked on without A. */
 @Timeout(120)
@@ -48,9 +48,8 @@ final class AcceptLossTest {
   @BeforeEach
   void workOnWithoutA() throws Exception {
     for (ServerId name : List.of(A, B, C)) {
-      try (var socket = new DatagramSocket(0)) {
-        addresses.put(name, new Address("127.0.0.1", socket.getLocalPort()));
-      }
+
+      addresses.put(name, new Address("127.0.0.1", FreePorts.one()));
     }
     try (var b = new Program(B);
         var c = new Program(C)) {

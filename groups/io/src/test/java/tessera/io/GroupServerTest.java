@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import tessera.group.api.Application;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
+import tessera.testing.FreePorts;
 
 @Timeout(120)
 final class GroupServerTest {
@@ -28,13 +28,7 @@ final class GroupServerTest {
   private static final byte[] SECRET = new byte[32];
 
   @TempDir Path folder;
-  private final Address address;
-
-  GroupServerTest() throws IOException {
-    try (var socket = new DatagramSocket(0)) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
-    }
-  }
+  private final Address address = new Address("127.0.0.1", FreePorts.one());
 
   @Test
   void aClosedServerFreesItsPortAndFolderAndItsSuccessorHasItsMessages() throws IOException {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.base.Address;
 import tessera.link.LaneTag;
+import tessera.testing.FreePorts;
 
 @Timeout(120)
 class SharedPortTest {
@@ -81,9 +82,7 @@ class SharedPortTest {
     return lanes;
   }
 
-  private static InetSocketAddress freeAddress() throws IOException {
-    try (var socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      return (InetSocketAddress) socket.getLocalSocketAddress();
-    }
+  private static InetSocketAddress freeAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one());
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.base.Address;
+import tessera.testing.FreePorts;
 
 @Timeout(120)
 class UdpSocketTest {
@@ -81,9 +81,7 @@ class UdpSocketTest {
     return firstBytes;
   }
 
-  private static Address freeAddress() throws IOException {
-    try (var probe = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      return new Address(probe.getLocalAddress().getHostAddress(), probe.getLocalPort());
-    }
+  private static Address freeAddress() {
+    return new Address(InetAddress.getLoopbackAddress().getHostAddress(), FreePorts.one());
   }
 }

@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.base.Address;
 import tessera.runtime.Network;
 
@@ -22,6 +25,7 @@ import tessera.runtime.Network;
  * over the network can enable it.
  */
 public final class DevPartition implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(DevPartition.class);
   private static final long POLL_MILLIS = 50;
 
   private final Network real;
@@ -46,10 +50,18 @@ public final class DevPartition implements Network {
   }
 
   private void reread() {
+    Set<Integer> ports = read();
+    if (!ports.equals(farSide)) {
+      farSide = ports;
+      LOG.info("The ports beyond the partition are now {}", new TreeSet<>(ports));
+    }
+  }
+
+  private Set<Integer> read() {
     try {
-      farSide = Set.copyOf(Files.readAllLines(file).stream().map(Integer::valueOf).toList());
+      return Set.copyOf(Files.readAllLines(file).stream().map(Integer::valueOf).toList());
     } catch (IOException | NumberFormatException e) {
-      farSide = Set.of();
+      return Set.of();
     }
   }
 

@@ -3,10 +3,8 @@ package tessera.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +18,7 @@ import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 import tessera.server.backup.HttpCluster;
 import tessera.server.testing.Await;
+import tessera.testing.FreePorts;
 
 /** Tests which servers a backup asks, and which it believes. */
 final class BackupRoutingTest {
@@ -104,9 +103,7 @@ final class BackupRoutingTest {
     }
   }
 
-  private static URI closedPort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return URI.create("http://127.0.0.1:" + socket.getLocalPort());
-    }
+  private static URI closedPort() {
+    return URI.create("http://127.0.0.1:" + FreePorts.one());
   }
 }

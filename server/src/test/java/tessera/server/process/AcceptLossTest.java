@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.cli.DevPartition;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tools.jackson.databind.JsonNode;
@@ -95,18 +97,25 @@ class AcceptLossTest {
 
   /** Cuts the wires between that server and the others; with no others, mends every wire. */
   private void cutOff(String server, String... others) throws Exception {
-    var ports = new ArrayList<String>();
-    for (String other : others) {
-      ports.add(String.valueOf(cluster.server(other).port));
-      Files.write(dir.resolve(other), List.of(String.valueOf(cluster.server(server).port)));
+    for (ProcessCluster.Server each : cluster.servers) {
+      List<String> far =
+          each.name.equals(server)
+              ? List.of(others)
+              : List.of(others).contains(each.name) ? List.of(server) : List.of();
+      List<Integer> ports = far.stream().map(it -> cluster.server(it).port).sorted().toList();
+      DevPartition.write(dir.resolve(each.name), ports);
+      Await.until(
+          each.name + " has read its file",
+          () -> !each.process().isAlive() || farSideOf(each).equals(ports.toString()));
     }
-    Files.write(dir.resolve(server), ports);
-    if (others.length == 0) {
-      for (ProcessCluster.Server each : cluster.servers) {
-        Files.write(dir.resolve(each.name), List.of());
-      }
-    }
-    Thread.sleep(1_000); // The servers read these files every 50 ms.
+  }
+
+  private static String farSideOf(ProcessCluster.Server server) throws Exception {
+    return Pattern.compile("beyond the partition are now (.*)")
+        .matcher(server.process().out())
+        .results()
+        .map(found -> found.group(1))
+        .reduce("[]", (earlier, later) -> later);
   }
 
   private long edit(String via, int n) throws Exception {

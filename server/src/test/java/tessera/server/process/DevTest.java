@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tessera.server.testing.RawSocket;
+import tessera.testing.FreePorts;
 
 final class DevTest {
   @Test
@@ -18,8 +19,7 @@ final class DevTest {
       throws Exception {
     String hash;
     try (var dev =
-        LaunchedProcess.in(
-            dir, "dev", "--no-page-build", "--port=" + ProcessCluster.freePorts(6))) {
+        LaunchedProcess.in(dir, "dev", "--no-page-build", "--port=" + FreePorts.consecutive(6))) {
       Http first = awaitWelcome(dev);
       List<ProcessHandle> servers = dev.process().children().toList();
       assertThat(servers).hasSize(5);

@@ -48,7 +48,7 @@ final class FaultsTest {
   void aPausedSequencerIsReplacedAndAnswersNothingStaleWhenItWakes() throws Exception {
     ProcessCluster.Server sequencer = sequencer();
 
-    sequencer.process().signal("STOP");
+    sequencer.process().pause();
     planners.awaitProgress();
 
     sequencer.process().signal("CONT");

@@ -115,7 +115,7 @@ final class JavaClientTest {
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
 
     ProcessCluster.Server paused = sequencerWhileEditing(outcomes);
-    paused.process().signal("STOP");
+    paused.process().pause();
     outcomes.addAll(bookMany(outcomes.size()));
     awaitWatched(watched, outcomes.size());
     paused.process().signal("CONT");

@@ -2,6 +2,7 @@ package tessera.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,31 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
     if (new ProcessBuilder("bash", "-c", kill).start().waitFor() != 0) {
       throw new AssertionError(kill + " failed; the process said: " + err());
     }
+  }
+
+  /** Sends SIGSTOP, which takes a moment to reach every thread, and waits until it has. */
+  void pause() throws Exception {
+    signal("STOP");
+    Await.until("every thread has stopped", this::isStopped);
+  }
+
+  /** Linux shows each thread's state. Other systems stop a process as a whole. */
+  private boolean isStopped() {
+    File[] threads = new File("/proc/" + process.pid() + "/task").listFiles();
+    for (File thread : threads == null ? new File[0] : threads) {
+      try {
+        if (!Files.readString(thread.toPath().resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      } catch (IOException hasJustEnded) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
   }
 
   /** kill -9. */

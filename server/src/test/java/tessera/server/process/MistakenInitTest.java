@@ -48,7 +48,7 @@ final class MistakenInitTest {
     try (var cluster = new ProcessCluster(dir, 4)) {
       cluster.found();
       List<ProcessCluster.Server> seeds = cluster.servers.subList(0, 3);
-      cluster.server("s4").process().signal("STOP");
+      cluster.server("s4").process().pause();
       seeds.forEach(ProcessCluster.Server::kill);
       for (ProcessCluster.Server seed : seeds) {
         seed.wipe();

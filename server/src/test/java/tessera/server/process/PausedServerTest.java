@@ -34,14 +34,13 @@ final class PausedServerTest {
           var webSocket = Socket.to(http)) {
         halfRead.send(split.substring(0, split.length() - 1));
         established.send("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").expect("200");
-        paused.process().signal("STOP");
-        Thread.sleep(1_000); // The signal takes a moment to stop every thread.
+        paused.process().pause();
         try (var notYetAccepted = new RawSocket(paused.port)) {
           halfRead.send(split.substring(split.length() - 1));
           established.send(post(http, 2));
           notYetAccepted.send(post(http, 3));
           webSocket.send("{'type':'edit','ref':4," + edit(4).substring(1));
-          Thread.sleep(4_000);
+          Thread.sleep(5_000); // This is the stall, which may be longer.
 
           paused.process().signal("CONT");
 

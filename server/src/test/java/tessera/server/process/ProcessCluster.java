@@ -4,33 +4,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.server.testing.Http;
+import tessera.testing.FreePorts;
 
 /** Real server processes, named s1, s2 and so on. The first three are the seeds. */
 final class ProcessCluster implements AutoCloseable {
-  /**
-   * Below the ports that the kernel hands out, so that a dead server's is free when it returns.
-   * {@code docs/testing.md} lists the ranges of the suites that run beside this one.
-   */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(15_000, 25_000));
-
   final Path dir;
   final Path secret;
   final List<Server> servers = new ArrayList<>();
@@ -39,7 +26,7 @@ final class ProcessCluster implements AutoCloseable {
 
   final class Server {
     final String name = "s" + (servers.size() + 1);
-    final int port = freePort();
+    final int port = FreePorts.one();
     final Path data = dir.resolve(name);
     final Http http = new Http(port, token);
     String advertised = "127.0.0.1:" + port;
@@ -156,32 +143,6 @@ final class ProcessCluster implements AutoCloseable {
     assertThat(launch.err()).isEmpty();
     assertThat(launch.out()).hasLineCount(1);
     return launch.out().strip();
-  }
-
-  static int freePort() {
-    return freePorts(1);
-  }
-
-  /** Returns the first of so many consecutive free ports, none of which another test will get. */
-  static int freePorts(int count) {
-    while (true) {
-      int first = NEXT_PORT.getAndAdd(count);
-      if (IntStream.range(first, first + count).allMatch(ProcessCluster::isFree)) {
-        return first;
-      }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-    try (var tcp = new ServerSocket();
-        var udp = new DatagramSocket(null)) {
-      tcp.bind(address);
-      udp.bind(address);
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
   }
 
   /** Also fails the test if any server has crashed or warned on stderr. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.runtime.CpuList;
 import tessera.server.testing.Await;
+import tessera.testing.FreePorts;
 
 /** An operator's mistakes each end in one line that says what is wrong. */
 final class StartupTest {
@@ -40,7 +41,7 @@ final class StartupTest {
     s1.start();
     Await.until("s1 has started", () -> s1.process().out().contains("s1 serves"));
 
-    assertFails("in use by another process", "--listen=127.0.0.1:" + ProcessCluster.freePort());
+    assertFails("in use by another process", "--listen=127.0.0.1:" + FreePorts.one());
     assertOneLine(
         LaunchedProcess.in(
             cluster.dir, "init", "--url=http://" + s1.advertised, "--secret-file=" + otherSecret),

@@ -327,7 +327,8 @@ class SetAsideTest extends FleetScenario {
     await(() -> !board.isOn(D));
     fleet.runFor(Duration.ofSeconds(20));
 
-    for (int tries = 0; tries < 10 && replica.get() != null; tries++) {
+    // The JVM skips a collection while native code on any thread holds an array.
+    for (int tries = 0; tries < 1_000 && !replica.refersTo(null); tries++) {
       System.gc();
     }
     assertThat(replica.get()).isNull();

@@ -201,10 +201,13 @@ final class StateTransferTest extends GroupScenario {
     fleet.resume(F);
     runUntilNext(F, SNAPSHOTS_INSTALLED);
     fleet.runUntil(board::isCaughtUp);
+    long caughtUpSeq = board.seq();
+    // A replay holds an entry back unless a later record says that it is safe.
+    confirmVia(D);
     fleet.runFor(ofSeconds(1));
     fleet.restart(F);
 
-    assertThat(board.on(F).seq()).isEqualTo(board.seq());
+    assertThat(board.on(F).seq()).isBetween(caughtUpSeq, board.seq());
     recover();
   }
 
