@@ -16,17 +16,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
-/** The file with the copy of the log's marks. One thread writes it, and any thread may sync it. */
+/** The file with the copy of the log's marks. Any thread may call it. */
 final class MarkFile implements Closeable {
   private static final String NAME = "log.marks";
 
   private final Path path;
 
   /** Is null until the file is open. */
-  private volatile @Nullable FileChannel channel;
+  private @Nullable FileChannel channel;
 
-  private @Nullable FileIdentity identity;
-  private volatile boolean isDirty;
+  private volatile @Nullable FileIdentity identity;
 
   MarkFile(Path directory) {
     this.path = directory.resolve(NAME);
@@ -72,16 +71,10 @@ final class MarkFile implements Closeable {
     return ByteBuffer.wrap(Arrays.copyOf(mark.bytes(), SECTOR_BYTES));
   }
 
-  void write(Disk.Mark mark) throws IOException {
+  /** Writes and syncs. */
+  synchronized void write(Disk.Mark mark) throws IOException {
     if (channel != null) {
       SegmentFiles.writeFully(channel, sectorOf(mark), (long) mark.slot() * SECTOR_BYTES);
-      isDirty = true;
-    }
-  }
-
-  synchronized void sync() throws IOException {
-    if (channel != null && isDirty) {
-      isDirty = false;
       channel.force(false);
     }
   }

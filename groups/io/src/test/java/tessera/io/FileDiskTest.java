@@ -34,7 +34,7 @@ final class FileDiskTest {
 
   private static final int SEGMENT_BYTES = 300_000;
   private static final Disk.Mark MARK =
-      new Disk.Mark(1, SEGMENT_BYTES + Disk.SECTOR_BYTES, new byte[] {4, 5}, false);
+      new Disk.Mark(1, SEGMENT_BYTES + Disk.SECTOR_BYTES, new byte[] {4, 5});
 
   private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
   private final List<String> fatal = new ArrayList<>();

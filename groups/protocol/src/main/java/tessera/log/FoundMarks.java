@@ -38,7 +38,8 @@ final class FoundMarks {
 
   /**
    * Returns whether at most one batch follows this one. Marks that are older than the batch, as in
-   * a folder that was copied file by file, say nothing. Neither does the copy, which may lag.
+   * a folder that was copied file by file, say nothing. Neither does the copy, which a full disk
+   * does without.
    *
    * @param mayHoldEnd tells the segments that may hold this batch or a later one
    */

@@ -9,10 +9,10 @@ import tessera.runtime.Disk;
  * mark that holds its serial number. Recovery therefore knows which batch was begun last, even if
  * it can read nothing of that batch.
  *
- * <p>The marks lie in a trailer after the segment's batches, so that one sync covers both. They
- * take turns in two sectors, so that a power loss destroys at most one of them. Their copy outside
- * the segments reveals a file that was blanked or replaced together with its trailer. A segment of
- * format 10 or earlier has no trailer, and its marks are in the copy alone.
+ * <p>The marks lie in a trailer after the segment's batches. They take turns in two sectors, so
+ * that a power loss destroys at most one of them. Their copy outside the segments is synced with
+ * each batch too, and reveals a file that was blanked or replaced together with its trailer. A
+ * segment of format 10 or earlier has no trailer, and its marks are in the copy alone.
  */
 final class WriteMarks {
   private static final int BYTES = Long.BYTES + Integer.BYTES;
@@ -44,10 +44,9 @@ final class WriteMarks {
     return trailer.array();
   }
 
-  /** A segment's second batch syncs the copy, which then proves that the file is not blank. */
-  Disk.Mark of(BatchHeader batch, boolean isSecondOfSegment) {
+  Disk.Mark of(BatchHeader batch) {
     int slot = (int) (batch.serial() % Disk.MARK_SLOTS);
-    return new Disk.Mark(slot, offsetOf(slot), encode(batch.serial(), slot), isSecondOfSegment);
+    return new Disk.Mark(slot, offsetOf(slot), encode(batch.serial(), slot));
   }
 
   /** Returns the serial number in the copy of a slot, unless that is lost. */

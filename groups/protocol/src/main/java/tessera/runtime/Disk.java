@@ -29,13 +29,11 @@ public interface Disk {
 
   /**
    * A few bytes that have a sector of a segment's trailer to themselves. The disk also keeps a copy
-   * apart from all segments, which a power loss may leave a moment out of date, or destroy.
+   * apart from all segments, so that the loss of a segment's last writes shows.
    *
-   * @param offset where the sector begins. If the segment ends before it, the copy is synced
-   *     instead
-   * @param syncsCopy whether the write must also wait for the copy's sync
+   * @param offset where the sector begins. If the segment ends before it, there is only the copy
    */
-  record Mark(int slot, int offset, byte[] bytes, boolean syncsCopy) {}
+  record Mark(int slot, int offset, byte[] bytes) {}
 
   /** The unit in which the device writes. Every segment begins at the start of a sector. */
   default int sectorBytes() {
@@ -93,8 +91,8 @@ public interface Disk {
 
   /**
    * Like {@link #write}, for the first bytes of a buffer. The caller leaves them unchanged until
-   * {@code synced} runs, and may then reuse the buffer. The mark shares the write's sync, unless
-   * this disk keeps none.
+   * {@code synced} runs, and may then reuse the buffer. The mark and its copy are synced with the
+   * write, unless this disk keeps none.
    */
   default void writeFrom(
       long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {

@@ -103,6 +103,24 @@ final class WriteMarksTest {
   }
 
   @Test
+  void soItIsAfterAPowerLossWhereverTheLogEnds() {
+    begin(false);
+    while (written.size() < BATCHES) {
+      long segment = LogOffset.segment(append());
+      byte[] old = rig.disk.readNow(segment, 0, rig.disk.sizeOf(segment));
+      append();
+      if (LogOffset.segment(append()) == segment) {
+        LogFixture copy = afterPowerLoss();
+        copy.disk.putBack(segment, old);
+
+        copy.restart();
+
+        assertThat(copy.group(1).wasDamaged()).as("batch %d", written.size()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void unreadableMarksAloneAreNoDamageAndAreMendedByTheNextBatches() {
     begin(false);
     rig.disk.loseMark(0);
@@ -139,7 +157,6 @@ final class WriteMarksTest {
   }
 
   private LogFixture afterPowerLoss() {
-    rig.disk.outdateMarkCopy();
     SimulatedDisk.Image image = rig.disk.image();
     var copy = new LogFixture(0, LogSettings.small());
     copy.disk.restore(image);

@@ -71,7 +71,6 @@ public final class SimulatedDisk implements Disk {
   private final SimulatedBootMark bootMark = new SimulatedBootMark();
   private final TreeMap<Long, File> files = new TreeMap<>();
   private final Map<Integer, byte[]> marks = new TreeMap<>();
-  private final Map<Integer, byte[]> syncedMarks = new TreeMap<>();
   private final OperationQueue writes = new OperationQueue();
   private final OperationQueue directory = new OperationQueue();
   private final OperationQueue reads = new OperationQueue();
@@ -162,12 +161,15 @@ public final class SimulatedDisk implements Disk {
           if (isInFile) {
             putMark(file, mark.offset(), mark.bytes());
           }
-          if (!isInFile || mark.syncsCopy()) {
-            syncedMarks.putAll(marks);
-          }
           synced.run();
         };
-    Runnable torn = isInFile ? () -> tear(file, mark) : () -> tearCopy(mark);
+    Runnable torn =
+        () -> {
+          if (isInFile) {
+            tear(file, mark);
+          }
+          tearCopy(mark);
+        };
     write(segment, offset, Arrays.copyOf(buffer, length), marked, torn);
   }
 
@@ -176,40 +178,30 @@ public final class SimulatedDisk implements Disk {
     file.unreadable.remove(offset);
   }
 
-  /**
-   * Keeps the old mark, the new one or neither, as the salted checksum in the mark decides. The
-   * copy of a busy log's marks is as old as it may be.
-   */
+  /** Keeps the old mark, the new one or neither, as the salted checksum in the mark decides. */
   private void tear(File file, Mark mark) {
-    switch (fateOf(mark)) {
+    switch (fatesOf(mark) % 3) {
       case 0 -> putMark(file, mark.offset(), mark.bytes());
       case 1 -> putMark(file, mark.offset(), new byte[mark.bytes().length]);
       default -> {}
     }
-    outdateMarkCopy();
   }
 
   private void tearCopy(Mark mark) {
-    switch (fateOf(mark)) {
+    switch (fatesOf(mark) / 3) {
       case 0 -> marks.put(mark.slot(), mark.bytes());
       case 1 -> marks.remove(mark.slot());
       default -> {}
     }
   }
 
-  private static int fateOf(Mark mark) {
-    return Math.floorMod(Arrays.hashCode(mark.bytes()), 3);
+  private static int fatesOf(Mark mark) {
+    return Math.floorMod(Arrays.hashCode(mark.bytes()), 3 * 3);
   }
 
   @Override
   public byte[] readMarkCopy(int slot) {
     return marks.getOrDefault(slot, new byte[0]);
-  }
-
-  /** Takes the copy of the marks back to the last time that a write waited for its sync. */
-  public void outdateMarkCopy() {
-    marks.clear();
-    marks.putAll(syncedMarks);
   }
 
   /** Makes a slot unreadable in every segment and in the copy, until it is written again. */
@@ -465,6 +457,12 @@ public final class SimulatedDisk implements Disk {
     file(segment).put(offset, new byte[length], 0, length);
   }
 
+  /** Gives a segment the content that it had earlier, as a device that forgets writes would. */
+  public void putBack(long segment, byte[] earlier) {
+    damaged.add(segment);
+    file(segment).put(0, earlier, 0, earlier.length);
+  }
+
   /** Makes the sector with this byte unreadable, until all of it is written. */
   public void spoilSector(long segment, int offset) {
     damaged.add(segment);
@@ -527,7 +525,6 @@ public final class SimulatedDisk implements Disk {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
     marks.putAll(image.marks);
-    syncedMarks.putAll(marks);
     archive.restore(image.archive);
     lastWrite = image.lastWrite;
     damaged.clear();
@@ -540,7 +537,6 @@ public final class SimulatedDisk implements Disk {
     files.clear();
     archive.restore(Map.of());
     marks.clear();
-    syncedMarks.clear();
     damaged.clear();
     lastWrite = Extent.NONE;
   }
