@@ -74,6 +74,9 @@ public final class Main {
   public static void main(String[] args) {
     // Commands print JSON, which must not depend on a locale that cron or a container leaves unset.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+    if (!runsServers(args)) {
+      Logging.useStandardError();
+    }
     var commands =
         commandsFor(args)
             .setExpandAtFiles(false)
@@ -103,6 +106,11 @@ public final class Main {
       Logging.printError(String.valueOf(mistake.getMessage()));
       System.exit(CommandLine.ExitCode.USAGE);
     }
+  }
+
+  private static boolean runsServers(String[] args) {
+    return args.length > 0
+        && (args[0].equals("dev") || (args[0].equals("server") && !ServerCommands.isMeantBy(args)));
   }
 
   /** A server leaves out the other commands, since picocli takes long to inspect them. */

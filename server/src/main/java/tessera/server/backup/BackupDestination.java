@@ -80,7 +80,10 @@ public sealed interface BackupDestination {
 
   /** Gets no byte until the whole backup has been checked in the temporary folder. */
   record StandardOutput() implements BackupDestination {
-    private static final Path PATH = Path.of("/dev/stdout");
+    /** The launcher moves the stream to a descriptor on which nothing else prints. */
+    private static final int DESCRIPTOR = Integer.getInteger("tessera.backupDescriptor", 1);
+
+    private static final Path PATH = Path.of("/dev/fd/" + DESCRIPTOR);
     private static final int FILE_TYPE_BITS = 0170000;
     private static final int CHARACTER_DEVICE = 0020000;
 
@@ -95,10 +98,22 @@ public sealed interface BackupDestination {
 
     @Override
     public void publish(Path draft) throws IOException {
-      var out = new FileOutputStream(FileDescriptor.out);
+      var out = new FileOutputStream(descriptor());
       Files.copy(draft, out);
       if (Files.isRegularFile(PATH)) {
         out.getFD().sync();
+      }
+    }
+
+    /** Opening {@link #PATH} would fail for a socket, and for another user's pipe. */
+    private static FileDescriptor descriptor() {
+      try {
+        return (FileDescriptor)
+            Class.forName("sun.nio.ch.IOUtil")
+                .getMethod("newFD", int.class)
+                .invoke(null, DESCRIPTOR);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("cannot use descriptor " + DESCRIPTOR, e);
       }
     }
 

@@ -74,9 +74,6 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   private void report(int boards, int unchecked, long bytes, BackupDestination destination) {
-    if (destination instanceof BackupDestination.StandardOutput) {
-      System.setOut(System.err); // The report would otherwise become part of the backup.
-    }
     remote.say(
         RemoteOptions.object()
             .put("boards", boards)

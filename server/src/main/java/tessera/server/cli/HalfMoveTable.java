@@ -18,8 +18,8 @@ final class HalfMoveTable {
       var table = new TextTable("SUBJECT", "CLIENT", "N", "APPLIED ON", "MISSING FROM", "UNKNOWN");
       for (JsonNode move : moves) {
         table.add(
-            printable(move.path("subject")),
-            printable(move.path("client")),
+            move.path("subject"),
+            move.path("client"),
             move.path("n"),
             move.path("appliedOn")
                 .propertyStream()
@@ -54,13 +54,5 @@ final class HalfMoveTable {
               .collect(joining(", ")),
           boards.size() > MAX_BOARDS_NAMED ? " and more" : "");
     }
-  }
-
-  /** A client chooses its own name, which must not steer the operator's terminal. */
-  private static String printable(JsonNode name) {
-    String text = name.asString();
-    return text.chars().anyMatch(Character::isISOControl)
-        ? name.toString().replaceAll("\\p{Cc}", "?")
-        : text;
   }
 }

@@ -12,12 +12,20 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.LoggerFactory;
 
 /**
- * Configures logging as one line per event on stdout, which leaves stderr for a command's final
- * error. {@code -Dtessera.log=debug} sets the level, and {@code -Dlogback.configurationFile}
- * replaces this configuration.
+ * Configures logging as one line per event. A server logs on stdout, which leaves stderr for its
+ * final error. Other commands log on stderr, since scripts read their stdout. {@code
+ * -Dtessera.log=debug} sets the level, and {@code -Dlogback.configurationFile} replaces this
+ * configuration.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
   private static final int MAX_WAITING_LINES = 8192;
+
+  private static volatile String target = "System.out";
+
+  /** Call this before anything logs. */
+  public static void useStandardError() {
+    target = "System.err";
+  }
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
@@ -35,6 +43,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     var console = new ConsoleAppender<ILoggingEvent>();
     console.setContext(context);
     console.setEncoder(encoder);
+    console.setTarget(target);
     console.addFilter(new EchoFilter());
     console.start();
 

@@ -96,6 +96,10 @@ public final class OptionDefaults {
         throw new StartupException(
             place + " is not `OPTION = VALUE` with an option that `tessera server --help` lists");
       }
+      if (sides[1].strip().matches("[\"'#].*|.*\\s#.*")) {
+        throw new StartupException(
+            place + " has quotes or a comment; give the bare value, and a comment its own line");
+      }
       if (values.put(name, sides[1]) != null) {
         throw new StartupException(place + " sets " + name + " again; a list takes commas");
       }

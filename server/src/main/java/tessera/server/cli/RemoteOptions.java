@@ -3,6 +3,7 @@ package tessera.server.cli;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,13 +35,11 @@ final class RemoteOptions {
   @Option(
       names = "--secret-file",
       paramLabel = "FILE",
-      defaultValue = "${env:TESSERA_SECRET_FILE}",
       description = "The cluster's secret; or set TESSERA_SECRET_FILE.")
   @Nullable Path secretFile;
 
   @Option(
       names = "--token",
-      defaultValue = "${env:TESSERA_TOKEN}",
       description = "A token with the right, in place of the secret; or set TESSERA_TOKEN.")
   @Nullable String token;
 
@@ -80,12 +79,30 @@ final class RemoteOptions {
   }
 
   String token() {
-    if (secretFile != null) {
-      return TokenCommand.operatorToken(SecretFile.read(secretFile), Duration.ofDays(1));
-    } else if (token != null) {
-      return token;
+    return tokenWith(System.getenv());
+  }
+
+  /** A flag beats both variables, so that a narrow token never acts with the secret's rights. */
+  String tokenWith(Map<String, String> environment) {
+    String secretVariable = environment.getOrDefault("TESSERA_SECRET_FILE", "");
+    String tokenVariable = environment.getOrDefault("TESSERA_TOKEN", "");
+    if (token != null) {
+      return checked(token);
+    } else if (secretFile != null || !secretVariable.isBlank()) {
+      Path file = secretFile != null ? secretFile : Path.of(secretVariable);
+      return TokenCommand.operatorToken(SecretFile.read(file), Duration.ofDays(1));
+    } else if (!tokenVariable.isBlank()) {
+      return checked(tokenVariable);
     }
     throw new StartupException("give --secret-file, or a --token");
+  }
+
+  /** The JDK's own complaint about a header would quote the token. */
+  private static String checked(String token) {
+    if (!token.strip().matches("\\p{Graph}+")) {
+      throw new StartupException("the token is empty, or has a character that no token has");
+    }
+    return token.strip();
   }
 
   JsonNode get(String path) throws InterruptedException {

@@ -27,7 +27,13 @@ final class TextTable {
     rows.add(
         Arrays.stream(cells)
             .map(cell -> cell instanceof JsonNode value ? text(value) : cell.toString())
+            .map(TextTable::printable)
             .toList());
+  }
+
+  /** Users choose names and affinities, which must neither forge a row nor steer the terminal. */
+  private static String printable(String text) {
+    return text.replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?");
   }
 
   void addFields(JsonNode object, String... names) {
@@ -35,6 +41,11 @@ final class TextTable {
   }
 
   void print() {
+    System.out.print(this);
+  }
+
+  @Override
+  public String toString() {
     var widths = new int[rows.get(0).size()];
     for (List<String> row : rows) {
       Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
@@ -48,6 +59,6 @@ final class TextTable {
       }
       out.append(line.toString().stripTrailing()).append('\n');
     }
-    System.out.print(out);
+    return out.toString();
   }
 }

@@ -65,6 +65,15 @@ final class OptionDefaultsTest {
   }
 
   @Test
+  void quotesAndCommentsDoNotBecomePartOfAValue() throws IOException {
+    for (String line :
+        List.of("zone = a  # rack 1", "zone = \"a\"", "data = '/srv'", "zone = # a")) {
+      String file = write("name = s1", line);
+      assertThatThrownBy(() -> flagsIn(file)).hasMessageMatching("line 2 of .* has quotes or a .*");
+    }
+  }
+
+  @Test
   void theArchivesExampleIsSound() {
     assertThat(flagsIn("../release/tessera.conf")).contains("--name=s1", "--seeds=10.0.2.1:7400");
   }

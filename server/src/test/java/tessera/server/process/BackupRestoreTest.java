@@ -98,7 +98,7 @@ class BackupRestoreTest {
       Http http = cluster.server("s1").http;
       assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isIn(200, 201);
 
-      LaunchedProcess backup = run(cluster, "backup", "-");
+      LaunchedProcess backup = runWith("-Xlog:gc", cluster, "backup", "-");
 
       assertThat(backup.exitCode()).isZero();
       assertThat(backup.err()).contains("Backed up 1 boards to the standard output");
@@ -234,12 +234,20 @@ class BackupRestoreTest {
   }
 
   private static LaunchedProcess run(ProcessCluster cluster, String... command) throws IOException {
+    return runWith("", cluster, command);
+  }
+
+  private static LaunchedProcess runWith(
+      String javaOptions, ProcessCluster cluster, String... command) throws IOException {
     Stream<String> way =
         Stream.of(
             "--url=http://127.0.0.1:" + cluster.server("s1").port,
             "--secret-file=" + cluster.secret);
-    return LaunchedProcess.in(
-        cluster.dir, Stream.concat(Stream.of(command), way).toArray(String[]::new));
+    return LaunchedProcess.of(
+        LaunchedProcess.LAUNCHER,
+        javaOptions,
+        cluster.dir,
+        Stream.concat(Stream.of(command), way).toArray(String[]::new));
   }
 
   private static String succeed(LaunchedProcess launch) throws Exception {
