@@ -13,7 +13,7 @@ The flag had no date, so it also excused admissions that came afterwards.
 
 | Option | Result |
 | --- | --- |
-| Let a `vouch` excuse nothing | Safe, but a server that crashes twice beside a dead one would need `accept-loss`. This is what a cluster in format 11 does, since its messages have room only for a flag. |
+| Let a `vouch` excuse nothing | Safe, but a server that crashes twice beside a dead one would need `accept-loss`. |
 | Excuse admissions up to the replica's own promise | This was the report's proposal. Spin breaks it (`VOUCH_HAS_OWN_DATE`): the replica may have promised a proposal that nobody else heard of, and the others then admit the copy under a lower number. |
 | Excuse only the admissions that the replica knows of | A stalled peer does not publish its admissions, and a record keeps only the highest rival, so a later one with a lower number would hide behind it. Not built. |
 | **Excuse admissions up to a number that enough peers have promised** | Chosen. A later admission needs a majority of the other servers, and so a higher number. |
@@ -21,6 +21,9 @@ The flag had no date, so it also excused admissions that came afterwards.
 ## Fix
 
 `Standing.vouchedThrough` replaces the flag, and `ProofHandover.passedNumber` computes it. A `vouch` does nothing to a process that has been flushed since it started. The library's `Group.vouch` takes the same path.
+
+The number was at first sent only after `upgrade finalize`. Seeds 420, 1123 and 1786 then showed groups in format 11 that no `vouch` could restart, and a stalled directory cannot be finalized.
+So it is always sent, in the flag's place. It is never stored, and `4ee577bd` reads any number but 0 there as true, so the two releases work together. A server of that release still judges a `vouch` by the old rule.
 
 ## Tests
 

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Formats;
 import tessera.log.Extent;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -135,11 +134,6 @@ final class MemoryHistory implements Log, Ledger {
   @Override
   public long costOfBases() {
     return 0;
-  }
-
-  @Override
-  public int format() {
-    return Formats.DISK.newest();
   }
 
   @Override

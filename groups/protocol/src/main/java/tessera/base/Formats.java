@@ -27,9 +27,6 @@ public final class Formats {
   /** The directory records the era in which a deleted board was sealed. */
   public static final int SEALED_ERAS = 12;
 
-  /** A vouch names the last admission that it excuses. */
-  public static final int DATED_VOUCH = 12;
-
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -121,7 +121,7 @@ public final class SegmentedLog implements Log {
     reclaimer.wake();
   }
 
-  @Override
+  /** Returns the format that new batches name. At first it is that of the last batch found. */
   public int format() {
     return format.getAsInt();
   }

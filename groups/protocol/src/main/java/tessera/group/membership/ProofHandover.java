@@ -2,7 +2,6 @@ package tessera.group.membership;
 
 import java.util.Comparator;
 import java.util.List;
-import tessera.base.Formats;
 import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ProofMessage;
@@ -90,7 +89,7 @@ public final class ProofHandover {
     if (isKeeperOutOfReach() || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
-    hardState.vouch(resources.log().format() >= Formats.DATED_VOUCH ? passedNumber() : 0);
+    hardState.vouch(passedNumber());
     resources.counters().vouched.increment();
     return true;
   }

@@ -23,7 +23,7 @@ public record Standing(long copy, long flushedView, long flushedEpoch, long vouc
     return new Standing(in.fixed64(), in.number(), in.number(), in.number() - 1);
   }
 
-  /** Format 11 has a flag in the last place, so its vouches excuse no admission. */
+  /** The last field is a flag to an earlier release, which takes any number but 0 for true. */
   void write(Encoder out) {
     out.fixed64(copy).number(flushedView).number(flushedEpoch).number(vouchedThrough + 1);
   }
