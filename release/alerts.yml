@@ -131,11 +131,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The history on {{ $labels.instance }} is running out of room, and the largest boards lose theirs early"
+          summary: "The history on {{ $labels.instance }} is running out of room"
 
       - alert: TesseraHistoryAtRisk
         expr: >
-          tessera_archive_failing == 1
+          tessera_archive_failing > 0
           or increase(tessera_archive_damaged_files_total[1h]) > 0
         for: 5m
         labels: {severity: ticket}

@@ -12,7 +12,6 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
-import tessera.base.Encoder;
 import tessera.base.Metrics;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -22,12 +21,15 @@ import tessera.runtime.Clock;
  * A node's archive. It gathers the new entries of all its {@link ArchiveStream}s in one batch,
  * while the batch before it is written.
  *
- * <p>The archive never holds up the log. While it cannot write, it keeps what fits in memory and
- * leaves out the rest, which the streams later report as missing.
+ * <p>It never drops an entry. When too much waits to be written, because the disk is slow or fails,
+ * it {@linkplain Log#holdBack holds back the log}, and the node takes no more messages.
  */
 public final class Archive {
   /** The ledgers of the two batches, in the history's namespace. No group's number gives these. */
   public static final List<Integer> LEDGERS = List.of(Integer.MIN_VALUE, Integer.MIN_VALUE + 1);
+
+  /** The ledger that says how long the node has run, in the same namespace. */
+  public static final int TIME_LEDGER = Integer.MAX_VALUE;
 
   private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
 
@@ -38,13 +40,12 @@ public final class Archive {
   private final Log log;
   private final RandomGenerator random;
   private final PackStore store;
+  private final RunningTime runningTime;
   private final Upkeep upkeep;
   private final Clock.Timer flushTimer;
   private final Counter added;
-  private final Counter leftOut;
   private final Set<ArchiveStream> streams = new LinkedHashSet<>();
   private final List<Runnable> roomWaiters = new ArrayList<>();
-  private final Encoder scratch = new Encoder();
   private Batch open;
 
   /** Is empty, unless it is being written or could not be. */
@@ -59,6 +60,7 @@ public final class Archive {
   /** Reads no file of the archive, so its size does not delay a start. */
   public Archive(
       ArchiveFolder folder,
+      SharedRoom room,
       ArchiveSettings settings,
       Log log,
       Clock clock,
@@ -68,16 +70,19 @@ public final class Archive {
     this.log = log;
     this.random = random;
     this.store = new PackStore(folder, settings.blockBytes());
-    this.open = new Batch(log, LEDGERS.get(0));
-    this.sealed = new Batch(log, LEDGERS.get(1));
-    this.upkeep = new Upkeep(store, this::surveyItems, settings, clock, metrics);
+    this.open = new Batch(log, LEDGERS.get(0), this::onInTheWay);
+    this.sealed = new Batch(log, LEDGERS.get(1), this::onInTheWay);
+    this.runningTime = new RunningTime(log, clock);
+    this.upkeep =
+        new Upkeep(store, room.join(folder), this::surveyItems, settings, log, clock, metrics);
     this.flushTimer = clock.timer(this::flush);
     this.added = metrics.counter("archive_edits_total", "Edits that were added to the history.");
-    this.leftOut =
-        metrics.counter(
-            "archive_edits_left_out_total", "Edits that could not be, and are copied from peers.");
     metrics.gauge("archive_backlog_bytes", "History that waits to be written.", this::backlogBytes);
-    metrics.gauge("archive_failing", "1 while it cannot be written.", () -> isFailing ? 1 : 0);
+    metrics.gauge(
+        "archive_failing",
+        "1 while it cannot be written.",
+        Metrics.Merge.MAX,
+        () -> isFailing ? 1 : 0);
   }
 
   /** Opens the stream that the state of this ledger describes, or else an empty one. */
@@ -92,14 +97,25 @@ public final class Archive {
   public void start() {
     hasStarted = true;
     upkeep.start();
+    log.holdBack(isBehind());
     if (backlogBytes() > 0) {
       flushTimer.setWithin(settings.flushNanos());
     }
   }
 
-  /** Returns whether entries come faster than they are written, so that work should be refused. */
-  public boolean isBehind() {
-    return !isFailing && backlogBytes() > settings.backlogBytes() / 2;
+  /** Returns whether the archive cannot be written, and that has come to hold back the log. */
+  public boolean isStuck() {
+    return isFailing && isBehind();
+  }
+
+  /** Returns whether so much waits that even the messages that are logged already must wait. */
+  public boolean isOverfull() {
+    return backlogBytes() > settings.backlogBytes();
+  }
+
+  /** While nothing can be written, the log may have to carry all that waits. */
+  private boolean isBehind() {
+    return backlogBytes() > (isFailing ? settings.bufferBytes() : settings.backlogBytes() / 2);
   }
 
   /** Runs the action, possibly at once, when the open batch has room. */
@@ -143,6 +159,10 @@ public final class Archive {
     return batch < (sealed.buffer().isEmpty() ? openBatch : openBatch - 1);
   }
 
+  RunningTime runningTime() {
+    return runningTime;
+  }
+
   long newStreamId() {
     return random.nextLong(1, Long.MAX_VALUE);
   }
@@ -155,16 +175,6 @@ public final class Archive {
     streams.remove(stream);
   }
 
-  /** Adds an entry unless the backlog is at its limit. */
-  void offer(long stream, long ordinal, long millis, Encoder content) {
-    if (backlogBytes() < settings.backlogBytes()) {
-      add(stream, ordinal, millis, content.buffer(), 0, content.size());
-    } else {
-      leftOut.increment();
-      surveySoon();
-    }
-  }
-
   void add(long stream, long ordinal, long millis, byte[] bytes, int offset, int length) {
     WriteBuffer buffer = open.buffer();
     if (buffer.isEmpty()) {
@@ -172,6 +182,7 @@ public final class Archive {
     }
     buffer.add(stream, ordinal, millis, bytes, offset, length);
     added.increment();
+    log.holdBack(isBehind());
     if (buffer.bytes() >= settings.bufferBytes() && !isFailing) {
       flush();
     }
@@ -183,9 +194,20 @@ public final class Archive {
   }
 
   /** A full disk has a reserve for copying the messages that a checkpoint replaces by these. */
-  void protect(long stream) {
-    sealed.protect(stream, scratch);
-    open.protect(stream, scratch);
+  boolean protect(long stream, Ranges except) {
+    if (sealed.protect(stream, except) && open.protect(stream, except)) {
+      return true;
+    }
+    hurry();
+    return false;
+  }
+
+  private void onInTheWay(Batch batch, long keptBytes) {
+    if (isFailing) {
+      batch.moveForward(keptBytes);
+    } else if (log.isDiskFull()) {
+      hurry();
+    }
   }
 
   void read(long stream, EntryPage page, long last, Runnable done, Runnable failed) {
@@ -209,6 +231,9 @@ public final class Archive {
   }
 
   private Map<ArchiveStream, Survey.Item> surveyItems() {
+    if (runningTime.store()) {
+      streams.forEach(ArchiveStream::noteAge);
+    }
     var items = new LinkedHashMap<ArchiveStream, Survey.Item>();
     for (ArchiveStream stream : streams) {
       Ranges inSealed = Ranges.of(sealed.buffer().entriesOf(stream.id()));
@@ -250,10 +275,7 @@ public final class Archive {
             && Merge.takes(buffer.bytes(), settings, upkeep.room());
     PackStore.Job<Long> job =
         () -> store.add(buffer, isBrief ? BlockCodec.QUICK_LEVEL : BlockCodec.LEVEL);
-    if (log.isDiskFull()) {
-      // A pack would take the room of a segment that the log has freed in order to make a new one.
-      onFailure(new IOException("the disk is full"));
-    } else if (hasStarted) {
+    if (hasStarted) {
       store.submit(job, unused -> onWritten(), this::onFailure);
     } else {
       store.attempt(job, unused -> onWritten(), this::onFailure).run();
@@ -266,6 +288,7 @@ public final class Archive {
       isFailing = false;
     }
     sealed.onWritten();
+    log.holdBack(isBehind());
     isWriting = false;
     writeIfDue();
     tellRoomWaiters();
@@ -274,14 +297,16 @@ public final class Archive {
     }
   }
 
-  private void onFailure(IOException failure) {
+  private void onFailure(IOException cause) {
     if (!isFailing) {
-      LOG.warn("The history cannot be written, and waits in memory: {}", failure.getMessage());
       isFailing = true;
+      LOG.warn(
+          "The history cannot be written, and waits in memory. If that lasts, this server takes no"
+              + " more edits: {}",
+          cause.getMessage());
     }
     isWriting = false;
-    sealed.releaseSegments();
-    open.releaseSegments();
+    upkeep.onWriteFailed();
     flushTimer.setAfter(settings.upkeepNanos() / 4);
   }
 

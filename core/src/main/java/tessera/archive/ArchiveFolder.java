@@ -11,9 +11,18 @@ public interface ArchiveFolder {
   /**
    * The room on the disk, in bytes.
    *
-   * @param allowed how large this archive may be within the server's share of the disk
+   * @param allowed the share of the disk that the archives on it may take together
    */
   record Space(long allowed, long free, long total) {}
+
+  /** Says that the disk has refused a write for lack of room. */
+  final class NoRoomException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public NoRoomException(String message) {
+      super(message);
+    }
+  }
 
   /** A file that is being written. After a crash it exists whole or not at all. */
   interface NewFile {
@@ -50,6 +59,5 @@ public interface ArchiveFolder {
   /** Removes the file if it exists. A crash may bring it back. */
   void delete(String name) throws IOException;
 
-  /** Returns the room for an archive that has this size now. */
-  Space space(long usedBytes) throws IOException;
+  Space space() throws IOException;
 }

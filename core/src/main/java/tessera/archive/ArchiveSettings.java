@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The sizes and timing of an archive.
  *
  * @param bufferBytes the size at which new entries are written as a pack
- * @param backlogBytes how much may wait to be written. At half of it the archive {@linkplain
- *     Archive#isBehind is behind}, and at all of it new entries are left out
+ * @param backlogBytes how much may wait to be written. At half of it the log is held back, and at
+ *     all of it the archive {@linkplain Archive#isOverfull is overfull}
  * @param blockBytes how much is compressed together, and so has to be read for one entry
  * @param packBytes about the largest pack that a merge makes
  * @param fanIn how many packs of one generation are merged into one
@@ -36,6 +36,11 @@ public record ArchiveSettings(
         SECONDS.toNanos(10),
         SECONDS.toNanos(5),
         HOURS.toNanos(1));
+  }
+
+  /** Returns how much of the disk must be free for a new pack, and a new segment of the log. */
+  long workingBytes() {
+    return packBytes / 4;
   }
 
   /** Returns tiny sizes, so that a short simulation writes, merges and surveys many packs. */

@@ -19,8 +19,7 @@ import tessera.log.Ledger;
 public final class ArchiveStream {
   /** What a stream needs of its owner. */
   public interface Owner {
-    /** Returns the time before which entries are no longer wanted, or 0. */
-    long expiredBeforeMillis();
+    Retention retention();
 
     /** Is called when the missing entries have changed. */
     void onMissingChanged();
@@ -31,8 +30,13 @@ public final class ArchiveStream {
   private final Archive archive;
   private final Ledger ledger;
   private final Owner owner;
+  private final Ages ages = new Ages();
   private long id = NO_ID;
   private long last;
+
+  /** When the last ordinal was set. */
+  private long lastNanos;
+
   private long floor;
 
   /** The entries that the owner has declared missing, whatever the packs have. */
@@ -42,7 +46,9 @@ public final class ArchiveStream {
   private Ranges unfound = Ranges.NONE;
 
   private Ranges lost = Ranges.NONE;
+  private long elsewhereThrough;
   private boolean isChecked = true;
+  private boolean isUnsaved;
 
   /** The missing entries that have been supplied, and are not in a pack yet. */
   private Ranges supplied = Ranges.NONE;
@@ -74,6 +80,9 @@ public final class ArchiveStream {
       // The first builds of format 11 end here, and list what is lost among what is gone.
       lost = aboveFloor(in.remaining() > 0 ? Ranges.read(in) : gone);
       unfound = lost;
+      if (in.remaining() > 0) {
+        ages.read(in);
+      }
       isChecked = false;
       archive.register(this);
     }
@@ -89,30 +98,36 @@ public final class ArchiveStream {
     if (isBlank()) {
       save();
     }
-    last = ordinal;
+    setLast(ordinal);
     if (batch != archive.openBatch()) {
       bytesInBatchBefore = batch + 1 == archive.openBatch() ? bytesInBatch : 0;
       bytesInBatch = 0;
       batch = archive.openBatch();
     }
     bytesInBatch += content.size();
-    archive.offer(id, ordinal, millis, content);
+    archive.add(id, ordinal, millis, content.buffer(), 0, content.size());
   }
 
   /** Says which ordinal is the last, when the owner's state has been replaced. */
   public void endAt(long ordinal) {
-    last = ordinal;
-    change(() -> ceaseToMiss(Ranges.of(ordinal, Long.MAX_VALUE)));
+    setLast(ordinal);
+    change(() -> ceaseToMiss(Ranges.of(Math.max(ordinal, elsewhereThrough), Long.MAX_VALUE)));
   }
 
   /**
    * Copies the entries that are not in a pack yet into the log. Call it before logging a
    * checkpoint, after which a replay would no longer append them again.
+   *
+   * @return false if the log has no room for them. No checkpoint may be logged then
    */
-  public void protect() {
-    archive.protect(id);
+  public boolean protect() {
+    // What has been supplied would be supplied again after a crash.
+    if (!archive.protect(id, supplied)) {
+      return false;
+    }
     bytesInBatch = 0;
     bytesInBatchBefore = 0;
+    return true;
   }
 
   /** Returns about how much {@link #protect} would log now. */
@@ -163,12 +178,28 @@ public final class ArchiveStream {
 
   /** Returns the entries that are missing, of which some may be on their way to the disk. */
   public Ranges missing() {
-    return declared.plus(unfound);
+    return declared.plus(unfound.minus(Ranges.of(0, elsewhereThrough)));
   }
 
   /** Returns the missing entries that have yet to be supplied. */
   public Ranges wanted() {
     return missing().minus(supplied);
+  }
+
+  /**
+   * Says that the owner has the entries up to this ordinal in another place, from which it will
+   * supply those that are {@link #absent}. They are not missing until it says otherwise.
+   */
+  public void holdElsewhere(long ordinal) {
+    if (isChecked) {
+      unfound = unfound.plus(aboveFloor(Ranges.of(elsewhereThrough, ordinal)));
+    }
+    elsewhereThrough = ordinal;
+  }
+
+  /** Works like {@link #wanted}, and includes the entries that are held elsewhere. */
+  public Ranges absent() {
+    return declared.plus(unfound).minus(supplied);
   }
 
   public boolean isGone(long ordinal) {
@@ -193,7 +224,7 @@ public final class ArchiveStream {
     if (isBlank()) {
       save();
     }
-    Ranges ordinals = Ranges.of(entries).within(missing());
+    Ranges ordinals = Ranges.of(entries).within(declared.plus(unfound));
     supplied = supplied.plus(ordinals);
     lost = lost.minus(ordinals);
     for (Entry it : entries) {
@@ -276,6 +307,8 @@ public final class ArchiveStream {
     last = 0;
     lineage = 0;
     floor = 0;
+    elsewhereThrough = 0;
+    ages.forgetThrough(Long.MAX_VALUE);
     isChecked = true;
     ceaseToMiss(Ranges.of(0, Long.MAX_VALUE));
     if (wasMissing) {
@@ -287,24 +320,38 @@ public final class ArchiveStream {
     return id;
   }
 
+  void noteAge() {
+    RunningTime time = archive.runningTime();
+    if (last > floor
+        && ages.note(last, time.millisAt(lastNanos), time.millis(), owner.retention())) {
+      save();
+    }
+  }
+
   Survey.Item toSurvey(Ranges buffered) {
-    Ranges expected = Ranges.of(floor, last).minus(declared).minus(buffered);
+    Ranges expected = existing().minus(declared).minus(buffered);
     arrivedDuringSurvey = Ranges.NONE;
-    return new Survey.Item(id, floor, expected, owner.expiredBeforeMillis());
+    Retention retention = owner.retention();
+    long outlived = ages.outlivedThrough(retention, archive.runningTime().millis());
+    return new Survey.Item(id, floor, last, expected, retention, Math.min(outlived, last));
   }
 
   void onSurveyed(Survey.Item item) {
+    if (item.stream != id || !item.holdsUnder(owner.retention())) {
+      item.keepAll();
+    }
     if (item.stream != id) {
       return;
     }
     Ranges before = missing();
     long floorBefore = floor;
     Ranges lostBefore = lost;
-    Ranges unseen = item.unseen.minus(arrivedDuringSurvey).within(Ranges.of(floor, last));
+    Ranges unseen = item.unseen.minus(arrivedDuringSurvey).within(existing());
     unfound = unseen.plus(unfound.within(supplied));
-    lost = lost.within(missing());
+    lost = lost.within(declared.plus(unfound));
     setFloor(Math.max(floor, item.floor));
-    if ((floor != floorBefore || !lost.equals(lostBefore)) && archive.mayUseLog()) {
+    isUnsaved |= floor != floorBefore || !lost.equals(lostBefore);
+    if (isUnsaved && archive.mayUseLog()) {
       save();
     }
     if (!isChecked || !missing().equals(before)) {
@@ -313,16 +360,26 @@ public final class ArchiveStream {
     }
   }
 
+  private Ranges existing() {
+    return Ranges.of(floor, Math.max(last, elsewhereThrough));
+  }
+
   private Ranges held() {
-    return Ranges.of(floor, last).minus(wanted());
+    return Ranges.of(floor, last).minus(absent());
   }
 
   private Ranges aboveFloor(Ranges ordinals) {
     return ordinals.minus(Ranges.of(0, floor));
   }
 
+  private void setLast(long ordinal) {
+    last = ordinal;
+    lastNanos = archive.runningTime().nanos();
+  }
+
   private void setFloor(long ordinal) {
     floor = ordinal;
+    ages.forgetThrough(ordinal);
     ceaseToMiss(Ranges.of(0, ordinal));
   }
 
@@ -345,6 +402,7 @@ public final class ArchiveStream {
   }
 
   private void save() {
+    isUnsaved = false;
     ledger.putState(state());
   }
 
@@ -357,6 +415,7 @@ public final class ArchiveStream {
     Ranges.of(0, floor).write(out);
     declared.write(out);
     lost.write(out.number(lineage));
+    ages.write(out);
     return out.toBytes();
   }
 }

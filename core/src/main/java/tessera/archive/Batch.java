@@ -2,6 +2,10 @@ package tessera.archive;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
@@ -15,23 +19,29 @@ import tessera.log.Log;
  */
 final class Batch {
   private static final int RECORD_BYTES = 32 << 10;
+  private static final int ENTRY_HEAD_BYTES = 16;
 
   private final WriteBuffer buffer = new WriteBuffer();
+  private final Encoder record = new Encoder();
   private final Log log;
   private final Ledger ledger;
+  private final LongConsumer ifInTheWay;
 
   /** For each stream, the address up to which its entries are in the ledger. */
   private final Long2LongHashMap logged = new Long2LongHashMap(WriteBuffer.START);
 
+  private final Map<Long, Ranges> loggedOrdinals = new TreeMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private @Nullable Runnable releaseSegments;
+  private boolean isMoving;
 
   /** Begins with what the last process had put in the ledger. */
-  Batch(Log log, int ledgerNumber) {
+  Batch(Log log, int ledgerNumber, ObjLongConsumer<Batch> ifInTheWay) {
+    this.ifInTheWay = keptBytes -> ifInTheWay.accept(this, keptBytes);
     this.log = log;
     this.ledger = log.ledger(Log.Namespace.HISTORY, ledgerNumber);
     if (ledger.lastIndex() > 0 || ledger.wasDamaged()) {
-      releaseSegments = log.keepAllSegments();
+      releaseSegments = log.keepAllSegments(this.ifInTheWay);
       ledger.replay(unused -> {}, this::recover);
       if (buffer.isEmpty()) {
         onWritten();
@@ -43,15 +53,56 @@ final class Batch {
     return buffer;
   }
 
-  void protect(long stream, Encoder record) {
+  /**
+   * Returns whether the stream's entries in this batch, but for the given ones, are in the ledger
+   * now.
+   */
+  boolean protect(long stream, Ranges except) {
     List<Entry> entries = buffer.entriesOf(stream, logged.get(stream), 0, Long.MAX_VALUE);
-    if (entries.isEmpty() || !log.reserve(entries.stream().mapToLong(Entry::length).sum())) {
-      return;
+    entries.removeIf(entry -> except.contains(entry.ordinal()));
+    if (entries.isEmpty()) {
+      return true;
+    }
+    if (!log.reserve(bytesOf(entries))) {
+      return false;
     }
     if (releaseSegments == null) {
-      releaseSegments = log.keepNewSegments();
+      releaseSegments = log.keepNewSegments(ifInTheWay);
     }
     logged.put(stream, buffer.newestAddressOf(stream));
+    loggedOrdinals.merge(stream, Ranges.of(entries), Ranges::plus);
+    append(stream, entries);
+    return true;
+  }
+
+  /** Logs the protected entries again, if that frees much more of the log than it takes. */
+  void moveForward(long keptBytes) {
+    long bytes =
+        loggedOrdinals.keySet().stream().mapToLong(it -> bytesOf(loggedEntriesOf(it))).sum();
+    if (isMoving || releaseSegments == null || keptBytes < 2 * bytes || !log.reserve(bytes)) {
+      return;
+    }
+    Runnable releaseFormer = releaseSegments;
+    releaseSegments = log.keepNewSegments(ifInTheWay);
+    loggedOrdinals.keySet().forEach(stream -> append(stream, loggedEntriesOf(stream)));
+    isMoving = true;
+    log.afterSync(
+        () -> {
+          isMoving = false;
+          releaseFormer.run();
+        });
+  }
+
+  private List<Entry> loggedEntriesOf(long stream) {
+    Ranges ordinals = loggedOrdinals.getOrDefault(stream, Ranges.NONE);
+    return buffer.entriesOf(stream).stream().filter(it -> ordinals.contains(it.ordinal())).toList();
+  }
+
+  private static long bytesOf(List<Entry> entries) {
+    return entries.stream().mapToLong(entry -> entry.length() + ENTRY_HEAD_BYTES).sum();
+  }
+
+  private void append(long stream, List<Entry> entries) {
     for (int next = 0; next < entries.size(); ) {
       record.clear().fixed64(stream);
       while (next < entries.size() && record.size() < RECORD_BYTES) {
@@ -63,14 +114,15 @@ final class Batch {
     }
   }
 
-  private void recover(byte[] record) {
-    var in = new Decoder(record);
+  private void recover(byte[] bytes) {
+    var in = new Decoder(bytes);
     long stream = in.fixed64();
     while (in.remaining() > 0) {
       long ordinal = in.number();
       long millis = in.number();
       int length = in.skipBytes();
-      buffer.add(stream, ordinal, millis, record, in.offset() - length, length);
+      buffer.add(stream, ordinal, millis, bytes, in.offset() - length, length);
+      loggedOrdinals.merge(stream, Ranges.of(ordinal - 1, ordinal), Ranges::plus);
       logged.put(stream, buffer.newestAddressOf(stream));
     }
   }
@@ -80,21 +132,17 @@ final class Batch {
     waiters.add(action);
   }
 
-  /** Lets the log free the ledger's segments, so that it does not grow while no pack is written. */
-  void releaseSegments() {
+  /** Empties the batch for its next use. */
+  void onWritten() {
     if (releaseSegments != null) {
       releaseSegments.run();
       releaseSegments = null;
     }
-  }
-
-  /** Empties the batch for its next use. */
-  void onWritten() {
-    releaseSegments();
     if (!logged.isEmpty() || ledger.wasDamaged()) {
       ledger.erase();
     }
     logged.clear();
+    loggedOrdinals.clear();
     buffer.clear();
     List<Runnable> due = List.copyOf(waiters);
     waiters.clear();

@@ -150,9 +150,8 @@ final class PackStore {
     return readabilityChanges;
   }
 
-  Room room() throws IOException {
-    long used = packs().stream().mapToLong(Pack::bytes).sum();
-    return new Room(used, folder.space(used));
+  long bytes() throws IOException {
+    return packs().stream().mapToLong(Pack::bytes).sum();
   }
 
   /** Writes the buffer as the newest pack, and returns that pack's size. */

@@ -5,27 +5,26 @@ import static java.util.Comparator.comparingDouble;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the index of every pack, to find for each stream which entries are missing, which have
- * expired, and which must give way for lack of room. It changes no file.
- *
- * <p>When room is short, all streams get the same limit on their size, which is as high as the room
- * allows. So the largest lose their oldest entries, and the others lose none.
+ * expired, and which must give way because the {@link SharedRoom} is short. It changes no file.
  */
 final class Survey implements Task {
-  /** Entries differ in size, so a cut by their number may have to be repeated. */
-  private static final int MAX_CUTS = 8;
-
   /** What the survey is told of one stream, and what it finds. */
   static final class Item {
     final long stream;
-    private final long expiredBeforeMillis;
+    private final long formerFloor;
+    private final long last;
+    private final Retention retention;
+    private final long outlivedThrough;
 
     /** The entries that should be in packs, and have not been found. */
     Ranges unseen;
@@ -33,15 +32,44 @@ final class Survey implements Task {
     /** The ordinal up to which no entry is wanted. */
     long floor;
 
-    private long bytes;
-    private long count;
-    private long lowestAfter;
+    /** The entries that this pass has met. One that was written twice is counted once. */
+    private Ranges counted = Ranges.NONE;
 
-    Item(long stream, long floor, Ranges expected, long expiredBeforeMillis) {
+    private long bytes;
+    private long entriesCut;
+    private @Nullable Cut cut;
+
+    /**
+     * Describes a stream.
+     *
+     * @param outlivedThrough no later entry expires, whatever its time is. See {@link Ages}
+     */
+    Item(
+        long stream,
+        long floor,
+        long last,
+        Ranges expected,
+        Retention retention,
+        long outlivedThrough) {
       this.stream = stream;
+      this.formerFloor = floor;
       this.floor = floor;
+      this.last = last;
       this.unseen = expected;
-      this.expiredBeforeMillis = expiredBeforeMillis;
+      this.retention = retention;
+      this.outlivedThrough = outlivedThrough;
+    }
+
+    /** Returns false if the owner has come to want more than when the survey began. */
+    boolean holdsUnder(Retention present) {
+      return (present.givesWay() || !retention.givesWay())
+          && present.keepMillis() <= retention.keepMillis();
+    }
+
+    /** Takes back what the survey has let go. */
+    void keepAll() {
+      floor = formerFloor;
+      entriesCut = 0;
     }
   }
 
@@ -49,24 +77,30 @@ final class Survey implements Task {
   record Waste(Pack pack, double share) {}
 
   private final PackStore store;
+  private final SharedRoom.Part room;
   private final Map<Long, Item> items = new LinkedHashMap<>();
   private final long lastKnownBatch;
   private final long targetBytes;
   private final Queue<Pack> unread = new ArrayDeque<>();
   private final List<Waste> waste = new ArrayList<>();
-  private boolean hasFloorRisen = true;
-  private int cuts;
-  private long entriesCut;
+  private boolean needsAnotherPass = true;
+  private boolean areCutsPlanned;
 
   /**
    * Prepares a survey.
    *
    * @param lastKnownBatch a batch that was written before the items were made. Later ones may have
    *     streams that are newer than the items
-   * @param targetBytes the most that the wanted entries may take
+   * @param targetBytes the most that the wanted entries of all archives in the room may take
    */
-  Survey(PackStore store, Collection<Item> items, long lastKnownBatch, long targetBytes) {
+  Survey(
+      PackStore store,
+      SharedRoom.Part room,
+      Collection<Item> items,
+      long lastKnownBatch,
+      long targetBytes) {
     this.store = store;
+    this.room = room;
     items.forEach(item -> this.items.put(item.stream, item));
     this.lastKnownBatch = lastKnownBatch;
     this.targetBytes = targetBytes;
@@ -77,18 +111,22 @@ final class Survey implements Task {
   public boolean step() throws IOException {
     if (!unread.isEmpty()) {
       read(unread.remove());
-    } else if (hasFloorRisen || (cuts++ < MAX_CUTS && cutLargest())) {
-      hasFloorRisen = false;
-      waste.clear();
-      for (Item item : items.values()) {
-        item.bytes = 0;
-        item.count = 0;
-        item.lowestAfter = Long.MAX_VALUE;
-      }
-      unread.addAll(store.packs());
-    } else {
+      return false;
+    }
+    items.values().forEach(this::advanceCut);
+    if (!needsAnotherPass && !areCutsPlanned) {
+      planCuts();
+    }
+    if (!needsAnotherPass) {
       return true;
     }
+    needsAnotherPass = false;
+    waste.clear();
+    for (Item item : items.values()) {
+      item.bytes = 0;
+      item.counted = Ranges.NONE;
+    }
+    unread.addAll(store.packs());
     return false;
   }
 
@@ -109,50 +147,52 @@ final class Survey implements Task {
   /** Returns how many of the run's bytes are wanted. */
   private long count(Run run, Item item) {
     item.unseen = item.unseen.minus(run.ordinals());
-    long wanted = Math.min(run.count(), run.last() - item.floor);
-    if (wanted <= 0) {
-      return 0;
+    long outlived = Math.min(run.last(), item.outlivedThrough);
+    if (outlived > item.floor
+        && run.lastMillis() != 0
+        && run.lastMillis() < item.retention.expiredBeforeMillis()) {
+      item.floor = outlived;
+      needsAnotherPass = true;
     }
-    if (run.lastMillis() != 0 && run.lastMillis() < item.expiredBeforeMillis) {
-      item.floor = run.last();
-      hasFloorRisen = true;
-      return 0;
+    long after = Math.min(Math.max(run.after(), item.floor), run.last());
+    Ranges uncounted = Ranges.of(after, run.last()).minus(item.counted);
+    item.counted = item.counted.plus(uncounted);
+    for (Ranges.Range range : uncounted.ranges()) {
+      long bytes = run.storedBytes() * (range.last() - range.after()) / run.count();
+      item.bytes += bytes;
+      if (item.cut != null) {
+        item.cut.add(range.last(), bytes);
+      }
     }
-    long bytes = run.storedBytes() * wanted / run.count();
-    item.bytes += bytes;
-    item.count += wanted;
-    item.lowestAfter = Math.min(item.lowestAfter, run.last() - wanted);
-    return bytes;
+    return run.storedBytes() * (run.last() - after) / run.count();
   }
 
-  /** Returns whether any stream had to be cut. */
-  private boolean cutLargest() {
-    long limit = limitOfEach();
-    for (Item item : items.values()) {
+  private void planCuts() {
+    areCutsPlanned = true;
+    List<Item> yielding = items.values().stream().filter(it -> it.retention.givesWay()).toList();
+    long[] sizes = yielding.stream().mapToLong(item -> item.bytes).toArray();
+    long allBytes = items.values().stream().mapToLong(item -> item.bytes).sum();
+    long limit = room.limitOfEach(sizes, allBytes - Arrays.stream(sizes).sum(), targetBytes);
+    for (Item item : yielding) {
       if (item.bytes > limit) {
-        long cut = (long) Math.ceil(item.count * (1 - (double) limit / item.bytes));
-        item.floor = item.lowestAfter + cut;
-        entriesCut += cut;
+        item.cut = new Cut(item.floor, item.last, item.bytes, limit);
+        needsAnotherPass = true;
       }
     }
-    return limit != Long.MAX_VALUE;
   }
 
-  private long limitOfEach() {
-    long[] ascending = items.values().stream().mapToLong(item -> item.bytes).sorted().toArray();
-    long left = targetBytes;
-    for (int i = 0; i < ascending.length; i++) {
-      long equalPart = left / (ascending.length - i);
-      if (ascending[i] > equalPart) {
-        return equalPart;
-      }
-      left -= ascending[i];
+  private void advanceCut(Item item) {
+    Cut cut = item.cut;
+    if (cut != null) {
+      item.cut = cut.endPass() ? null : cut;
+      item.entriesCut += Math.max(0, cut.floor() - item.floor);
+      item.floor = Math.max(item.floor, cut.floor());
+      needsAnotherPass = true;
     }
-    return Long.MAX_VALUE;
   }
 
   long entriesCut() {
-    return entriesCut;
+    return items.values().stream().mapToLong(item -> item.entriesCut).sum();
   }
 
   /** Nothing is wanted of a stream that has been erased. */

@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
 import tessera.base.Metrics;
+import tessera.log.Log;
 import tessera.runtime.Clock;
 
 /**
@@ -22,9 +23,13 @@ final class Upkeep {
   private static final int RESTS_PER_UPKEEP = 50;
 
   /** What a look at the packs has shown. */
-  private record Look(Room room, long lastBatch, long damagedPacks, Optional<Merge> merge) {}
+  private record Look(
+      Room room, long bytes, long lastBatch, long damagedPacks, Optional<Merge> merge) {}
 
   private final PackStore store;
+  private final SharedRoom.Part shared;
+  private final QuotaProbe quota;
+  private final Log log;
   private final Supplier<Map<ArchiveStream, Survey.Item>> items;
   private final ArchiveSettings settings;
   private final Clock clock;
@@ -32,6 +37,8 @@ final class Upkeep {
   private final Counter damaged;
   private final Counter cut;
   private Room room = Room.UNKNOWN;
+  private long bytes;
+  private boolean hasWriteFailed;
   private long damagedPacks;
   private boolean isBusy;
   private long packsDuringMerge;
@@ -42,11 +49,16 @@ final class Upkeep {
 
   Upkeep(
       PackStore store,
+      SharedRoom.Part shared,
       Supplier<Map<ArchiveStream, Survey.Item>> items,
       ArchiveSettings settings,
+      Log log,
       Clock clock,
       Metrics metrics) {
     this.store = store;
+    this.shared = shared;
+    this.quota = new QuotaProbe(shared, settings);
+    this.log = log;
     this.items = items;
     this.settings = settings;
     this.clock = clock;
@@ -56,12 +68,12 @@ final class Upkeep {
     this.cut =
         metrics.counter(
             "archive_edits_cut_total", "Edits that left the history early, for lack of room.");
-    metrics.gauge("archive_bytes", "The size of the history on disk.", () -> room.usedBytes());
+    metrics.gauge("archive_bytes", "The size of the history on disk.", () -> bytes);
     metrics.gauge(
         "archive_full_percent",
-        "How much of its room it takes. Above 93, edits give way early.",
+        "How much it takes of its share of the disk, or of what other files leave if that is less.",
         Metrics.Merge.MAX,
-        () -> 100 * room.usedBytes() / Math.max(1, room.limitBytes()));
+        () -> room.fullPercent());
   }
 
   /** Surveys at once, because until then nobody knows whether the files have all entries. */
@@ -85,6 +97,15 @@ final class Upkeep {
     wake();
   }
 
+  /** On a full disk, has the log and a sweep free what they can spare. */
+  void onWriteFailed() {
+    hasWriteFailed = true;
+    if (room.space().total() > 0 && room.space().free() < settings.workingBytes()) {
+      log.makeRoom(settings.bufferBytes());
+      surveySoon();
+    }
+  }
+
   private void wake() {
     if (!isBusy) {
       isBusy = true;
@@ -93,11 +114,19 @@ final class Upkeep {
   }
 
   private void look(boolean maySurvey) {
+    boolean lacksRoom = hasWriteFailed || log.isDiskFull();
+    hasWriteFailed = false;
+    long nowNanos = clock.nanos();
     store.submit(
         () -> {
-          Room now = store.room();
+          quota.step(lacksRoom, nowNanos);
+          Room now = shared.measure(store.bytes());
           return new Look(
-              now, store.lastBatch(), store.damagedPacks(), Merge.due(store, settings, now));
+              now,
+              store.bytes(),
+              store.lastBatch(),
+              store.damagedPacks(),
+              Merge.due(store, settings, now));
         },
         look -> choose(look, maySurvey),
         this::onFailure);
@@ -105,6 +134,7 @@ final class Upkeep {
 
   private void choose(Look look, boolean maySurvey) {
     room = look.room;
+    bytes = look.bytes;
     if (look.damagedPacks > damagedPacks) {
       LOG.warn("A file of the history was damaged. Its edits will be copied from other servers.");
       damaged.add(look.damagedPacks - damagedPacks);
@@ -129,14 +159,14 @@ final class Upkeep {
     scrub = scrub == null ? new Scrub(store) : scrub;
     long targetBytes = room.isShort() ? room.targetBytes() : Long.MAX_VALUE;
     Map<ArchiveStream, Survey.Item> asked = items.get();
-    var survey = new Survey(store, asked.values(), lastBatch, targetBytes);
+    var survey = new Survey(store, shared, asked.values(), lastBatch, targetBytes);
     run(
         survey,
         () -> 0,
         () -> {
           asked.forEach(ArchiveStream::onSurveyed);
           onCut(survey.entriesCut());
-          run(new Sweep(store, survey, targetBytes), () -> 0, () -> look(false));
+          run(new Sweep(store, shared, survey, targetBytes), () -> 0, () -> look(false));
         });
   }
 
@@ -180,6 +210,9 @@ final class Upkeep {
 
   private void onFailure(IOException failure) {
     LOG.debug("The upkeep of the archive will be tried again", failure);
+    if (failure instanceof ArchiveFolder.NoRoomException && room.isShort()) {
+      log.makeRoom(settings.packBytes()); // A pack must be rewritten before its room is freed.
+    }
     surveySoon();
     rest();
   }

@@ -7,6 +7,7 @@ import tessera.api.BackupRequest;
 import tessera.api.MultiBoardStep;
 import tessera.app.BadInputException;
 import tessera.app.SizedState;
+import tessera.archive.Archive;
 import tessera.base.Build;
 import tessera.base.Decoder;
 import tessera.base.MalformedException;
@@ -26,6 +27,8 @@ import tessera.runtime.Clock;
  * <p>A board that is arriving without need pauses at the server's limit already. The members of
  * many boards may have spent the same report of room, and the pause lets them call off the move
  * ({@link Arrivals}). They know the board's true size, so it goes on if they do not.
+ *
+ * <p>All replicas wait while the history that has yet to be written fills its part of the heap.
  */
 final class DeliveryMemory {
   /** With this much room, a message is not examined. */
@@ -40,6 +43,7 @@ final class DeliveryMemory {
   private final BoardAccount account;
   private final BoardInitializer initializer;
   private final BoardMemory memory;
+  private final Archive archive;
   private final AppRegistry apps;
   private final Build build;
   private final ServerId self;
@@ -57,6 +61,7 @@ final class DeliveryMemory {
     this.account = account;
     this.initializer = initializer;
     this.memory = resources.memory();
+    this.archive = resources.histories().archive();
     this.apps = resources.apps();
     this.build = resources.format().build();
     this.self = resources.self();
@@ -66,11 +71,12 @@ final class DeliveryMemory {
   /** Deferred messages are not examined, so they must add little, to a heap with room to spare. */
   boolean mayDefer() {
     return memory.states().hasRoomHere()
+        && !archive.isOverfull()
         && !(holder.machine().content().state() instanceof SizedState sized && sized.mayMultiply());
   }
 
   boolean hasRoomFor(long bytes) {
-    if (bytes > memory.roomBelowCeiling() + reserveBytes) {
+    if (bytes > memory.roomBelowCeiling() + reserveBytes || archive.isOverfull()) {
       return false;
     } else if (bytes <= memory.roomBelowLimit() || !pausesAtLimit()) {
       pausedSinceNanos = Clock.NEVER;
@@ -104,6 +110,10 @@ final class DeliveryMemory {
   }
 
   long forMessage(byte[] bytes) {
+    return Math.max(forState(bytes), archive.isOverfull() ? bytes.length : 0);
+  }
+
+  private long forState(byte[] bytes) {
     if (holder.isEmpty() && BoardMessage.read(bytes) instanceof BoardMessage.Imported imported) {
       // An opening fills the room that was reserved for it, which a smaller heap may not have.
       long least = imported.request() instanceof BackupRequest.Open ? 1 : 0;

@@ -7,6 +7,7 @@ import tessera.api.Answer;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.archive.ArchiveStream;
+import tessera.archive.Retention;
 import tessera.board.machine.BoardMessage;
 import tessera.board.multiboard.CommitParticipant;
 
@@ -46,13 +47,14 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
   }
 
   @Override
-  public long expiredBeforeMillis() {
+  public Retention retention() {
     // A replica that is behind may not know yet that the board has asked for longer.
     if (!board.isCreated() || !board.isWorking()) {
-      return 0;
+      return Retention.UNKNOWN;
     }
-    long nowMillis = resources.majorityClock().surelyReachedMillis(board.group().roster());
-    return Math.max(0, nowMillis - DAYS.toMillis(board.machine().retainDays()));
+    long agreedMillis = resources.majorityClock().agreedMillis(board.group().roster());
+    long nowMillis = Math.min(resources.clock().wallMillis(), agreedMillis);
+    return new Retention(DAYS.toMillis(board.machine().retainDays()), nowMillis, true);
   }
 
   @Override

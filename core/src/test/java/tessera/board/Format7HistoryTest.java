@@ -47,7 +47,7 @@ class Format7HistoryTest {
   }
 
   @Test
-  void theHistoryLeavesTheLogOnceItIsInTheArchiveAndAnEditWithoutItsMessageIsGone() {
+  void theHistoryLeavesTheLogOnceItIsInTheArchiveAndAnEditWithoutItsMessageIsMissing() {
     logInFormat7();
     replica.restart();
     replica.redeliverAfter(0);
@@ -60,7 +60,7 @@ class Format7HistoryTest {
     assertThat(replica.notes.records).isEmpty();
     replica.logged.clear();
 
-    assertThat(brief(replica.ask(new Request.History("north", 2, 100)))).isEqualTo("gone");
+    assertThat(brief(replica.ask(new Request.History("north", 2, 100)))).isEqualTo("catching_up");
     assertThat(history(3)).isEqualTo(formerHashes().subList(3, EDITS));
   }
 

@@ -66,7 +66,7 @@ final class MemoryFolder implements ArchiveFolder {
   }
 
   @Override
-  public Space space(long usedBytes) {
+  public Space space() {
     return new Space(1L << 40, 1L << 40, 1L << 41);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.log.Extent;
 import tessera.log.Ledger;
@@ -122,12 +123,18 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public Runnable keepNewSegments() {
+  public Runnable keepNewSegments(LongConsumer ifInTheWay) {
     return () -> {};
   }
 
   @Override
-  public Runnable keepAllSegments() {
+  public void holdBack(boolean isHeldBack) {}
+
+  @Override
+  public void makeRoom(long bytes) {}
+
+  @Override
+  public Runnable keepAllSegments(LongConsumer ifInTheWay) {
     return () -> {};
   }
 

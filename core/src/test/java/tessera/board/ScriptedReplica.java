@@ -21,6 +21,7 @@ import tessera.api.ServerHeap;
 import tessera.app.App;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveSettings;
+import tessera.archive.SharedRoom;
 import tessera.base.ActiveFormat;
 import tessera.base.Build;
 import tessera.base.Member;
@@ -139,7 +140,14 @@ final class ScriptedReplica implements Group {
             apps,
             new ActiveFormat(Build.named(""), why -> {}),
             notes,
-            new Archive(folder, ArchiveSettings.forHeap(4L << 30), notes, clock, random, metrics),
+            new Archive(
+                folder,
+                new SharedRoom(),
+                ArchiveSettings.forHeap(4L << 30),
+                notes,
+                clock,
+                random,
+                metrics),
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
             new ServerHeap(heapBytes),

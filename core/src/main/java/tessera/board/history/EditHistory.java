@@ -107,6 +107,11 @@ public final class EditHistory {
     jumps.write(out);
   }
 
+  /** Returns whether a checkpoint may pass the edits so far. See {@link ArchiveStream#protect}. */
+  public boolean protect() {
+    return stream.protect();
+  }
+
   /** Returns how much {@link #write} would log. */
   public long unprotectedBytes() {
     return stream.unprotectedBytes();

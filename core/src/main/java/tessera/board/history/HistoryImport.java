@@ -1,14 +1,15 @@
 package tessera.board.history;
 
-import java.util.List;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.EntryPage;
+import tessera.archive.Ranges;
 import tessera.log.Log;
 
 /**
  * Moves one replica's {@link LoggedHistory} into the archive, after an upgrade. Until all of it is
- * on disk there, the log keeps its segments and serves the reads, and a restart begins again.
+ * on disk there, the log keeps its segments and serves the reads, even on a full disk. After a
+ * restart it takes only what the archive lacks. What the log cannot give is left to the peers.
  */
 final class HistoryImport {
   private final LoggedHistory source;
@@ -27,8 +28,9 @@ final class HistoryImport {
     this.stream = stream;
     this.archive = archive;
     this.isFirstTry = stream.isBlank();
-    this.releaseSegments = log.keepAllSegments();
+    this.releaseSegments = log.keepAllSegments(unused -> {});
     this.last = source.lastInFullBatches();
+    stream.holdElsewhere(last);
   }
 
   LoggedHistory source() {
@@ -38,6 +40,7 @@ final class HistoryImport {
   /** Is told of the checkpoint from which the replica has started. */
   void onRestored(long ordinal) {
     last = Math.max(last, Math.min(ordinal, source.last()));
+    stream.holdElsewhere(last);
   }
 
   boolean covers(long ordinal) {
@@ -56,6 +59,11 @@ final class HistoryImport {
         });
   }
 
+  /** Returns whether it is known by now which edits the archive has. */
+  boolean canRun() {
+    return isOver || stream.isChecked();
+  }
+
   /**
    * Runs the import.
    *
@@ -66,19 +74,30 @@ final class HistoryImport {
     if (isFirstTry && !stream.missing().contains(1)) {
       stream.raiseFloor(Math.min(last, source.after())); // The earlier release had let these go.
     }
-    take(new LoggedHistory.Found(List.of(), Math.min(last, source.after())), onRead, onOver);
+    takeAfter(0, onRead, onOver);
   }
 
-  private void take(LoggedHistory.Found found, Runnable onRead, Runnable onOver) {
+  private void takeAfter(long after, Runnable onRead, Runnable onOver) {
+    Ranges rest = stream.absent().within(Ranges.of(Math.max(after, source.after()), last));
     if (isOver) {
       onRead.run();
-      return;
+    } else if (rest.isEmpty()) {
+      finish(onRead, onOver);
+    } else {
+      Ranges.Range next = rest.ranges().get(0);
+      source.read(
+          next.after(),
+          next.last(),
+          found -> {
+            if (!isOver) {
+              stream.supply(found.entries());
+            }
+            archive.afterRoom(() -> takeAfter(found.last(), onRead, onOver));
+          });
     }
-    stream.supply(found.entries());
-    if (found.last() < last) {
-      archive.afterRoom(() -> source.read(found.last(), last, next -> take(next, onRead, onOver)));
-      return;
-    }
+  }
+
+  private void finish(Runnable onRead, Runnable onOver) {
     archive.afterWritten(
         () -> {
           if (!isOver) {
@@ -96,7 +115,7 @@ final class HistoryImport {
       isOver = true;
       source.eraseCopies();
       releaseSegments.run();
-      archive.surveySoon();
+      stream.holdElsewhere(0);
     }
   }
 }

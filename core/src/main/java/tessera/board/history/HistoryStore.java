@@ -1,5 +1,7 @@
 package tessera.board.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
@@ -15,6 +17,8 @@ import tessera.runtime.Clock;
 
 /** What the histories of all a node's replicas share. */
 public final class HistoryStore {
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
+
   private final Archive archive;
   private final Log log;
   private final HistoryBudget budget;
@@ -33,6 +37,7 @@ public final class HistoryStore {
     this.unclaimed = new TreeSet<>(log.ledgers(Log.Namespace.HISTORY));
     this.nextImport = clock.timer(() -> imports.element().run());
     Archive.LEDGERS.forEach(unclaimed::remove);
+    unclaimed.remove(Archive.TIME_LEDGER);
   }
 
   /** Erases what a crash has left of erased replicas, once all others have been opened. */
@@ -88,7 +93,14 @@ public final class HistoryStore {
 
   /** Runs the import later, after those that came before it. */
   void schedule(HistoryImport work, Runnable onOver) {
-    imports.add(() -> work.run(this::onImportRead, onOver));
+    imports.add(
+        () -> {
+          if (work.canRun()) {
+            work.run(this::onImportRead, onOver);
+          } else {
+            nextImport.setAfter(POLL_NANOS);
+          }
+        });
     if (imports.size() == 1) {
       nextImport.setAfter(0);
     }

@@ -7,6 +7,7 @@ import tessera.api.Event;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.EntryPage;
+import tessera.archive.Retention;
 import tessera.board.history.HistoryPage.Outcome;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.SetAsideCopy;
@@ -19,8 +20,8 @@ public final class KeptHistory {
   static final ArchiveStream.Owner NO_OWNER =
       new ArchiveStream.Owner() {
         @Override
-        public long expiredBeforeMillis() {
-          return 0;
+        public Retention retention() {
+          return Retention.FOR_EVER;
         }
 
         @Override

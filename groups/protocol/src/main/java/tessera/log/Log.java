@@ -1,6 +1,7 @@
 package tessera.log;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * A server's durable storage: a write-ahead log in which many {@link Ledger}s are interleaved.
@@ -65,12 +66,24 @@ public interface Log {
 
   /**
    * Keeps the segments of all later changes, and so the records of the history's namespace in them,
-   * until the returned action is run. A full disk frees them all the same.
+   * until the returned action is run. That holds on a full disk too.
+   *
+   * @param ifInTheWay is told how many bytes are kept, now and then while the log lacks room for
+   *     that reason. It may write its records again, and let the old ones go
    */
-  Runnable keepNewSegments();
+  Runnable keepNewSegments(LongConsumer ifInTheWay);
 
   /** Works like {@link #keepNewSegments}, for the present segments too. */
-  Runnable keepAllSegments();
+  Runnable keepAllSegments(LongConsumer ifInTheWay);
+
+  /**
+   * Sets whether the log counts as {@linkplain #isExhausted exhausted}, because something else that
+   * its messages must be stored in is.
+   */
+  void holdBack(boolean isHeldBack);
+
+  /** Frees about so many bytes for another of the server's files, if it has that many to spare. */
+  void makeRoom(long bytes);
 
   /** Returns what it takes to restore, or to rewrite, every ledger's base, as a number of bytes. */
   long costOfBases();

@@ -1,8 +1,11 @@
 package tessera.log;
 
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.runtime.Clock;
@@ -42,8 +45,15 @@ final class SegmentReclaimer {
    */
   private final ArrayDeque<StoredLedger> round = new ArrayDeque<>();
 
-  /** Counts, for each segment, those who keep it and all later ones. */
-  private final TreeMap<Long, Integer> keepers = new TreeMap<>();
+  /** Keeps a segment and all later ones. */
+  private record Keeper(long segment, long serial, LongConsumer ifInTheWay) {}
+
+  private final TreeSet<Keeper> keepers =
+      new TreeSet<>(comparingLong(Keeper::segment).thenComparingLong(Keeper::serial));
+  private long lastKeeper;
+
+  /** The segments before this one are to make room for other files. */
+  private long yieldedEnd;
 
   private long nextRoundNanos;
   private long nextShrinkNanos = Clock.NEVER;
@@ -83,32 +93,43 @@ final class SegmentReclaimer {
   }
 
   /** See {@link Log#keepNewSegments}. */
-  Runnable keepFrom(long segment) {
-    keepers.merge(segment, 1, Integer::sum);
+  Runnable keepFrom(long segment, LongConsumer ifInTheWay) {
+    var keeper = new Keeper(segment, ++lastKeeper, ifInTheWay);
+    keepers.add(keeper);
     return () -> {
-      keepers.computeIfPresent(segment, (unused, count) -> count == 1 ? null : count - 1);
+      keepers.remove(keeper);
       wake();
     };
   }
 
-  private boolean isOldestKept() {
-    return !keepers.isEmpty()
-        && keepers.firstKey() <= segments.oldest()
-        && !segments.isFull()
-        && !segments.isRetrying();
+  /** See {@link Log#makeRoom}. */
+  void makeRoom(long bytes) {
+    long wantedEnd = segments.oldest() + 1 + bytes / segments.segmentBytes();
+    yieldedEnd = Math.min(wantedEnd, LogOffset.segment(writer.end()));
+    wake();
+  }
+
+  private long filledBytes() {
+    return (LogOffset.segment(writer.end()) - segments.oldest()) * segments.segmentBytes();
   }
 
   private boolean isTooLong() {
-    long filledBytes =
-        (LogOffset.segment(writer.end()) - segments.oldest()) * segments.segmentBytes();
-    return segments.hasTooMany() || filledBytes > settings.length().bytesFor(pins.costOfBases());
+    return segments.hasTooMany()
+        || segments.oldest() < yieldedEnd
+        || filledBytes() > settings.length().bytesFor(pins.costOfBases());
   }
 
   private void step() {
-    if (!isTooLong() || isOldestKept()) {
+    if (!isTooLong()) {
       return;
     }
     long oldest = segments.oldest();
+    if (!keepers.isEmpty() && keepers.first().segment <= oldest) {
+      if (segments.hasTooMany()) {
+        segments.lendReserveTo(() -> keepers.first().ifInTheWay.accept(filledBytes()));
+      }
+      return;
+    }
     if (oldest < writer.syncedFloor()) {
       free(oldest);
     } else if (pins.oldestSegment() <= oldest) {

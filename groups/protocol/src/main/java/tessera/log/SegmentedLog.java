@@ -38,6 +38,7 @@ public final class SegmentedLog implements Log {
   private final LedgerRewriter rewriter;
   private LongConsumer batchListener = batch -> {};
   private IntSupplier format;
+  private boolean isHeldBack;
 
   private SegmentedLog(
       Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
@@ -189,7 +190,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean isExhausted() {
-    return segments.isFull() || writer.backlogBytes() > settings.backlogBytes();
+    return isHeldBack || segments.isFull() || writer.backlogBytes() > settings.backlogBytes();
   }
 
   @Override
@@ -205,13 +206,23 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public Runnable keepNewSegments() {
-    return reclaimer.keepFrom(LogOffset.segment(writer.end()));
+  public Runnable keepNewSegments(LongConsumer ifInTheWay) {
+    return reclaimer.keepFrom(LogOffset.segment(writer.end()), ifInTheWay);
   }
 
   @Override
-  public Runnable keepAllSegments() {
-    return reclaimer.keepFrom(segments.oldest());
+  public Runnable keepAllSegments(LongConsumer ifInTheWay) {
+    return reclaimer.keepFrom(segments.oldest(), ifInTheWay);
+  }
+
+  @Override
+  public void holdBack(boolean isHeldBack) {
+    this.isHeldBack = isHeldBack;
+  }
+
+  @Override
+  public void makeRoom(long bytes) {
+    reclaimer.makeRoom(bytes);
   }
 
   @Override

@@ -1,18 +1,28 @@
 package tessera.server.runtime;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.github.luben.zstd.util.Native;
+import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveSettings;
+import tessera.archive.SharedRoom;
 import tessera.group.GroupNode;
 
-/** Opens the archives of a server's lanes, and divides its share of the disk among them. */
+/** Opens the archives of a server's lanes, which share one room on its disk. */
 public final class ArchiveDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveDisk.class);
+
   private final double share;
   private final int lanes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final SharedRoom room = new SharedRoom();
 
   /** Takes the share of the file system's size that all archives together may have. */
   public ArchiveDisk(double share, int lanes) {
@@ -20,10 +30,18 @@ public final class ArchiveDisk {
     this.lanes = lanes;
   }
 
-  /** Opens the archive in a lane's folder. The executor is that lane's protocol thread. */
+  /**
+   * Opens the archive in a lane's folder. The executor is that lane's protocol thread.
+   *
+   * @throws StartupException if no history could be written there
+   */
   public Archive open(Path laneFolder, GroupNode stack, Executor protocolThread) {
+    Path folder = laneFolder.resolve("archive");
+    requireUsable(folder);
+    loadCompressor(laneFolder);
     return new Archive(
-        new ArchiveFiles(laneFolder.resolve("archive"), newAllowance(), protocolThread),
+        new ArchiveFiles(folder, share, protocolThread),
+        room,
         ArchiveSettings.forHeap(Runtime.getRuntime().maxMemory() / lanes),
         stack.log(),
         stack.clock(),
@@ -31,16 +49,36 @@ public final class ArchiveDisk {
         stack.metrics());
   }
 
+  /** A full disk passes this check, so that a server can start on it. */
+  private static void requireUsable(Path folder) {
+    if (Files.exists(folder, NOFOLLOW_LINKS)
+        && !(Files.isDirectory(folder) && Files.isReadable(folder) && Files.isWritable(folder))) {
+      throw new StartupException(
+          "cannot keep the history: " + folder + " must be a folder that this user may write");
+    }
+  }
+
   /**
-   * Returns what gives one lane the size that its archive may have, from its present size and the
-   * disk's. A lane may use what the others leave, and can always claim an equal part back.
+   * The library unpacks its native code, and hardened machines run none from a temporary folder or
+   * a data volume. The folder of the server's own code is the last resort.
    */
-  LongBinaryOperator newAllowance() {
-    var reportedBytes = new AtomicLong();
-    return (ownBytes, diskBytes) -> {
-      long allBytes = usedBytes.addAndGet(ownBytes - reportedBytes.getAndSet(ownBytes));
-      long sharedBytes = (long) (share * diskBytes);
-      return Math.max(sharedBytes / lanes, sharedBytes - (allBytes - ownBytes));
-    };
+  private static void loadCompressor(Path laneFolder) {
+    var places = new ArrayList<@Nullable File>();
+    places.add(null); // The library's own choice.
+    places.add(laneFolder.toFile());
+    String firstOfClassPath = System.getProperty("java.class.path").split(File.pathSeparator, 2)[0];
+    places.add(new File(firstOfClassPath).getAbsoluteFile().getParentFile());
+    for (File place : places) {
+      try {
+        Native.load(place);
+        return;
+      } catch (LinkageError e) {
+        LOG.debug("The compression library cannot be loaded from {}", place, e);
+      }
+    }
+    throw new StartupException(
+        "cannot keep the history, as the compression library cannot be loaded; add"
+            + " -Djava.io.tmpdir=FOLDER to TESSERA_JAVA_OPTS, with a folder that has room and is"
+            + " not mounted noexec");
   }
 }

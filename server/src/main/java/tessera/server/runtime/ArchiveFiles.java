@@ -1,6 +1,5 @@
 package tessera.server.runtime;
 
-import com.github.luben.zstd.util.Native;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -8,8 +7,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongBinaryOperator;
 import tessera.archive.ArchiveFolder;
+import tessera.io.DiskErrors;
 import tessera.io.FileGuard;
 import tessera.io.GuardedFolder;
 
@@ -21,19 +20,19 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   private final GuardedFolder files;
   private final FileGuard guard;
   private final File parent;
-  private final LongBinaryOperator allowance;
+  private final double share;
   private final WorkerThread thread;
 
   /**
    * Opens the files, and starts the threads. The folder is made with its first file.
    *
-   * @param allowance gives the size that the archive may have, from its own size and the disk's
+   * @param share the part of the disk that all archives on it may take
    */
-  ArchiveFiles(Path folder, LongBinaryOperator allowance, Executor protocolThread) {
+  ArchiveFiles(Path folder, double share, Executor protocolThread) {
     this.files = new GuardedFolder(folder, name -> name.endsWith(".pack"));
     this.guard = FileGuard.start("archive-guard", files::putBack);
     this.parent = folder.toAbsolutePath().toFile().getParentFile();
-    this.allowance = allowance;
+    this.share = share;
     this.thread = new WorkerThread("archive", protocolThread);
   }
 
@@ -44,23 +43,7 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
 
   @Override
   public List<String> list() throws IOException {
-    loadCompressor(); // An archive lists its files before it reads or writes any.
     return files.names();
-  }
-
-  /** The library unpacks its native code, and many machines run none from a temporary folder. */
-  private void loadCompressor() throws IOException {
-    try {
-      Native.load();
-    } catch (LinkageError inTemporaryFolder) {
-      try {
-        Native.load(parent);
-      } catch (LinkageError e) {
-        throw new IOException(
-            "the compression library cannot be loaded; set -Djava.io.tmpdir to a folder from which programs may run",
-            e);
-      }
-    }
   }
 
   @Override
@@ -89,13 +72,13 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   }
 
   @Override
-  public Space space(long usedBytes) throws IOException {
+  public Space space() throws IOException {
     long freeBytes = parent.getUsableSpace();
     long totalBytes = parent.getTotalSpace();
     if (totalBytes == 0) {
       throw new IOException("the size of the disk of " + parent + " is unknown");
     }
-    return new Space(allowance.applyAsLong(usedBytes, totalBytes), freeBytes, totalBytes);
+    return new Space((long) (share * totalBytes), freeBytes, totalBytes);
   }
 
   @Override
@@ -106,7 +89,11 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   private record UnfinishedFile(GuardedFolder.Draft draft) implements NewFile {
     @Override
     public void append(byte[] bytes, int length) throws IOException {
-      draft.append(bytes, length);
+      try {
+        draft.append(bytes, length);
+      } catch (IOException e) {
+        throw DiskErrors.isOutOfRoom(e) ? new NoRoomException(String.valueOf(e.getMessage())) : e;
+      }
     }
 
     @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.LongBinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.archive.ArchiveFolder;
@@ -40,17 +39,6 @@ class ArchiveFilesTest {
   }
 
   private static ArchiveFiles open(Path folder) {
-    return new ArchiveFiles(folder, (own, disk) -> disk, Runnable::run);
-  }
-
-  @Test
-  void aLaneMayUseWhatTheOthersLeaveUntilTheyClaimTheirPart() {
-    var disk = new ArchiveDisk(0.5, 2);
-    LongBinaryOperator busy = disk.newAllowance();
-    LongBinaryOperator quiet = disk.newAllowance();
-
-    assertThat(busy.applyAsLong(450, 1_000)).isEqualTo(500);
-    assertThat(quiet.applyAsLong(100, 1_000)).isEqualTo(250);
-    assertThat(busy.applyAsLong(450, 1_000)).isEqualTo(400);
+    return new ArchiveFiles(folder, 1, Runnable::run);
   }
 }

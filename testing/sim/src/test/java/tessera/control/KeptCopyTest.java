@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.api.Answer.Invalid.Reason.GONE;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
 import static tessera.api.Answer.Invalid.Reason.READ_ONLY;
@@ -330,7 +329,7 @@ class KeptCopyTest extends TwoSidesScenario {
     assertThat(historyOf(copy, 0, D)).hasSize(201);
     fleet.server(D).folder().disks().forEach(disk -> disk.archive().allow(0));
     fleet.runFor(Duration.ofSeconds(10));
-    assertTurnedDown(new Request.History(copy.board(), 0, 9), A, GONE, "begins after seq");
+    assertThat(historyOf(copy, 0, D)).hasSize(201);
     assertThat(SetAsideCopy.allIn(OfflineLog.of(fleet.server(D))).get(0).parts()).isPositive();
   }
 

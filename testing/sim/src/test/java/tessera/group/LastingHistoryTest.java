@@ -76,6 +76,7 @@ final class LastingHistoryTest extends GroupScenario {
   @Test
   void editsAreKeptForSevenDays() {
     confirmManyVia(D, 20);
+    fleet.runFor(UPKEEP); // A replica counts the days from when it has applied an edit.
     pass(ofDays(7).minusHours(1));
     fleet.runFor(UPKEEP);
     assertThat(retain(0)).isEqualTo(new Report.Retention(board.name(), 7, 1));

@@ -14,6 +14,8 @@ import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
 import tessera.archive.EntryPage;
 import tessera.archive.Ranges;
+import tessera.archive.Retention;
+import tessera.archive.SharedRoom;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
 import tessera.sim.world.SimulatedArchive;
@@ -40,6 +42,7 @@ final class ArchiveFixture {
     archive =
         new Archive(
             rig.disk.openArchiveFolder(Runnable::run),
+            new SharedRoom(),
             ArchiveSettings.small(),
             rig.log,
             rig.clock(),
@@ -63,7 +66,7 @@ final class ArchiveFixture {
     private final int number;
     final List<Entry> entries = new ArrayList<>();
     ArchiveStream stream;
-    long expiredBeforeMillis;
+    Retention retention = Retention.UNKNOWN;
     private int checkpoint;
 
     Owner(int number) {
@@ -146,8 +149,8 @@ final class ArchiveFixture {
     }
 
     @Override
-    public long expiredBeforeMillis() {
-      return expiredBeforeMillis;
+    public Retention retention() {
+      return retention;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tessera.log;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.archive.ArchiveSettings;
 import tessera.archive.EntryPage;
+import tessera.archive.Retention;
 import tessera.log.ArchiveFixture.Owner;
 
 /** Tests the archive together with the log that protects its newest entries. */
@@ -109,10 +111,11 @@ final class ArchiveTest {
     quiet.append(10, 100);
     busy.append(1_000, 100);
     busy.checkpoint();
-    busy.expiredBeforeMillis = 900;
+    busy.retention = new Retention(1_000, 1_900, true);
+    archive.rig.runFor(HOURS.toNanos(1));
     archive.awaitUpkeep();
     long first = busy.stream.first();
-    busy.expiredBeforeMillis = 0;
+    busy.retention = Retention.UNKNOWN;
     archive.restart();
     archive.awaitUpkeep();
 

@@ -154,6 +154,14 @@ public interface Application {
   }
 
   /**
+   * Logs the {@linkplain #passingCheckpointBytes bytes} that must precede a checkpoint of the
+   * present state. Returns false if the log has no room for them, and no checkpoint is taken then.
+   */
+  default boolean prepareCheckpoint() {
+    return true;
+  }
+
+  /**
    * Reports that the replica has abandoned its undelivered multicasts, because the group is making
    * no progress and the server needs the memory, or because the replica has {@linkplain
    * Group#isFrozen frozen}. Every outstanding ticket becomes invalid, as after a restore. A message

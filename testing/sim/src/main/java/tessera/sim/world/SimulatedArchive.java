@@ -166,7 +166,7 @@ public final class SimulatedArchive {
       }
 
       @Override
-      public Space space(long unused) {
+      public Space space() {
         long total = totalBytes.getAsLong();
         return new Space(Math.min(allowedBytes, total / 2), freeBytes.getAsLong(), total);
       }
@@ -184,7 +184,7 @@ public final class SimulatedArchive {
     @Override
     public void append(byte[] bytes, int length) throws IOException {
       if ((long) content.size() + length > freeBytes.getAsLong()) {
-        throw new IOException("No space left on device");
+        throw new ArchiveFolder.NoRoomException("No space left on device");
       }
       content.write(bytes, 0, length);
     }

@@ -20,6 +20,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveFolder;
 import tessera.archive.ArchiveSettings;
+import tessera.archive.SharedRoom;
 import tessera.group.GroupNode;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
@@ -371,6 +372,7 @@ public final class SimulatedDisk implements Disk {
         sectorBytes < SECTOR_BYTES ? ArchiveSettings.small() : ArchiveSettings.forHeap(4L << 30);
     return new Archive(
         openArchiveFolder(inbox),
+        new SharedRoom(),
         settings,
         stack.log(),
         stack.clock(),

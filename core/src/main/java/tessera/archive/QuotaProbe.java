@@ -1,0 +1,61 @@
+package tessera.archive;
+
+import java.io.IOException;
+import tessera.runtime.Clock;
+
+/**
+ * Finds out whether writes fail because of a quota, which a disk's figures do not show. The disk
+ * must keep saying that it has no room for the bytes of a trial file, while it reports ample free
+ * space. No other error counts, nor does a file that cannot be made, as for lack of inodes.
+ */
+final class QuotaProbe {
+  private static final int UPKEEPS_TO_BE_SURE = 3;
+  private static final int PIECES = 256;
+
+  private final SharedRoom.Part room;
+  private final ArchiveSettings settings;
+  private long refusedSinceNanos = Clock.NEVER;
+
+  QuotaProbe(SharedRoom.Part room, ArchiveSettings settings) {
+    this.room = room;
+    this.settings = settings;
+  }
+
+  /** Tries the disk if a write or the last trial has failed. */
+  void step(boolean hasWriteFailed, long nowNanos) throws IOException {
+    if (!hasWriteFailed && refusedSinceNanos == Clock.NEVER) {
+      return;
+    }
+    if (!seemsFree() || !isRefused()) {
+      refusedSinceNanos = Clock.NEVER;
+    } else if (refusedSinceNanos == Clock.NEVER) {
+      refusedSinceNanos = nowNanos;
+    } else if (nowNanos - refusedSinceNanos >= UPKEEPS_TO_BE_SURE * settings.upkeepNanos()) {
+      refusedSinceNanos = Clock.NEVER;
+      room.onQuotaReached(room.folder().space());
+    }
+  }
+
+  private boolean seemsFree() throws IOException {
+    return room.folder().space().free() > 2 * settings.workingBytes();
+  }
+
+  private boolean isRefused() {
+    try {
+      ArchiveFolder.NewFile trial = room.folder().create("trial");
+      try {
+        byte[] piece = new byte[(int) (settings.workingBytes() / PIECES)];
+        for (int i = 0; i < PIECES; i++) {
+          trial.append(piece, piece.length);
+        }
+        return false;
+      } catch (ArchiveFolder.NoRoomException refused) {
+        return seemsFree();
+      } finally {
+        trial.abandon();
+      }
+    } catch (IOException provesNothing) {
+      return false;
+    }
+  }
+}
