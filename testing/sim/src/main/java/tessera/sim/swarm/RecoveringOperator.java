@@ -191,9 +191,21 @@ final class RecoveringOperator {
   }
 
   private void adopt(List<ServerId> servers, ServerId via) {
-    if (order(new Command.AdoptServers(servers, false, true), via) instanceof Answer.Invalid) {
-      order(new Command.AdoptServers(servers, true, true), via);
+    if (adopt(servers, false, via) instanceof Answer.Invalid) {
+      adopt(servers, true, via);
     }
+  }
+
+  private Answer adopt(List<ServerId> servers, boolean setsAside, ServerId via) {
+    Answer announced = order(new Command.AdoptServers(servers, setsAside, false), via);
+    if (!(announced instanceof Report.Adoption dryRun)) {
+      return announced;
+    }
+    var check = new AdoptionCheck(fleet, via, dryRun);
+    Answer answer = order(new Command.AdoptServers(servers, setsAside, true), via);
+    fleet.runFor(BETWEEN_COMMANDS);
+    check.requireNoOtherEffect();
+    return answer;
   }
 
   private boolean hasDirectory(ServerId via) {

@@ -1,0 +1,79 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
+
+/** Compares what the dry run of an adoption announces with what the adoption then does. */
+final class AdoptionCheck {
+  private static final String PROMISE = "an adoption does what its dry run says";
+
+  private final SimulatedFleet fleet;
+  private final ServerId via;
+  private final Report.Adoption dryRun;
+  private final List<String> working;
+  private final List<String> copies;
+
+  /** Takes note of the fleet just before the adoption. */
+  AdoptionCheck(SimulatedFleet fleet, ServerId via, Report.Adoption dryRun) {
+    this.fleet = fleet;
+    this.via = via;
+    this.dryRun = dryRun;
+    List<String> listed =
+        fleet.server(via).directory().boards().stream().map(BoardEntry::name).toList();
+    this.working = listed.stream().filter(it -> read(it) instanceof Answer.Found).toList();
+    this.copies = copiesOnAdoptees().map(Report.KeptCopy::board).toList();
+  }
+
+  void requireNoOtherEffect() {
+    for (String board : working) {
+      Answer answer = read(board);
+      require(
+          !(answer instanceof Answer.Invalid) || names(board),
+          PROMISE,
+          "%s worked, and is now %s after %s",
+          board,
+          answer,
+          dryRun);
+    }
+    copiesOnAdoptees()
+        .filter(copy -> !copies.contains(copy.board()))
+        .forEach(copy -> require(names(copy.original()), PROMISE, "%s is not in %s", copy, dryRun));
+  }
+
+  /**
+   * It ignores the server, because replicas that are adopted together may catch up from each other.
+   * A replica that has delivered nothing does not know its board's name.
+   */
+  private boolean names(String board) {
+    return dryRun.effects().stream()
+        .anyMatch(it -> it.board().equals(board) || it.board().isEmpty() || board.isEmpty());
+  }
+
+  private Answer read(String board) {
+    var read = new Request.Read(board, OptionalLong.empty());
+    Submission attempt = fleet.planner("auditor").withAttempts(1).send(read, via);
+    fleet.runUntil(attempt::isAnswered);
+    return attempt.lastAnswer();
+  }
+
+  private Stream<Report.KeptCopy> copiesOnAdoptees() {
+    return dryRun.servers().stream()
+        .flatMap(
+            server ->
+                fleet.ask(new Command.Status(), server) instanceof Report.Fleet status
+                    ? status.keptCopies().stream().filter(it -> it.server().sameHost(server))
+                    : Stream.empty())
+        .filter(copy -> copy.setAsideAt() != null);
+  }
+}
