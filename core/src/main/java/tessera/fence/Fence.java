@@ -138,6 +138,20 @@ public final class Fence implements DirectoryMirror.Listener {
     return mirror.directory().cluster() == identity.cluster();
   }
 
+  /**
+   * Whether this server's own fence binds its directory, even if that works again. A member that
+   * re-ranked would itself be the vote by which the fenced side takes the clients back.
+   */
+  boolean speaksForDirectory() {
+    return mirror.directory().roster().laneOn(self) != null;
+  }
+
+  /** Whether this side has given way to that cluster, so that only a command makes it serve. */
+  boolean hasYieldedTo(long cluster) {
+    return (speaksForDirectory() ? rivals : record().rivals())
+        .stream().anyMatch(it -> it.cluster().id() == cluster);
+  }
+
   FenceRecord record() {
     return mirror.directory().fence();
   }

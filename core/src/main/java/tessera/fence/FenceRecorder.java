@@ -15,9 +15,9 @@ import tessera.fence.DirectoryProbe.Health;
 import tessera.runtime.Clock;
 
 /**
- * Hands this server's own fence over to the directory, as soon as that answers. The verdict is
- * reached anew first, because a server that was cut off from a working directory has ranked it too
- * low, and must not fence its whole fleet on that ground.
+ * Hands this server's own fence over to the directory, as soon as that answers. A server outside
+ * the directory reaches its verdict anew first. It may have been cut off from a working directory,
+ * and must not fence its whole fleet on that ground.
  */
 public final class FenceRecorder {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
@@ -71,12 +71,11 @@ public final class FenceRecorder {
       return;
     }
     FenceRecord record = fence.record();
+    boolean works = health == Health.WORKS && !fence.speaksForDirectory();
     fence.forgetUnrecorded(
         entry ->
             entry.lifts() != record.lifts()
-                || !Verdict.of(
-                        mirror.directory().clusterId(), health == Health.WORKS, entry.rival())
-                    .fences()
+                || !Verdict.of(mirror.directory().clusterId(), works, entry.rival()).fences()
                 || record.with(entry.rival()).isEmpty());
     if (fence.unrecorded().isEmpty()) {
       pause();

@@ -21,6 +21,7 @@ import tessera.api.Standing;
 import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.Metrics;
+import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.Adoption;
 import tessera.discovery.ClusterCheck;
@@ -228,7 +229,8 @@ public final class Meetings implements ClusterCheck.Fencing {
         cluster,
         own -> {
           onMet(own.standing(), other, lifts);
-          answer.accept(introduction(own.standing().works()));
+          boolean isChallenged = other.standing().works() && hasPrevailedOver(other.standing());
+          answer.accept(introduction(own.standing().works() || isChallenged));
         });
   }
 
@@ -246,9 +248,23 @@ public final class Meetings implements ClusterCheck.Fencing {
    * would otherwise take the clients away from a fleet by growing, although nobody gave a command.
    */
   private boolean worksFor(long cluster, Health health) {
-    return health == Health.WORKS
-        && fence.isMirrorCurrent()
-        && fence.record().rivals().stream().noneMatch(it -> it.cluster().id() == cluster);
+    return health == Health.WORKS && fence.isMirrorCurrent() && !fence.hasYieldedTo(cluster);
+  }
+
+  /**
+   * Whether a member of that ancestor has given way to this side, which serves. This side then
+   * counts as working, so that the ancestor cannot outrank it before it has recorded its fence.
+   */
+  private boolean hasPrevailedOver(Standing other) {
+    ClusterId own = adoption.cluster();
+    List<ServerId> members = mirror.directory().roster().lost();
+    return own.descendsFrom(other.cluster())
+        && !fences(other)
+        && met.values().stream()
+            .filter(it -> it.standing().cluster().id() == other.cluster().id())
+            .filter(it -> members.stream().anyMatch(it.standing().server()::sameHost))
+            .flatMap(it -> it.fencedBy().stream())
+            .anyMatch(it -> it.cluster().id() == own.id());
   }
 
   private Report.Introduction introduction(boolean works) {
@@ -277,7 +293,10 @@ public final class Meetings implements ClusterCheck.Fencing {
       met.remove(theirs.address());
     }
     if (isKin) {
-      rank(own.works(), ourServers.stream().anyMatch(Standing::works), theirs);
+      rank(
+          own.works(),
+          ourServers.stream().anyMatch(Standing::works) || hasPrevailedOver(theirs),
+          theirs);
     } else if (isForeign) {
       strangers.add(theirs.cluster().id());
       trim(strangers);

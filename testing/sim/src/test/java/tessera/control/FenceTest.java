@@ -184,6 +184,31 @@ class FenceTest extends TwoDirectoriesScenario {
   }
 
   @Test
+  void theReturnOfAnotherMemberDoesNotMakeAFencedSideServe() {
+    beginUnchecked(FleetLayout.of(3));
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.pause(A, B);
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    fleet.resume(A);
+    fleet.runFor(AGES);
+    assertFenced(List.of(A));
+    confirm("after the fence", C);
+
+    fleet.resume(B);
+
+    for (int polls = 0; polls < 300; polls++) {
+      fleet.runFor(Duration.ofMillis(100));
+      assertThat(fleet.serverIds()).filteredOn(this::isFenced).contains(A).doesNotContain(C);
+    }
+    assertOnlyTheseServe(List.of(C), "after the fence");
+    adopt(List.of(A, B), C);
+    assertReunitedWith("before", "after the fence");
+  }
+
+  @Test
   void anOutageOfTheServingDirectoryHandsNothingToTheStray() {
     strayC(6);
     heal();

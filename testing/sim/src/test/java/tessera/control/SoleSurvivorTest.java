@@ -282,7 +282,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     }
     fleet.runFor(AGES);
 
-    assertFenced(List.of(C));
+    assertFenced(rescue.equals("vouch") ? List.of(A, B) : List.of(C));
     adopt(List.of(B, C), A);
     assertReunitedWith("before", "after");
   }
@@ -319,7 +319,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
       fleet.runFor(NOTICED);
       vouchFor(A, B);
       fleet.runFor(NOTICED);
-      assertOnlyTheseServe(List.of(A, B), "after");
+      assertOnlyTheseServe(List.of(C), "alone");
       adopt(List.of(C), A);
     } else if (ending.equals("A is chosen")) {
       order(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, true), A);

@@ -51,7 +51,7 @@ final class RecoveringOperator {
   /** Brings all servers under one directory: one that is not fenced, or else one that works. */
   void reunite(List<ServerId> servers) {
     if (servers.stream().noneMatch(this::hasDirectory)) {
-      // A fenced side whose directory works again may outrank the side that serves.
+      // A fenced side stays fenced even if its directory works again.
       List<ServerId> serving = servers.stream().filter(id -> !isFenced(id)).toList();
       (serving.isEmpty() ? servers : serving).forEach(id -> vouchFor(List.of(id), id));
       fleet.runFor(BETWEEN_COMMANDS);
