@@ -27,6 +27,11 @@ public sealed interface Answer
         Answer.Batch,
         Answer.Lacking,
         Report {
+  /** Returns this answer as the API shows it. */
+  default Answer forClients() {
+    return this;
+  }
+
   /** A final outcome: the edit is durable, and was applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
 
@@ -64,6 +69,17 @@ public sealed interface Answer
 
   /** This attempt had no effect, and the same request would fail again. */
   record Invalid(Invalid.Reason reason, String message) implements Answer {
+    /** Ends the message about a board that is written off. */
+    public static final String MAY_RETURN = ", unless one of its lost servers returns";
+
+    /** A client takes "no such board" for final, so a board that may return is refused instead. */
+    @Override
+    public Answer forClients() {
+      return reason == Reason.NO_SUCH_BOARD && message.endsWith(MAY_RETURN)
+          ? new Refused(Refused.Reason.NO_MAJORITY, message + "; an admin can delete it", 1_000)
+          : this;
+    }
+
     /** Clients see these in lower case. */
     public enum Reason {
       MALFORMED,

@@ -31,9 +31,9 @@ final class LossPlan {
       " Only frozen copies are left of %s, so all edits since an earlier accepted loss are lost too.";
 
   private static final String LAST_COPY_WARNING =
-      "No copy is left but on %s, so the board is deleted, and its name is never used again.";
+      "No copy is left but on %s, so the board is given up, and its name is never used again.";
   private static final String MAY_RETURN =
-      " If one of those servers returns with a copy, the board is listed again.";
+      " If one of those servers returns with a copy, the board is listed again. Until then, or until you delete it, its requests are refused.";
   private static final String DOUBT_STAYS =
       " Until then %s will stay in doubt about it, and refuse default reads, moves and backups. To"
           + " end that, run `tessera board delete %s`: it then never returns, and a multi-board"

@@ -182,11 +182,11 @@ public final class BoardRefusals {
             + " redo its edits on the original board");
   }
 
-  /** Clients see a board that is gone. Other boards must expect it to come back. */
+  /** Backups leave such a board out. Other boards and clients must expect it to come back. */
   public static Answer writtenOff(String board) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.NO_SUCH_BOARD,
-        "there is no board " + board + ", unless one of its lost servers returns");
+        "there is no board " + board + Answer.Invalid.MAY_RETURN);
   }
 
   /** Whether the answer to a request for that board says that it is gone for good. */

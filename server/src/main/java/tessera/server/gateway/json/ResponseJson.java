@@ -43,7 +43,8 @@ public final class ResponseJson {
 
   private ResponseJson() {}
 
-  public static HttpResponseStatus status(Answer answer) {
+  public static HttpResponseStatus status(Answer given) {
+    Answer answer = given.forClients();
     if (answer instanceof Answer.Invalid invalid) {
       return switch (invalid.reason()) {
         case MALFORMED, EXPIRED, SETTLED, REUSED, NOT_A_REPLICA, READ_ONLY ->
@@ -69,7 +70,7 @@ public final class ResponseJson {
   }
 
   public static void reply(JsonWriter json, Reply reply) {
-    Answer answer = reply.answer();
+    Answer answer = reply.answer().forClients();
     if (answer instanceof Answer.Confirmed confirmed) {
       json.raw(CONFIRMED).name(SEQS).numbers(confirmed.seqs());
     } else if (answer instanceof Answer.Rejected rejected) {
