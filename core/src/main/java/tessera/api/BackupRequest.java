@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.OptionalLong;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -26,12 +27,48 @@ public sealed interface BackupRequest extends Request {
       case 8 -> new ListBoards(in.string(), true);
       case 9 -> new Retire(in.list(Decoder::string));
       case 10 -> new Enter(BoardSpec.read(in), in.fixed64(), in.int31());
+      case 11 -> new Retain(in.string(), in.int31());
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
 
   /** A backup's read of one board. */
-  sealed interface Export extends BackupRequest {}
+  sealed interface Export extends BackupRequest {
+    /** Returns the read by which a board that can only be read serves this request. */
+    default Request.Read asRead() {
+      return new Request.Read(board(), OptionalLong.empty());
+    }
+
+    /** Converts the answer to {@link #asRead}. No client resends an edit to such a board. */
+    default Answer answerFrom(Answer read) {
+      if (!(read instanceof Answer.Found found) || this instanceof Copy) {
+        return read;
+      }
+      Event.Snapshot last = found.snapshot();
+      return this instanceof Tail
+          ? new Answer.Reached(last.seq())
+          : new Answer.Marked(
+              last.seq(), last.hash(), new DedupWatermarks(0, List.of(), List.of()));
+    }
+  }
+
+  /** Stands for a {@link Request.Retention}, as which the server that takes it passes it on. */
+  record Retain(String board, int days) implements BackupRequest {
+    public Retain {
+      if (days < 0 || days > Request.Retention.MAX_DAYS) {
+        throw new MalformedException("no board keeps its history for " + days + " days");
+      }
+    }
+
+    public Request.Retention asRetention() {
+      return new Request.Retention(board, days);
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(11).string(board).number(days);
+    }
+  }
 
   /** A restore's message to one board, which takes effect in the board's order. */
   sealed interface Import extends BackupRequest {
@@ -73,6 +110,15 @@ public sealed interface BackupRequest extends Request {
 
   /** A default read without the state. The answer is {@link Answer.Marked}. */
   record Mark(String board) implements Export {
+    /**
+     * The answer to a command of disk format 7 or earlier, which is known by naming no cluster. It
+     * may misread the watermarks, and save a file that nothing can restore.
+     */
+    public static final Answer COMMAND_TOO_OLD =
+        new Answer.Invalid(
+            Answer.Invalid.Reason.MALFORMED,
+            "this backup command is too old for these servers: use the one of their release");
+
     @Override
     public void write(Encoder out) {
       out.number(2).string(board);

@@ -94,7 +94,8 @@ public sealed interface Request
    * Asks for how many days a board's history is kept, and first sets that unless it is 0.
    *
    * @param isFirstWish whether it comes with the making of the board. That needs no admin and may
-   *     be repeated, so it can neither undo a later change nor shorten a history that has begun
+   *     be repeated, so it only compares. Before format 12 it may set the retention of an unedited
+   *     board
    */
   record Retention(String board, int days, boolean isFirstWish) implements Request {
     public static final int DEFAULT_DAYS = 7;
@@ -119,6 +120,7 @@ public sealed interface Request
    * @param affinity empty for none
    * @param servers the pinned roster, or empty
    * @param initJson has the keys of every object sorted, so that equal settings have equal bytes
+   * @param retainDays how long a new board keeps its history, or 0 for the default
    */
   record CreateBoard(
       String board,
@@ -126,8 +128,23 @@ public sealed interface Request
       int replicas,
       String affinity,
       List<ServerId> servers,
-      byte[] initJson)
-      implements Request {}
+      byte[] initJson,
+      int retainDays)
+      implements Request {
+    public CreateBoard(
+        String board,
+        String app,
+        int replicas,
+        String affinity,
+        List<ServerId> servers,
+        byte[] initJson) {
+      this(board, app, replicas, affinity, servers, initJson, 0);
+    }
+
+    public CreateBoard retaining(int days) {
+      return new CreateBoard(board, app, replicas, affinity, servers, initJson, days);
+    }
+  }
 
   /**
    * Founds the cluster on its seeds, unless it is founded.

@@ -25,7 +25,8 @@ public final class RequestCodec {
     BATCH,
     HISTORY_COPY,
     RETENTION,
-    FOLLOWING_EDIT
+    FOLLOWING_EDIT,
+    CREATE_RETAINING
   }
 
   private RequestCodec() {}
@@ -54,9 +55,13 @@ public final class RequestCodec {
       out.choice(Kind.RETENTION).string(retention.board()).number(retention.days());
       out.flag(retention.isFirstWish());
     } else if (request instanceof Request.CreateBoard create) {
-      out.choice(Kind.CREATE_BOARD).string(create.board()).string(create.app());
+      out.choice(create.retainDays() == 0 ? Kind.CREATE_BOARD : Kind.CREATE_RETAINING);
+      out.string(create.board()).string(create.app());
       out.number(create.replicas()).string(create.affinity());
       out.list(create.servers(), ServerId::write).bytes(create.initJson());
+      if (create.retainDays() != 0) {
+        out.number(create.retainDays());
+      }
     } else if (request instanceof Request.ReadCut cut) {
       out.choice(Kind.READ_CUT).list(cut.boards(), (board, to) -> to.string(board));
     } else if (request instanceof Command command) {
@@ -89,14 +94,15 @@ public final class RequestCodec {
       case HISTORY -> readHistory(in);
       case HISTORY_COPY -> new Request.HistoryCopy(in.int31(), readHistory(in));
       case RETENTION -> new Request.Retention(in.string(), in.int31(), in.flag());
-      case CREATE_BOARD ->
+      case CREATE_BOARD, CREATE_RETAINING ->
           new Request.CreateBoard(
               in.string(),
               in.string(),
               in.int31(),
               in.string(),
               in.list(ServerId::read),
-              in.bytes());
+              in.bytes(),
+              kind == Kind.CREATE_BOARD ? 0 : in.int31());
       case FOUND_CLUSTER ->
           new Request.FoundCluster(in.choice(Request.FoundCluster.Step.values()), in.int31());
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
@@ -140,6 +146,7 @@ public final class RequestCodec {
     long timeoutMillis = in.number();
     Kind kind = in.choice(Kind.values());
     if (kind != Kind.CREATE_BOARD
+        && kind != Kind.CREATE_RETAINING
         && kind != Kind.COMMAND
         && kind != Kind.ARCHIVAL
         && kind != Kind.BATCH) {

@@ -16,6 +16,10 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.KeptCopyName;
+import tessera.api.RecoveredName;
+import tessera.api.Report;
+import tessera.api.Request;
 import tessera.backup.BoardBackup.Move;
 
 /**
@@ -56,6 +60,7 @@ public final class Backup {
   /** For each board, the moves inside the cut that have yet to be found in its history. */
   private TreeMap<String, List<Move>> sought = new TreeMap<>();
 
+  private final Map<String, Integer> retainDays = new TreeMap<>();
   private int rounds;
 
   private long clusterId;
@@ -197,7 +202,11 @@ public final class Backup {
    */
   private void close(Set<BoardBackup> markedSince) {
     if (sought.isEmpty() && retryReason.isEmpty()) {
-      BoardLister.gatherRetired(cluster, this::finish);
+      BoundedTaskRunner.run(
+          boardBackups.keySet(),
+          width,
+          this::askRetention,
+          () -> BoardLister.gatherRetired(cluster, this::finish));
       return;
     }
 
@@ -212,12 +221,31 @@ public final class Backup {
                 () -> close(Set.of())));
   }
 
+  /**
+   * A server of format 11 does not know the request. A board that can only be read, or was deleted
+   * after the cut, has no retention.
+   */
+  private void askRetention(String board, Runnable next) {
+    cluster.ask(
+        new BackupRequest.Retain(board, 0),
+        answer -> {
+          if (!(answer instanceof Answer.Invalid invalid)) {
+            retainDays.put(
+                board, expect(Report.Retention.class, answer, "board " + board).retainDays());
+          } else if (invalid.reason() != Answer.Invalid.Reason.MALFORMED) {
+            retainDays.put(RecoveredName.restored(board), Request.Retention.DEFAULT_DAYS);
+          }
+          next.run();
+        });
+  }
+
   private void finish(List<String> retired) {
     done.accept(
         new BackupManifest(
             boardBackups.values().stream().map(BoardBackup::toEntry).toList(),
             clusterId,
-            retired.stream().filter(name -> !boardBackups.containsKey(name)).toList()));
+            retired.stream().filter(name -> !boardBackups.containsKey(name)).toList(),
+            retainDays));
   }
 
   private void seek(
@@ -329,9 +357,15 @@ public final class Backup {
                 boardBackup, "no replica of " + boardBackup.name() + " had kept enough history");
             failed.run();
           } else {
-            then.accept(expect(kind, answer, "board " + boardBackup.name()));
+            then.accept(expect(kind, answer, describe(boardBackup.name())));
           }
         });
+  }
+
+  private static String describe(String board) {
+    return KeptCopyName.matches(board)
+        ? "the kept copy " + board + " (start its server, or remove that if it is gone for good)"
+        : "board " + board;
   }
 
   private void copyAgain(BoardBackup boardBackup, String why) {

@@ -45,7 +45,10 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     }
     List<String> retired =
         Stream.concat(manifest.retired().stream(), names.stream()).sorted().toList();
-    return new BackupArchive(new BackupManifest(kept, manifest.cluster(), retired), records, apps);
+    return new BackupArchive(
+        new BackupManifest(kept, manifest.cluster(), retired, manifest.retainDays()),
+        records,
+        apps);
   }
 
   /**

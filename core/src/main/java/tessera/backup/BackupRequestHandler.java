@@ -1,18 +1,26 @@
 package tessera.backup;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
+import tessera.api.RecoveredName;
+import tessera.api.Report;
 import tessera.app.App;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.RestoreUpload;
+import tessera.control.CopyLister;
 import tessera.control.CreateBoardHandler;
 import tessera.directory.BoardEntry;
 import tessera.directory.BoardSettings;
 import tessera.directory.ChangeRejection;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -31,16 +39,19 @@ public final class BackupRequestHandler {
   private final List<String> apps;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
+  private final CopyLister copyLister;
   private final Supplier<List<ServerId>> serversDown;
 
   public BackupRequestHandler(
       List<App> apps,
       DirectoryMirror mirror,
       DirectoryClient directory,
+      CopyLister copyLister,
       Supplier<List<ServerId>> serversDown) {
     this.apps = apps.stream().map(App::name).toList();
     this.mirror = mirror;
     this.directory = directory;
+    this.copyLister = copyLister;
     this.serversDown = serversDown;
   }
 
@@ -51,7 +62,28 @@ public final class BackupRequestHandler {
   }
 
   public void list(BackupRequest.ListBoards list, long deadlineNanos, Consumer<Answer> answer) {
-    directory.catchUp(deadlineNanos, () -> answer.accept(pageOf(list)), answer::accept);
+    directory.catchUp(
+        deadlineNanos,
+        () -> withCopies(list, deadlineNanos, copies -> answer.accept(pageOf(list, copies))),
+        answer::accept);
+  }
+
+  /** Finds the kept copies, if the page may reach their names and every server can export them. */
+  private void withCopies(
+      BackupRequest.ListBoards list, long deadlineNanos, Consumer<List<Report.KeptCopy>> then) {
+    Directory known = mirror.directory();
+    List<Answer.Listing.Entry> boards = boardsOf(list).toList();
+    String last =
+        boards.size() < BOARDS_PER_PAGE ? null : boards.get(boards.size() - 1).spec().name();
+    if (!list.isOfRetired()
+        && RecoveredName.mayLieBetween(list.after(), last)
+        && known.positions().stream()
+            .filter(known::isListed)
+            .allMatch(it -> it.server().newestFormat() >= Formats.RECORDED_COPIES)) {
+      copyLister.listAll(known, deadlineNanos, then);
+    } else {
+      then.accept(List.of());
+    }
   }
 
   /** Answers once the directory has the board. Its founding follows. */
@@ -102,19 +134,33 @@ public final class BackupRequestHandler {
     };
   }
 
-  /** Returns a page of boards. It omits those still being founded, which have accepted no edit. */
-  private Answer pageOf(BackupRequest.ListBoards list) {
+  /** Omits the boards that are still being founded, which have accepted no edit. */
+  private Stream<Answer.Listing.Entry> boardsOf(BackupRequest.ListBoards list) {
+    return mirror.directory().boardsAfter(list.after()).stream()
+        .filter(board -> !board.isDirectory() && board.founding() == null)
+        .limit(list.isOfRetired() ? 0 : BOARDS_PER_PAGE)
+        .map(BackupRequestHandler::describe);
+  }
+
+  private Answer pageOf(BackupRequest.ListBoards list, List<Report.KeptCopy> copies) {
+    Optional<Report.KeptCopy> unread = copies.stream().filter(it -> it.seq() == null).findAny();
     if (!mirror.isWhole()) {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
     } else if (mirror.directory().whyIncomplete().isPresent()) {
       return RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow());
+    } else if (unread.isPresent()) {
+      return RoutingRefusals.catchingUp(
+          "%s has not been able to read the kept copy %s: see its log, or delete the copy"
+              .formatted(unread.get().server(), unread.get().board()));
     }
+    Stream<Answer.Listing.Entry> kept =
+        copies.stream()
+            .filter(copy -> !copy.app().isEmpty() && copy.board().compareTo(list.after()) > 0)
+            .map(BackupRequestHandler::describe);
     return new Answer.Listing(
-        mirror.directory().boardsAfter(list.after()).stream()
-            .filter(board -> !board.isDirectory() && board.founding() == null)
-            .filter(board -> !board.isDisplaced())
-            .limit(list.isOfRetired() ? 0 : BOARDS_PER_PAGE)
-            .map(BackupRequestHandler::describe)
+        Stream.concat(boardsOf(list), kept)
+            .sorted(Comparator.comparing(entry -> entry.spec().name()))
+            .limit(BOARDS_PER_PAGE)
             .toList(),
         mirror.directory().positions().stream()
             .filter(FleetPosition::isActive)
@@ -128,6 +174,11 @@ public final class BackupRequestHandler {
             .retiredAfter(list.after())
             .limit(list.isOfRetired() ? BOARDS_PER_PAGE : 0)
             .toList());
+  }
+
+  private static Answer.Listing.Entry describe(Report.KeptCopy copy) {
+    return new Answer.Listing.Entry(
+        SalvagedBoard.specOf(copy.board(), copy.app()), List.of(copy.server().host()));
   }
 
   private static Answer.Listing.Entry describe(BoardEntry board) {

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
+import tessera.api.Report;
+import tessera.api.Request;
 import tessera.api.RestoreImage;
 import tessera.base.ServerId;
 
@@ -36,8 +38,13 @@ public final class Restore {
    *
    * @param shrunk how many boards have fewer replicas than before, for want of servers
    * @param unpinned how many were pinned on servers that this cluster lacks
+   * @param unretained the boards whose retention the servers were too old to take
    */
-  public record Summary(int boards, int shrunk, int unpinned) {}
+  public record Summary(int boards, int shrunk, int unpinned, Set<String> unretained) {
+    public Summary(int boards, int shrunk, int unpinned) {
+      this(boards, shrunk, unpinned, Set.of());
+    }
+  }
 
   /** An archive whose boards have all been rebuilt once, and the heap that each of them takes. */
   public record Rehearsal(BackupArchive archive, Map<String, Integer> heapBytes) {}
@@ -50,7 +57,9 @@ public final class Restore {
   private final int width;
   private final Consumer<Summary> done;
   private final Set<String> entered = new TreeSet<>();
+  private final Set<String> unretained = new TreeSet<>();
   private List<ServerId> servers = List.of();
+  private boolean isUnfinished;
   private int shrunk;
   private int unpinned;
 
@@ -127,6 +136,7 @@ public final class Restore {
    */
   private void inspect(Answer.Listing listing) {
     servers = listing.servers();
+    isUnfinished = listing.isRestoring() || listing.boards().isEmpty();
     listing.boards().forEach(board -> entered.add(board.spec().name()));
     List<String> begun =
         boards().stream().map(board -> board.spec().name()).filter(entered::contains).toList();
@@ -255,10 +265,33 @@ public final class Restore {
             cluster.ask(
                 new BackupRequest.Open(board.spec().name(), origin),
                 answer -> {
-                  expect(Answer.Created.class, answer, "board " + board.spec().name());
-                  next.run();
+                  String name = board.spec().name();
+                  boolean isNew = expect(Answer.Created.class, answer, "board " + name).fresh();
+                  if (isNew || isUnfinished) {
+                    setRetention(name, next);
+                  } else {
+                    next.run(); // An admin may have changed the retention since.
+                  }
                 }),
-        () -> done.accept(new Summary(boards().size(), shrunk, unpinned)));
+        () -> done.accept(new Summary(boards().size(), shrunk, unpinned, unretained)));
+  }
+
+  private void setRetention(String board, Runnable next) {
+    int days = archive.manifest().retainDays().getOrDefault(board, Request.Retention.DEFAULT_DAYS);
+    if (days == Request.Retention.DEFAULT_DAYS) {
+      next.run();
+      return;
+    }
+    cluster.ask(
+        new BackupRequest.Retain(board, days),
+        answer -> {
+          if (answer instanceof Answer.Invalid) {
+            unretained.add(board); // A server of format 11 does not know the request.
+          } else {
+            expect(Report.Retention.class, answer, "board " + board);
+          }
+          next.run();
+        });
   }
 
   private List<BackupManifest.Entry> boards() {

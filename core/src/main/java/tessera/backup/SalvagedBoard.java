@@ -1,6 +1,7 @@
 package tessera.backup;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 import tessera.api.BoardSpec;
 import tessera.board.Salvage;
@@ -12,13 +13,20 @@ public final class SalvagedBoard {
 
   private SalvagedBoard() {}
 
+  static BoardSpec specOf(String name, String app) {
+    return new BoardSpec(name, app, REPLICAS, "", List.of(), "");
+  }
+
   /** Gives the backup's one record to {@code append}, which returns its number. */
   public static BackupManifest backUp(Salvage.Result board, ToIntFunction<byte[]> append) {
-    var spec = new BoardSpec(board.snapshot().board(), board.app(), REPLICAS, "", List.of(), "");
+    var spec = specOf(board.snapshot().board(), board.app());
     int record = append.applyAsInt(ArchiveRecords.ofCopy(board.snapshot()));
     return new BackupManifest(
         List.of(
             new BackupManifest.Entry(
-                spec, board.snapshot().seq(), board.judged(), List.of(record))));
+                spec, board.snapshot().seq(), board.judged(), List.of(record))),
+        0,
+        List.of(),
+        Map.of(spec.name(), board.retainDays()));
   }
 }

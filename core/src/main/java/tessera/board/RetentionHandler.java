@@ -8,6 +8,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Retention;
+import tessera.base.Formats;
 import tessera.board.machine.BoardMessage;
 import tessera.board.multiboard.CommitParticipant;
 
@@ -20,7 +21,7 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
         current -> {
           if (!request.isChange() || request.days() == board.machine().retainDays()) {
             current.accept(report());
-          } else if (request.isFirstWish() && !mayGrantFirstWish(request.days())) {
+          } else if (request.isFirstWish() && !mayGrantFirstWish()) {
             current.accept(
                 new Answer.Invalid(
                     Answer.Invalid.Reason.CONFLICT,
@@ -36,9 +37,10 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
         });
   }
 
-  private boolean mayGrantFirstWish(int days) {
-    return board.machine().retainDays() == Request.Retention.DEFAULT_DAYS
-        && (days > Request.Retention.DEFAULT_DAYS || !board.hasAppliedEdits());
+  private boolean mayGrantFirstWish() {
+    return resources.format().number() < Formats.FOUNDING_RETENTION
+        && board.machine().retainDays() == Request.Retention.DEFAULT_DAYS
+        && !board.hasAppliedEdits();
   }
 
   private Report report() {

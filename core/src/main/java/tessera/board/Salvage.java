@@ -41,6 +41,7 @@ public final class Salvage {
       Event.Snapshot snapshot,
       Supplier<byte[]> json,
       DedupWatermarks judged,
+      int retainDays,
       boolean isWhole) {}
 
   /** A checkpoint is copied as it is gathered and decoded, and then becomes a state. */
@@ -211,6 +212,7 @@ public final class Salvage {
             List.of()),
         content.state()::toJson,
         machine.dedupTable().judged(machine.decisions().all()),
+        machine.retainDays(),
         isWhole);
   }
 

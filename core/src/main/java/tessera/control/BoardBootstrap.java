@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tessera.api.Answer;
+import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.Counter;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -39,7 +41,8 @@ import tessera.runtime.Clock;
  *
  * <ol>
  *   <li>The founders chosen by the directory log the group's first view.
- *   <li>The sequencer multicasts the board's first message.
+ *   <li>The sequencer multicasts the board's first message, and then its retention if one was asked
+ *       for.
  *   <li>Once that is delivered, the sequencer asks the directory to mark the board founded. Edits
  *       may then start.
  * </ol>
@@ -217,7 +220,16 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     if (replica != null && working) {
       if (self.server().equals(replica.group().sequencer())
           || ageNanos > Math.max(1, rank) * HELP_AFTER_NANOS) {
-        if (replica.isBegun()) {
+        Integer days = plan.retainDays();
+        if (days != null && replica.isCreated() && replica.machine().retainDays() != days) {
+          replica.retention(
+              new Request.Retention(board.name(), days),
+              answer -> {
+                if (answer instanceof Report) {
+                  schedule(board.name());
+                }
+              });
+        } else if (replica.isBegun()) {
           change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
         } else if (!mirror.directory().awaitsId()) {
           byte[] initJson = plan.initJson().getBytes(UTF_8);

@@ -1,10 +1,12 @@
 package tessera.control;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,17 +21,19 @@ import tessera.routing.TimeoutQueue;
 
 /**
  * Gathers the fleet's kept copies from the servers that have them. A survey only counts them, so
- * that it stays small, and usually finds no server to ask.
+ * that it stays small, and usually finds no server to ask. The directory's record stands in for a
+ * silent server.
  */
-record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines) {
+public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines) {
   /** Once this many are listed, the copies of further servers are only counted. */
   private static final int MAX_LISTED = 50_000;
 
   /** A list of the boards waits no longer than this for silent servers. */
   private static final long MAX_SURVEY_MILLIS = 1_000;
 
-  /** Finds the copies of the servers that answer, including servers that were removed. */
-  void listAll(Directory directory, long deadlineNanos, Consumer<List<Report.KeptCopy>> done) {
+  /** Finds the copies of all servers, including removed ones that answer. */
+  public void listAll(
+      Directory directory, long deadlineNanos, Consumer<List<Report.KeptCopy>> done) {
     Stream<ServerId> mayRun =
         directory.positions().stream().filter(it -> !it.isDown()).map(FleetPosition::id);
     long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
@@ -38,11 +42,15 @@ record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines
         // Without a subject, each server would list its unhealthy replicas.
         List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE)),
         Math.min(MAX_SURVEY_MILLIS, leftMillis / 2),
-        findings -> list(findings.vitals(), deadlineNanos, done));
+        findings -> list(directory, findings.vitals(), deadlineNanos, done));
   }
 
   /** Asks the servers that have counted any copies, and calls back before the deadline. */
-  void list(List<Report.Vitals> counts, long deadlineNanos, Consumer<List<Report.KeptCopy>> done) {
+  void list(
+      Directory directory,
+      List<Report.Vitals> counts,
+      long deadlineNanos,
+      Consumer<List<Report.KeptCopy>> done) {
     var holders = new TreeMap<ServerId, Integer>();
     int listed = 0;
     for (Report.Vitals vitals : counts) {
@@ -52,11 +60,17 @@ record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines
         listed += vitals.lostCopies();
       }
     }
+    var copies = new ArrayList<>(directory.keptCopies());
+    Set<ServerId> haveNone =
+        counts.stream()
+            .filter(it -> it.lostCopies() == 0)
+            .map(Report.Vitals::server)
+            .collect(toSet());
+    copies.removeIf(copy -> haveNone.contains(copy.server().host()));
     if (holders.isEmpty()) {
-      done.accept(List.of());
+      done.accept(sorted(copies));
       return;
     }
-    var copies = new ArrayList<Report.KeptCopy>();
     long dueNanos = deadlineNanos - (deadlineNanos - deadlines.nanos()) / 4;
     for (ServerId holder : List.copyOf(holders.keySet())) {
       fleetSurvey.call(
@@ -65,16 +79,21 @@ record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue deadlines
           dueNanos,
           answer -> {
             if (answer instanceof Report.Copies theirs) {
+              copies.removeIf(copy -> copy.server().sameHost(holder));
               copies.addAll(theirs.copies());
             }
             holders.remove(holder);
             if (holders.isEmpty()) {
-              copies.sort(
-                  Comparator.comparing(Report.KeptCopy::original)
-                      .thenComparing(Report.KeptCopy::server));
-              done.accept(copies);
+              done.accept(sorted(copies));
             }
           });
     }
+  }
+
+  private static List<Report.KeptCopy> sorted(List<Report.KeptCopy> copies) {
+    return copies.stream()
+        .sorted(
+            Comparator.comparing(Report.KeptCopy::original).thenComparing(Report.KeptCopy::server))
+        .toList();
   }
 }

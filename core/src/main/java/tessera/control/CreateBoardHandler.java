@@ -96,7 +96,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   }
 
   public void submit(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
-    Request.CreateBoard request = versions.withVersion(asked);
+    Request.CreateBoard request = versions.withVersion(asked).retaining(asked.retainDays());
 
     Answer.Invalid flaw = flawIn(request);
     if (flaw != null) {
@@ -176,7 +176,12 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   private static DirectoryChange changeFor(Request.CreateBoard request, List<ServerId> down) {
 
     return new DirectoryChange.CreateBoard(
-        request.board(), BoardSettings.of(request), new String(request.initJson(), UTF_8), down);
+        request.board(),
+        BoardSettings.of(request),
+        new String(request.initJson(), UTF_8),
+        down,
+        null,
+        request.retainDays() == 0 ? null : request.retainDays());
   }
 
   private static Answer retired(String board) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.RecoveredName;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -43,18 +44,17 @@ public record BoardEntry(
   /** The smallest roster that outlives the loss of a disk. */
   private static final int SAFE_SIZE = 3;
 
-  private static final String DISPLACED = "recovered-";
-
-  /** The longest name that a client may use. */
-  private static final int MAX_NAME_CHARS = 64;
-
   /**
    * The data needed to bootstrap the board's group.
    *
    * @param founders the only incarnations that may log the first view. A server that has lost its
    *     disk is a different incarnation, so it cannot found the group a second time
+   * @param retainDays how long the board keeps its history. It is left out for the default
    */
-  public record Founding(List<Member> founders, String initJson) {}
+  public record Founding(
+      List<Member> founders,
+      String initJson,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer retainDays) {}
 
   public BoardEntry {
     if (roster.size() == 0) {
@@ -145,12 +145,11 @@ public record BoardEntry(
    * not know, and it is read-only.
    */
   public boolean isDisplaced() {
-    return name.startsWith(DISPLACED) && name.startsWith(displacedName("", group));
+    return RecoveredName.mayMatch(name) && name.startsWith(displacedName("", group));
   }
 
   static String displacedName(String wanted, GroupId group) {
-    String whole = DISPLACED + group.number() + "." + wanted;
-    return whole.substring(0, Math.min(whole.length(), MAX_NAME_CHARS));
+    return RecoveredName.of(group.number(), wanted);
   }
 
   BoardEntry named(String other) {

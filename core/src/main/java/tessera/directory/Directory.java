@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.OwedCommit;
+import tessera.api.Report;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
@@ -149,7 +150,8 @@ public final class Directory implements State, StreamedState, EraAware {
       Header header,
       List<FleetPosition> seats,
       List<BoardEntry> boards,
-      List<DeletedBoard> graves) {}
+      List<DeletedBoard> graves,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Report.KeptCopy> copies) {}
 
   /** Is notified as each entry is written, which may be in the middle of a change. */
   interface Observer {
@@ -171,6 +173,7 @@ public final class Directory implements State, StreamedState, EraAware {
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
+  private final RecordedCopies copies = new RecordedCopies();
 
   /** The most recent orphans that an excerpt has received, or null in a whole copy. */
   private final @Nullable Map<GroupId, DirectoryExcerpt.Orphan> orphans;
@@ -214,6 +217,7 @@ public final class Directory implements State, StreamedState, EraAware {
     document.seats().forEach(directory::put);
     document.boards().forEach(directory::put);
     document.graves().forEach(directory.deletedBoards::add);
+    Stream.ofNullable(document.copies()).flatMap(List::stream).forEach(directory.copies::add);
     return directory;
   }
 
@@ -497,6 +501,16 @@ public final class Directory implements State, StreamedState, EraAware {
     return deletedBoards.writtenOff(board) != null;
   }
 
+  /** Returns the kept copies of the servers that are not removed, as those last reported them. */
+  public List<Report.KeptCopy> keptCopies() {
+    return copies.all().stream().filter(copy -> !isRemoved(copy.server())).toList();
+  }
+
+  private boolean isRemoved(ServerId server) {
+    FleetPosition position = position(server);
+    return position == null || position.duty() == FleetPosition.Duty.REMOVED;
+  }
+
   /** Returns what a deleted board has left for its voters, which only a whole copy can tell. */
   public List<OwedCommit> owedBy(String board) {
     return deletedBoards.owedBy(board);
@@ -561,6 +575,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return new ServerRules(this, loads).testify(testify);
     } else if (change instanceof DirectoryChange.ReportRoom report) {
       return new ServerRules(this, loads).reportRoom(report);
+    } else if (change instanceof DirectoryChange.RecordCopies report) {
+      return copies.record(report, position(report.member().server()));
     } else if (change instanceof DirectoryChange.RecordId record) {
       return recoveryRules().recordId(record.cluster());
     } else if (change instanceof DirectoryChange.NoteAdoption) {
@@ -593,6 +609,7 @@ public final class Directory implements State, StreamedState, EraAware {
     return positionsHash
         .plus(serializedBoards.hash())
         .plus(deletedBoards.serialized().hash())
+        .plus(copies.serialized().hash())
         .plus(DirectoryJson.hash(header));
   }
 
@@ -607,7 +624,9 @@ public final class Directory implements State, StreamedState, EraAware {
     var text = new DirectoryText().member("header", header);
     if (orphans == null) {
       text.member("seats", positions()).table("boards", serializedBoards);
-      return text.table("graves", deletedBoards.serialized()).end();
+      text.table("graves", deletedBoards.serialized());
+      return (copies.serialized().bytes() == 0 ? text : text.table("copies", copies.serialized()))
+          .end();
     }
     text.member("apps", apps()).member("seats", positions()).member("orphans", orphans.values());
     return text.table("boards", serializedBoards).end();
@@ -689,6 +708,10 @@ public final class Directory implements State, StreamedState, EraAware {
 
   long foundingChars() {
     return foundingChars;
+  }
+
+  RecordedCopies copies() {
+    return copies;
   }
 
   DeletedBoards deletedBoards() {

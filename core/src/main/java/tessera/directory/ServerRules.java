@@ -26,6 +26,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
     }
     if (old != null) {
       directory.put(old.restartedAs(server));
+      directory.copies().removeThoseOn(server.id()::sameHost); // It may have another disk now.
     } else if (directory.positions().size() < MAX_SERVERS || forgetOneRemoved()) {
       cellAssignment()
           .join(
@@ -172,6 +173,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
                         && directory.neighboursOf(position.id()) == 0)
             .findFirst();
     removed.ifPresent(directory::remove);
+    removed.ifPresent(it -> directory.copies().removeThoseOn(it.id()::sameHost));
     return removed.isPresent();
   }
 

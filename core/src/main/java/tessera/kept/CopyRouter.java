@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
@@ -48,7 +49,9 @@ public record CopyRouter(
   /** Answers a client's request that this class {@link #includes} exactly once, by the deadline. */
   public void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     String name = boardIn(request);
-    if (!(request instanceof Request.Read
+    if (request instanceof BackupRequest.Export export) {
+      submit(export.asRead(), deadlineNanos, read -> answer.accept(export.answerFrom(read)));
+    } else if (!(request instanceof Request.Read
         || request instanceof Request.History
         || request instanceof Command.Delete)) {
       answer.accept(BoardRefusals.keptCopy(name));
@@ -178,6 +181,8 @@ public record CopyRouter(
       return history.board();
     } else if (request instanceof Request.Retention retention) {
       return retention.board();
+    } else if (request instanceof BackupRequest.Export export) {
+      return export.board();
     } else if (request instanceof Request.CreateBoard create) {
       return create.board();
     } else if (request instanceof Command.Delete delete) {

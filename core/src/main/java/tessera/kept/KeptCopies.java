@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,9 +80,11 @@ public final class KeptCopies {
   private final CopyHistories histories;
   private final Consumer<Runnable> afterSync;
   private final TimeoutQueue deadlines;
+  private final Clock clock;
   private final CopyReader reader;
   private final Clock.Timer examinationTimer;
   private final Map<String, Kept> byName = new LinkedHashMap<>();
+  private Runnable listener = () -> {};
 
   /** They are examined one by one, so that a client's read waits behind one of them at most. */
   private final ArrayDeque<Kept> unexamined = new ArrayDeque<>();
@@ -110,6 +113,7 @@ public final class KeptCopies {
     this.histories = new CopyHistories(setAside, frozen.boards(), frozen.log());
     this.afterSync = afterSync;
     this.deadlines = deadlines;
+    this.clock = clock;
     this.reader = new CopyReader(setAside, apps, roomBytes, this::onReadThrough, clock, metrics);
     this.examinationTimer = clock.timer(this::examineFirst);
     setAside.followLost(this::onSetAside);
@@ -123,6 +127,16 @@ public final class KeptCopies {
   public Report.Copies list() {
     updateFrozen("");
     return new Report.Copies(byName.values().stream().map(this::describe).toList());
+  }
+
+  /** Lists the copies that are set aside. Their names last, unlike those of frozen replicas. */
+  Stream<Report.KeptCopy> listSetAside() {
+    return byName.values().stream().filter(kept -> !kept.copy.isInPlace()).map(this::describe);
+  }
+
+  /** Sets what runs whenever {@link #listSetAside} may have changed. */
+  void useListener(Runnable other) {
+    listener = other;
   }
 
   boolean has(String name) {
@@ -231,6 +245,7 @@ public final class KeptCopies {
   private void onSetAside(SetAsideCopy copy) {
     String identity = copy.number() + "/" + copy.group().number() + "/" + copy.wallMillis();
     add(new Kept(KeptCopyName.of(self, identity, copy.name()), copy));
+    listener.run();
   }
 
   private void add(Kept kept) {
@@ -272,9 +287,12 @@ public final class KeptCopies {
     Kept kept = byName.get(name);
     if (kept != null && kept.summary == null) {
       kept.summary = summary.withoutEdits();
+      listener.run();
       if (!kept.copy.isInPlace()) {
+        HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);
         redundancy.begin(
             summary,
+            new HistoryCoverage(summary, kept.historyAfter(summary), own, clock),
             era -> {
               release(kept, SetAsideCopy.Cause.REDUNDANT, era);
               covered.watch();
@@ -287,6 +305,7 @@ public final class KeptCopies {
   private void release(Kept kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
       setAside.release(kept.copy.named(kept.original()), cause, coveringEra);
+      listener.run();
     }
   }
 

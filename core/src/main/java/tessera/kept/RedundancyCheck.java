@@ -3,6 +3,7 @@ package tessera.kept;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -17,8 +18,8 @@ import tessera.routing.TimeoutQueue;
 
 /**
  * Tries to prove that a copy has nothing which its board lacks. The proof is that the board's
- * history has the copy's last edits, after the same {@code seq} and with the same hashes. Without a
- * proof the copy is kept.
+ * history has the copy's last edits, after the same {@code seq} and with the same hashes, and the
+ * earlier edits of the copy's history too. Without a proof the copy is kept.
  *
  * <p>Only a replica of a later era than the copy's may give that history. A replica of the copy's
  * own era has the same edits, and may not have heard yet that it is superseded too.
@@ -38,14 +39,14 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
    *
    * @param onProven gets the era that has the copy's edits, or 0 if the copy has no board in it
    */
-  void begin(CopySummary copy, IntConsumer onProven) {
+  void begin(CopySummary copy, HistoryCoverage coverage, IntConsumer onProven) {
     if (copy.isInDoubt()) {
       return;
     }
     if (copy.app().isEmpty()) {
       onProven.accept(0);
     } else {
-      new Proof(this, copy, onProven).attempt();
+      new Proof(this, copy, coverage, onProven).attempt();
     }
   }
 
@@ -69,12 +70,14 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
   private static final class Proof {
     private final RedundancyCheck check;
     private final CopySummary copy;
+    private final HistoryCoverage coverage;
     private final IntConsumer onProven;
     private int tries;
 
-    Proof(RedundancyCheck check, CopySummary copy, IntConsumer onProven) {
+    Proof(RedundancyCheck check, CopySummary copy, HistoryCoverage coverage, IntConsumer onProven) {
       this.check = check;
       this.copy = copy;
+      this.coverage = coverage;
       this.onProven = onProven;
     }
 
@@ -124,11 +127,24 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
         }
       }
       if (count == left.size()) {
-        onProven.accept(route.roster().era());
+        coverage.check(
+            (request, answer) -> ask(route, request, answer),
+            () -> onProven.accept(route.roster().era()),
+            this::tryAgainLater);
       } else {
         compare(
             route, events.get(count - 1).seq(), left.subList(count, left.size()), deadlineNanos);
       }
+    }
+
+    private void ask(Route route, Request request, Consumer<Answer> answer) {
+      check.router.submit(
+          route,
+          request instanceof Request.History page
+              ? new Request.HistoryCopy(route.roster().era(), page)
+              : request,
+          check.deadlines.nanos() + TIMEOUT_NANOS,
+          reply -> answer.accept(reply.answer()));
     }
 
     private void tryAgainLater() {

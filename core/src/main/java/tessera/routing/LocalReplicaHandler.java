@@ -183,6 +183,8 @@ final class LocalReplicaHandler {
           given ->
               answer.accept(
                   given instanceof Answer.Found found ? renamed(found.snapshot(), name) : given));
+    } else if (request instanceof BackupRequest.Export export) {
+      serveDisplaced(board, name, export.asRead(), read -> answer.accept(export.answerFrom(read)));
     } else {
       answer.accept(
           new Answer.Invalid(

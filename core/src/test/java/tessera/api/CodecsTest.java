@@ -108,6 +108,8 @@ class CodecsTest {
             new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 7),
             new BackupRequest.ListBoards("north"),
             new BackupRequest.Copy("north"),
+            new BackupRequest.Retain("north", 90),
+            new Request.CreateBoard("north", "json", 3, "", List.of(), new byte[2], 90),
             new BackupRequest.Mark("north"),
             new BackupRequest.Tail("north", 40, 2),
             new BackupRequest.Enter(SPEC, -5),

@@ -255,7 +255,8 @@ class DirectoryTest {
                 directory.header(),
                 List.copyOf(directory.positions()),
                 List.copyOf(directory.boards()),
-                directory.deletedBoards().all()));
+                directory.deletedBoards().all(),
+                null));
     List<DirectoryText> texts = Stream.generate(directory::toText).limit(20).toList();
 
     delete("west");

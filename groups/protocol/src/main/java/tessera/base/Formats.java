@@ -27,6 +27,12 @@ public final class Formats {
   /** The directory records the era in which a deleted board was sealed. */
   public static final int SEALED_ERAS = 12;
 
+  /** The directory records each server's kept copies, and backups hold them. */
+  public static final int RECORDED_COPIES = 12;
+
+  /** A board gets its retention while it is founded. */
+  public static final int FOUNDING_RETENTION = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -1,7 +1,7 @@
 package tessera.server.auth;
 
 import java.util.List;
-import tessera.api.KeptCopyName;
+import tessera.api.RecoveredName;
 
 /**
  * What a token's bearer may do, and until when.
@@ -49,7 +49,7 @@ public record Rights(
   }
 
   public boolean mayCreate(String board) {
-    return admin || Globs.anyMatches(create, board);
+    return admin || covers(create, board);
   }
 
   public boolean mayReadMetrics() {
@@ -61,22 +61,22 @@ public record Rights(
   }
 
   public boolean mayWrite(String board) {
-    return admin || Globs.anyMatches(write, governing(board));
+    return admin || covers(write, board);
   }
 
   public boolean mayRead(String board) {
-    return mayWrite(board) || Globs.anyMatches(read, governing(board));
+    return mayWrite(board) || covers(read, board);
   }
 
   /**
-   * The rights to a kept copy are those to its original, whatever its own name matches. If that
-   * name has only the beginning of the original's, a glob must match every possible ending.
+   * The rights to a {@link RecoveredName} are those to its original, whatever its own name matches.
+   * If that name has only the beginning of the original's, a glob must match every possible ending.
    */
-  private static String governing(String board) {
-    if (!KeptCopyName.matches(board)) {
-      return board;
-    }
-    return KeptCopyName.originalIn(board) + (KeptCopyName.mayBeCut(board) ? ANY_ENDING : "");
+  private static boolean covers(List<String> globs, String board) {
+    return RecoveredName.mayMatch(board)
+        ? RecoveredName.originalsOf(board, ANY_ENDING).stream()
+            .allMatch(it -> Globs.anyMatches(globs, it))
+        : Globs.anyMatches(globs, board);
   }
 
   public boolean hasExpired(long nowMillis) {

@@ -159,7 +159,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
         if (window.isSilentFor(patience.plusMillis(READ_MILLIS), System.nanoTime())) {
           return new Answer.Unknown("no server has answered for " + patience.toSeconds() + " s");
         }
-        answer = attempt(url, bytes, readMillis);
+        answer = attempt(url, bytes, readMillis, request instanceof BackupRequest.Retain);
       } finally {
         window.release(bytes.length);
       }
@@ -181,7 +181,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     return failedNanos != null && System.nanoTime() - failedNanos < AVOID_NANOS;
   }
 
-  private Answer attempt(URI url, byte[] body, int readMillis) {
+  /** Sends a request once. It is optional if servers of an earlier release do not know it. */
+  private Answer attempt(URI url, byte[] body, int readMillis, boolean isOptional) {
     long startNanos = System.nanoTime();
     boolean isConnected = false;
     try {
@@ -197,6 +198,9 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       if (status != HttpURLConnection.HTTP_OK) {
         http.disconnect();
         String why = url + " answered with HTTP status " + status;
+        if (status == HttpURLConnection.HTTP_BAD_REQUEST && isOptional) {
+          return new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, why);
+        }
         boolean isDenied =
             status == HttpURLConnection.HTTP_UNAUTHORIZED
                 || status == HttpURLConnection.HTTP_FORBIDDEN;

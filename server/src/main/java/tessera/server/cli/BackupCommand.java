@@ -45,6 +45,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+
     List<App> apps = AppLoader.with(appJars);
     try (var writer = new BackupWriter(file);
         HttpCluster cluster = options.connect(remote)) {
@@ -54,7 +55,7 @@ final class BackupCommand implements Callable<Integer> {
       try (BackupFile written = writer.finish(manifest)) {
         unchecked = rebuildAllKnown(written.archive(apps));
       }
-      report(manifest.boards().size(), unchecked, writer.publish(), writer.destination());
+      report(manifest, unchecked, writer.publish(), writer.destination());
       return 0;
     } catch (BackupException e) {
       throw new StartupException("no backup was made: " + e.getMessage());
@@ -73,7 +74,11 @@ final class BackupCommand implements Callable<Integer> {
     return (int) all.stream().filter(board -> !archive.hasAppOf(board)).count();
   }
 
-  private void report(int boards, int unchecked, long bytes, BackupDestination destination) {
+  private void report(
+      BackupManifest manifest, int unchecked, long bytes, BackupDestination destination) {
+    int boards = manifest.boards().size();
+    long unretained = manifest.boardsWithoutRetention();
+
     remote.say(
         RemoteOptions.object()
             .put("boards", boards)
@@ -82,6 +87,11 @@ final class BackupCommand implements Callable<Integer> {
         "Backed up %d boards to %s, in %,d bytes.".formatted(boards, destination, bytes)
             + (unchecked == 0
                 ? " Each was rebuilt from the file, and has its hash."
-                : " " + unchecked + " were not rebuilt as a check, for want of their --app."));
+                : " " + unchecked + " were not rebuilt as a check, for want of their --app.")
+            + (unretained == 0
+                ? ""
+                : " "
+                    + unretained
+                    + " lack their retainDays, because their servers run an earlier release."));
   }
 }

@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
+import tessera.backup.BackupManifest;
 import tessera.backup.Restore;
 import tessera.base.ClusterId;
 import tessera.server.apps.AppLoader;
@@ -75,7 +76,7 @@ final class RestoreCommand implements Callable<Integer> {
       int lineage = ClusterId.lineageOf(archive.manifest().cluster());
       admin.send("POST", "/v1/init?restore=" + lineage, "");
       awaitServers();
-      report(restore(rehearsal, idOf(backup.id(), leftOut), admin));
+      report(restore(rehearsal, idOf(backup.id(), leftOut), admin), archive.manifest());
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());
@@ -130,13 +131,19 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void report(Restore.Summary summary) {
+  private void report(Restore.Summary summary, BackupManifest manifest) {
     var lines = new ArrayList<>(List.of("Restored " + summary.boards() + " boards."));
     if (summary.shrunk() > 0) {
       lines.add(summary.shrunk() + " have fewer replicas than before, for want of servers.");
     }
     if (summary.unpinned() > 0) {
       lines.add(summary.unpinned() + " were pinned on other servers, and are not pinned now.");
+    }
+    long unretained = manifest.boardsWithoutRetention() + summary.unretained().size();
+    if (unretained > 0) {
+      lines.add(
+          unretained
+              + " keep their history for 7 days, because an earlier release could not pass on their retainDays; see `tessera board retain`.");
     }
     if (!leftOut.isEmpty()) {
       lines.add("Left out, with their names retired: " + String.join(", ", leftOut) + ".");

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.KeptCopyName;
+import tessera.api.RecoveredName;
 import tessera.base.ServerId;
 import tessera.server.testing.Await;
 
@@ -119,6 +120,25 @@ final class TokensTest {
 
     assertThat(new Rights("ines", false, List.of(glob), List.of(), 0).mayRead(copy)).isEqualTo(may);
     assertThat(new Rights("ines", false, List.of(), List.of(glob), 0).mayRead(copy)).isEqualTo(may);
+    assertThat(
+            new Rights("ines", false, List.of(glob), List.of(), 0)
+                .mayRead(RecoveredName.restored(copy)))
+        .isEqualTo(may);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "r*,    recovered-1.north,             false",
+    "north, recovered-1.north,             true",
+    "r*,    recovered-2.recovered-1.north, false",
+    "1*,    recovered-1.1.north,           false",
+    "r*,    recovered-cargo,               true"
+  })
+  void aBoardThatHasLostItsNameKeepsTheRightsOfThatName(String glob, String board, boolean may) {
+    assertThat(new Rights("ines", false, List.of(glob), List.of(), 0).mayRead(board))
+        .isEqualTo(may);
+    assertThat(new Rights("ines", false, List.of(), List.of(glob), 0).mayRead(board))
+        .isEqualTo(may);
   }
 
   private static String encoded(String json) {

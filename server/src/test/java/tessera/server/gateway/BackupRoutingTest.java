@@ -35,6 +35,16 @@ final class BackupRoutingTest {
   }
 
   @Test
+  void aCommandThatWouldMisreadAMarkGetsNone() throws Exception {
+    assertThat(server.admin().send("POST", "/v1/archival", "\2\5north").toString())
+        .contains("too old");
+    assertThat(server.requests).isEmpty();
+
+    ask("c1", Map.of(), new BackupRequest.Mark("north"));
+    assertThat(server.requests).hasSize(1);
+  }
+
+  @Test
   void aServerOfAnotherClusterShowsNeitherItsReplicasNorItsAuditLog() throws Exception {
     for (String route : List.of("/v1/replicas", "/v1/audit")) {
       assertThat(server.admin().get(route + "?cluster=c2").code()).isEqualTo(503);

@@ -46,6 +46,7 @@ final class NarrowRightsTest {
     assertThat(archive(archivist, new BackupRequest.Enter(spec, 0))).isEqualTo(403);
     assertThat(archive(archivist, new BackupRequest.Load("b", 0, 0, new byte[1]))).isEqualTo(403);
     assertThat(archive(archivist, new BackupRequest.Open("b", 0))).isEqualTo(403);
+    assertThat(archive(archivist, new BackupRequest.Retain("b", 1))).isEqualTo(403);
     assertThat(server.requests).isEmpty();
     assertThat(archive(archivist, new BackupRequest.Copy("b"))).isEqualTo(200);
   }

@@ -261,6 +261,8 @@ class DirectoryLossTest extends FleetScenario {
     var part = new Request.Part(displaced, "[]".getBytes(UTF_8));
     var edit = new Request.Edit("s", "c", 1, fleet.server(D).wallMillis(), 0, List.of(part));
     assertTurnedDown(edit, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
+    assertThat(BackupOfFleet.take(fleet).manifest().boards())
+        .anyMatch(board -> board.spec().name().equals(displaced) && board.seq() == 2);
     order(new Command.Delete(displaced), A);
     assertThat(seqOf("rotterdam", D)).isEqualTo(firstSeq + 1);
   }

@@ -107,10 +107,10 @@ abstract class TwoSidesScenario extends FleetScenario {
     }
   }
 
-  /** Reads each kept copy of the board that {@code status} names. */
+  /** Reads each kept copy of the board that {@code status} names on a running server. */
   List<String> keptStatesOf(String board, ServerId via) {
     return status(via).keptCopies().stream()
-        .filter(copy -> copy.original().equals(board))
+        .filter(copy -> copy.original().equals(board) && fleet.server(copy.server()).isUp())
         .map(copy -> stateOf(copy.board(), via))
         .toList();
   }

@@ -288,15 +288,15 @@ public final class HttpRoutes {
     void create() {
       RequestValidator bearer = bearer();
       ClientRequest message = fromBody();
-      Request creation = bearer.create(message);
+      Request.CreateBoard creation = bearer.create(message);
       if (message.retainDays == ClientRequest.ABSENT) {
         administer(bearer, creation, message, HttpResponses::of);
         return;
       }
-      Request wish = RequestValidator.retain(message).asFirstWish();
+      Request.Retention wish = RequestValidator.retain(message).asFirstWish();
       submitRecorded(
           bearer,
-          creation,
+          creation.retaining(wish.days()),
           message,
           made -> {
             if (made.answer() instanceof Answer.Created) {
@@ -366,14 +366,20 @@ public final class HttpRoutes {
       bearer.requireBackupRight();
       BackupRequest request = CommandParser.archival(call.body());
       changesNothing =
-          request instanceof BackupRequest.ListBoards || request instanceof BackupRequest.Export;
+          request instanceof BackupRequest.ListBoards
+              || request instanceof BackupRequest.Export
+              || (request instanceof BackupRequest.Retain retain && retain.days() == 0);
       if (!changesNothing) {
         bearer.requireAdmin("restore a backup");
       }
       ClientRequest message = fromUrl();
       RequestValidator.timeoutMillis(message); // A callback must not throw this error.
       Function<Reply, FullHttpResponse> show = reply -> HttpResponses.encoded(reply.answer());
-      inNamedCluster(show, () -> administer(bearer, request, message, show));
+      if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
+        respond(HttpResponses.encoded(BackupRequest.Mark.COMMAND_TOO_OLD));
+      } else {
+        inNamedCluster(show, () -> administer(bearer, request, message, show));
+      }
     }
 
     /**

@@ -1,0 +1,83 @@
+package tessera.kept;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.base.Formats;
+import tessera.base.Member;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.DirectoryClient;
+import tessera.runtime.Clock;
+
+/** Tells the directory of this lane's kept copies, so that they stay listed while it is down. */
+public final class CopyReporter implements DirectoryMirror.Listener {
+  /** Most copies turn out to be redundant within this time. */
+  private static final long DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** So many fit in one change. */
+  private static final int MAX_COPIES = 1_000;
+
+  private final Member self;
+  private final KeptCopies copies;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final Clock.Timer timer;
+
+  /** A server's registration clears its record. This is null if a report may have been lost. */
+  private @Nullable List<Report.KeptCopy> recorded = List.of();
+
+  private boolean hasHadCopies;
+  private long cluster;
+  private int format;
+  private boolean isReporting;
+
+  public CopyReporter(
+      Member self,
+      KeptCopies copies,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      Clock clock) {
+    this.self = self;
+    this.copies = copies;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.timer = clock.timer(this::report);
+    copies.useListener(() -> timer.setWithin(DELAY_NANOS));
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    Directory known = mirror.directory();
+    if (cluster != known.cluster() || format != known.format()) {
+      cluster = known.cluster();
+      format = known.format();
+      if (hasHadCopies || copies.listSetAside().findAny().isPresent()) {
+        recorded = null;
+        timer.setWithin(DELAY_NANOS);
+      }
+    }
+  }
+
+  private void report() {
+    List<Report.KeptCopy> now = copies.listSetAside().limit(MAX_COPIES).toList();
+    if (isReporting || format < Formats.RECORDED_COPIES || now.equals(recorded)) {
+      return;
+    }
+    isReporting = true;
+    hasHadCopies = true;
+    long told = cluster;
+    directory.submit(
+        new DirectoryChange.RecordCopies(self, now),
+        outcome -> {
+          isReporting = false;
+          recorded = outcome instanceof Answer.Confirmed && told == cluster ? now : null;
+          timer.setWithin(DELAY_NANOS);
+        });
+  }
+}

@@ -1,0 +1,149 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.RecoveredName;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.backup.BackupArchive;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+
+/** Tests that a kept copy is in backups, stays listed, and keeps history that its board lacks. */
+final class KeptCopySafetyTest extends TwoDirectoriesScenario {
+  @Test
+  void aCopyIsBackedUpAndRestoredAsABoard() {
+    Report.KeptCopy copy = keepCopyOnD();
+    BackupArchive backup = BackupOfFleet.take(fleet);
+
+    beginUnchecked(FleetLayout.of(3));
+    BackupOfFleet.restore(backup, fleet);
+
+    assertThat(stateOf(RecoveredName.restored(copy.board()), A)).contains("unseen");
+    assertThat(stateVia(A)).doesNotContain("unseen");
+  }
+
+  @Test
+  void aCopyStaysListedAndHoldsUpBackupsWhileItsServerIsDown() {
+    Report.KeptCopy copy = keepCopyOnD();
+
+    fleet.crash(D);
+    List<BackupArchive> taken = BackupOfFleet.begin(fleet);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).containsExactly(copy);
+    assertThat(taken).isEmpty();
+    fleet.restart(D);
+    fleet.runUntil(() -> !taken.isEmpty());
+    assertThat(taken.get(0).manifest().boards()).hasSize(2);
+  }
+
+  @Test
+  void aCopyIsNotListedOnceItsServerHasRunWithoutIt() {
+    keepCopyOnD();
+
+    fleet.wipe(D);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    fleet.crash(D);
+
+    assertThat(status(A).keptCopies()).isEmpty();
+  }
+
+  @Test
+  void aCopyIsKeptIfItsBoardHasItsStateButNotItsHistory() {
+    SimulatedBoard north = beginWithLongHistory();
+    fleet.wipe(F);
+    fleet.network().narrow(F, 20_000);
+    fleet.restart(F);
+    fleet.runUntil(() -> north.isOn(F) && north.on(F).status() == Group.Status.MEMBER);
+    confirm("last", F);
+    goOnWithF();
+
+    fleet.restart(D, E);
+    fleet.runFor(AGES.multipliedBy(4));
+
+    assertThat(
+            Stream.concat(
+                Stream.of("north"), status(A).keptCopies().stream().map(Report.KeptCopy::board)))
+        .anyMatch(this::hasLongHistory);
+  }
+
+  @Test
+  void aRedundantCopyThatIsKeptAgainStillHasItsHistory() {
+    SimulatedBoard north = beginWithLongHistory();
+    goOnWithF();
+    awaitRoster(north, 3, D, E);
+    List<ServerId> survivors = north.roster();
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    assertThat(status(A).keptCopies()).isEmpty();
+    fleet.restart(D);
+
+    survivors.forEach(fleet::crash);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(survivors, "north", true), A);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).anyMatch(copy -> hasLongHistory(copy.board()));
+  }
+
+  private SimulatedBoard beginWithLongHistory() {
+    beginUnchecked(FleetLayout.of(9).withSmallSettings());
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    for (int i = 0; i < 40; i++) {
+      fleet.runUntil(
+          fleet
+                  .planner("ines")
+                  .settling()
+                  .via(D)
+                  .submit(north, Ops.book("c", "B1", 0, 5), Ops.annotate("c", 700), Ops.cancel("c"))
+              ::isConfirmed);
+    }
+    fleet.runFor(NOTICED);
+    return north;
+  }
+
+  private boolean hasLongHistory(String board) {
+    return LongStream.range(0, 40)
+        .allMatch(
+            after ->
+                ask(new Request.History(board, after, 1), A) instanceof Answer.Edits page
+                    && !page.events().isEmpty());
+  }
+
+  private Report.KeptCopy keepCopyOnD() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    confirm("before", D);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    confirm("unseen", D);
+    goOnWithF();
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    return status(A).keptCopies().get(0);
+  }
+
+  private void goOnWithF() {
+    fleet.crash(D, E);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runFor(AGES);
+  }
+}
