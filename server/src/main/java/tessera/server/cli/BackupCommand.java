@@ -45,7 +45,6 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-
     List<App> apps = AppLoader.with(appJars);
     try (var writer = new BackupWriter(file);
         HttpCluster cluster = options.connect(remote)) {
