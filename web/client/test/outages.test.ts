@@ -110,6 +110,17 @@ describe.each([true, false])("on a slow link, with discovery %s,", (discover) =>
     expect(notes.current().status).toEqual({ kind: "live" });
   });
 
+  test.each([16, 4])("a large edit ends on an uplink of %d KB/s", async (speed) => {
+    const ines = await world.connect("ines", { discover });
+    cluster.uplinkBytesPerMilli = speed;
+    const edits = [1, "x".repeat(200_000), 2].map((value) =>
+      ines.edit({ board: "notes", ops: [{ ...APPEND, value }] }),
+    );
+
+    await world.until(() => ines.unanswered.current().length === 0, (20 * 200_000) / speed);
+    expect(edits.map((edit) => edit.state.status)).toEqual(Array(3).fill("confirmed"));
+  });
+
   test.each([14_000, 120_000])("a snapshot that takes %d ms to arrive is loaded", async (ms) => {
     cluster.snapshotMillis = ms;
     const notes = await openNotes(discover);
@@ -177,6 +188,17 @@ describe("behind a load balancer", () => {
     const edit = notes.edit(APPEND);
     cluster.set("s1", "cut off");
     await world.run(5_000);
+
+    expect(edit.state).toMatchObject({ status: "confirmed" });
+    expect(notes.current()).toMatchObject({ status: { kind: "live" }, server: { name: "s2" } });
+  });
+
+  test("a client leaves a server that falls silent, and its board stays writable", async () => {
+    const notes = await openBalanced();
+    cluster.balancedTo = "s2";
+    cluster.set("s1", "paused");
+    const edit = notes.edit(APPEND);
+    await world.run(1_500);
 
     expect(edit.state).toMatchObject({ status: "confirmed" });
     expect(notes.current()).toMatchObject({ status: { kind: "live" }, server: { name: "s2" } });
@@ -317,4 +339,16 @@ test("a board that is in doubt opens as live, though it refuses default reads", 
   await world.run(1_500);
 
   expect(notes.current().status.kind).toBe("live");
+});
+
+test("a malformed edit whose connection fails does not hold up the next", async () => {
+  const notes = await openNotes();
+  cluster.fate = ({ n }) => {
+    if (n > 1) return "served";
+    return cluster.requests("edit").length === 1 ? "lost" : "malformed";
+  };
+  const edits = [notes.edit(APPEND), notes.edit(APPEND)];
+  await world.run(1_000);
+
+  expect(edits.map((edit) => edit.state.status)).toEqual(["unknown", "confirmed"]);
 });

@@ -20,11 +20,13 @@ const AVOID_MILLIS = 5_000;
 const AVOID_OVERLOADED_MILLIS = 2_000;
 /** A request that fails for less than this is probably waiting for an ordinary failover. */
 const REDIAL_AFTER_MILLIS = 2_000;
-/** The least time between two connections to a load balancer, if the first one still answers. */
+/** The least time between two connections to one URL, if the first one is still open. */
 const REDIAL_GAP_MILLIS = 5_000;
 const REDISCOVER_MILLIS = 60_000;
 /** Beyond this many links, a hint to open another is ignored. */
 const MAX_HINTED_LINKS = 16;
+/** The slowest uplink that is allowed for has 8 kbit/s. */
+const MAX_MILLIS_PER_BYTE = 1;
 const FETCH_ATTEMPTS = 3;
 const FETCH_TIMEOUT_MILLIS = 10_000;
 
@@ -129,16 +131,22 @@ export class Fleet implements LinkOwner, Home {
     return new Retries(this.environment, this.#budget, notBefore, deadline);
   }
 
-  /** Makes one attempt, and uses the answer to route the board's next request. */
+  /**
+   * Makes one attempt, and uses the answer to route the board's next request.
+   *
+   * @param bytes the size of a request that may be large, since a ping waits behind its upload
+   */
   async ask<Success extends { status: string }>(
     board: string,
     request: Request,
     retries: Retries,
+    bytes = 0,
   ): Promise<Answer<Success>> {
     if (this.closed) return CLOSED;
     const link = this.linkFor(board);
     const mayBeLarge = request.type === "read" || request.type === "history";
-    const answer = await link.ask<Success>(request, mayBeLarge ? retries.graceMillis : 0);
+    const maxGraceMillis = mayBeLarge ? Number.POSITIVE_INFINITY : bytes * MAX_MILLIS_PER_BYTE;
+    const answer = await link.ask<Success>(request, Math.min(retries.graceMillis, maxGraceMillis));
     if (!isRetryable(answer) || answer.reason !== "unreachable") retries.onHeard();
     else if (answer.status === "unknown") retries.onSilence();
     if (answer.status === "refused" && retries.failures > 0)
@@ -370,7 +378,14 @@ export class Fleet implements LinkOwner, Home {
     return candidates.reduce((best, it) => (rank(it) < rank(best) ? it : best));
   }
 
+  /**
+   * A silent link is asked for only if there is no better one. A new connection may then help: a
+   * load balancer gives it to another server, and this machine may have changed its network.
+   */
   #linkTo(known: Known): Link {
+    const { link } = known;
+    if (link?.hasFallenSilent() && this.environment.now() - link.dialledAt >= REDIAL_GAP_MILLIS)
+      link.close();
     const { token } = this.#credentials;
     known.link ??= new Link(this.environment, this, known.server, token, this.settings.silenceMs);
     return known.link;

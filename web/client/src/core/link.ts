@@ -34,7 +34,7 @@ export interface Watcher {
 interface Call {
   readonly request: Request;
   readonly sinceTick: number;
-  /** The time for which a large answer may keep the link silent while it arrives. */
+  /** The time for which a large request or answer may keep the link silent. */
   readonly graceTicks: number;
   readonly settle: (answer: Answer) => void;
 }
@@ -101,6 +101,11 @@ export class Link {
       onText: (text) => this.#onText(text),
       onClosed: () => this.close(),
     });
+  }
+
+  /** Whether it has worked, and is silent now. */
+  hasFallenSilent(): boolean {
+    return this.#greeted && this.health === "silent";
   }
 
   /** Never rejects: a lost connection is `unknown`, or `refused` if nothing was sent. */
@@ -241,7 +246,7 @@ export class Link {
     const now = ++this.#ticks;
     if (this.#watchers.size > 0 || this.#calls.size > 0) this.#usedTick = now;
     const isUnused = now - this.#usedTick > LINGER_TICKS;
-    const isOverdue = this.#oldestCallTicks() > OVERDUE_TICKS && !this.#awaitsLargeAnswer();
+    const isOverdue = this.#oldestCallTicks() > OVERDUE_TICKS && !this.#carriesLargeMessage();
 
     if (isUnused || isOverdue || (!this.#opened && now > DIAL_TICKS)) {
       this.close();
@@ -251,7 +256,7 @@ export class Link {
         this.tell({ type: "ping" });
       }
     } else if (now - this.#pingedTick >= this.#ticksForPong() && this.health !== "silent") {
-      if (this.#awaitsLargeAnswer()) return;
+      if (this.#carriesLargeMessage()) return;
       this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
     }
   };
@@ -264,8 +269,8 @@ export class Link {
     return isPunctual && owesOnlyEdits ? SILENT_TICKS.punctual : this.#toleranceTicks;
   }
 
-  /** A WebSocket shows only whole messages, so a large answer on its way looks like silence. */
-  #awaitsLargeAnswer(): boolean {
+  /** A WebSocket shows only whole messages, so a large one on its way looks like silence. */
+  #carriesLargeMessage(): boolean {
     const isInGrace = (call: Call) => this.#ticks - call.sinceTick < call.graceTicks;
     return this.#greeted && [...this.#calls.values()].some(isInGrace);
   }

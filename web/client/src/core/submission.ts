@@ -54,7 +54,12 @@ export async function attempt(
   const boards = Object.fromEntries(parts.map((part) => [part.board, part.ops]));
   const request = { client, n, at, settled, follows, timeoutMs: ATTEMPT_MILLIS, boards };
   edit.doubts.add(sent);
-  const answer = await fleet.ask<Verdict>(edit.decider, { type: "edit", ...request }, retries);
+  const answer = await fleet.ask<Verdict>(
+    edit.decider,
+    { type: "edit", ...request },
+    retries,
+    edit.bytes,
+  );
   // A refusal says nothing about the other attempts.
   if (answer.status === "refused" || answer.status === "invalid") edit.doubts.delete(sent);
   return answer;
@@ -163,9 +168,21 @@ export async function submit(
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
       if (!hasPatience(answer)) return ended("unknown", answer);
+      if (answer.reason === "malformed" && !hasFormerName(client, names.client)) {
+        // Every other server would say the same, and the board's later edits are waiting.
+        if (await isTimelyAtServer(fleet, decider, at, retries)) return ended("unknown", answer);
+      }
       fleet.moveOn(decider, fleet.linkFor(decider));
       await retries.pause();
     }
   }
   return undefined;
+}
+
+/** Whether the board's present server shows that this timestamp is not ahead of its clock. */
+async function isTimelyAtServer(fleet: Fleet, board: string, at: number, retries: Retries) {
+  const link = fleet.linkFor(board);
+  const pong = await fleet.ask<Ok<{ time: number }>>(board, { type: "ping" }, retries);
+  if (pong.status !== "ok" || fleet.linkFor(board) !== link) return false;
+  return at - pong.time <= MAX_AHEAD_MILLIS / 2;
 }

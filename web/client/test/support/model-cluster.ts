@@ -32,6 +32,7 @@ export interface Received {
 export type Fate =
   | "served"
   | "refused"
+  | "malformed"
   | "held"
   /** Answered `unknown`, and ordered much later. */
   | "late"
@@ -78,6 +79,8 @@ export class ModelCluster {
   watchLagMillis = 1;
   /** How long a connection takes to open. */
   dialMillis = 1;
+  /** How fast a client's uplink is, which all of its connections share. */
+  uplinkBytesPerMilli = Number.POSITIVE_INFINITY;
   /** How long a message that holds a board's state keeps its connection busy. */
   snapshotMillis = 0;
   /** Where the snapshot is put with which a watch that is behind begins, if it gets one. */
@@ -85,6 +88,7 @@ export class ModelCluster {
 
   readonly #world: World;
   clockErrorMillis = 0;
+  #uplinkFreeAt = 0;
 
   readonly #boards = new Map<string, ModelBoard>();
   readonly #connections = new Set<Connection>();
@@ -172,9 +176,12 @@ export class ModelCluster {
     return {
       send: (text) => {
         inbox.push(text);
-        this.#whenRunning(connection, () => {
+        const { now } = this.#world;
+        this.#uplinkFreeAt =
+          Math.max(now, this.#uplinkFreeAt) + text.length / this.uplinkBytesPerMilli;
+        const arrive = () =>
           this.#onRequest(connection, { ...JSON.parse(inbox.shift() ?? ""), server });
-        });
+        this.#whenRunning(connection, arrive, 1 + (this.#uplinkFreeAt - now));
       },
       close: () => this.#break(connection),
     };
@@ -266,6 +273,7 @@ export class ModelCluster {
     if (fate === "unanswered") order();
 
     if (fate === "refused") answer(denial("refused", "catching_up"));
+    else if (fate === "malformed") answer(denial("invalid", "malformed"));
     else if (fate === "late") answer(denial("unknown", "no_outcome"));
     else if (fate === "lost" || fate === "unanswered") this.#break(connection);
     else {

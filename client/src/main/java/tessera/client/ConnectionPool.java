@@ -154,8 +154,9 @@ final class ConnectionPool implements ServerLink.Owner {
   }
 
   /**
-   * Replaces a link that keeps refusing, if its address may be a load balancer's. A server that is
-   * cut off keeps its connections open, and only a new one can lead to another server.
+   * Replaces a link that is silent or keeps refusing, if its address may be a load balancer's. A
+   * server that is paused or cut off keeps its connections open, and only a new one can lead to
+   * another server.
    */
   void redialIfBalanced(ServerLink link) {
     long nowNanos = environment.nanos();
@@ -164,7 +165,7 @@ final class ConnectionPool implements ServerLink.Owner {
         && !routingTable.isDirect(link.server())
         && open.remove(link.server(), link)) {
       nextRedialNanos = nowNanos + REPLACEMENT_GAP_NANOS;
-      retireSoon(link, "it keeps refusing");
+      retireSoon(link, "it keeps failing");
       // Routes lead to the servers' own addresses, which may be out of reach from here.
       connect(link.server());
     }

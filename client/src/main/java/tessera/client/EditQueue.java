@@ -4,15 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import tessera.client.retry.SendWindow;
 
 /**
- * Numbers one user's edits, and keeps those that share a board in order.
+ * Keeps those of one user's edits in order that share a board.
  *
  * <p>Each board has a {@link Pipeline}. A multi-board edit is sent only when every earlier edit to
  * any of its boards has an outcome, and later ones wait for its own. It joins the pipelines of all
@@ -26,6 +24,7 @@ final class EditQueue {
   final ConnectionPool pool;
   final Queries queries;
   final SeenSeqs seen;
+  final Numbering numbering = new Numbering();
 
   private final Map<String, Pipeline> pipelines = new HashMap<>();
   private final Map<String, EditSubmission> latest = new HashMap<>();
@@ -33,10 +32,6 @@ final class EditQueue {
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private boolean starting;
 
-  /** The numbers that may yet be resent, lowest first. */
-  private final Set<Long> unsettled = new LinkedHashSet<>();
-
-  private long lastN;
   private long lastTicket;
 
   EditQueue(String client, ConnectionPool pool, Queries queries, SeenSeqs seen) {
@@ -78,10 +73,13 @@ final class EditQueue {
     }
   }
 
-  /** Takes an edit out of its pipelines, unless it has been sent or is about to be. */
+  /**
+   * Takes an edit out of its pipelines, unless it has been sent or is about to be, or a later one
+   * may build on it.
+   */
   private boolean withdraw(EditSubmission submission) {
     List<Pipeline> own = submission.boards().stream().map(this::pipelineOf).toList();
-    if (submission.n() != 0 || own.stream().anyMatch(it -> it.beginsWith(submission))) {
+    if (submission.n() != 0 || own.stream().anyMatch(it -> !it.mayDoWithout(submission))) {
       return false;
     }
     own.forEach(pipeline -> pipeline.withdraw(submission));
@@ -126,23 +124,6 @@ final class EditQueue {
 
   long nextTicket() {
     return ++lastTicket;
-  }
-
-  long nextN() {
-    unsettled.add(++lastN);
-    return lastN;
-  }
-
-  boolean isOpen(long n) {
-    return unsettled.contains(n);
-  }
-
-  void settle(long n) {
-    unsettled.remove(n);
-  }
-
-  long settled() {
-    return unsettled.isEmpty() ? lastN : unsettled.iterator().next() - 1;
   }
 
   /** The edit's successors wait for {@link #startReady}, so that its outcome is reported first. */

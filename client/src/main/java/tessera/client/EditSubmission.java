@@ -16,6 +16,11 @@ final class EditSubmission extends RetryingRequest {
   /** How far ahead of a server's clock the API lets {@code at} be. */
   private static final long MAX_AHEAD_MILLIS = 60_000;
 
+  /**
+   * This allows for an uplink of 8 kbit/s, or up to three times that for text that is not ASCII.
+   */
+  private static final long MAX_MILLIS_PER_CHAR = 1;
+
   private final EditQueue edits;
   private final Edit edit;
   private final List<String> orderedBoards;
@@ -121,7 +126,14 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   @Nullable ServerLink chooseLink() {
-    return mayBeFollowed() ? pool.linkForPipeline(board) : super.chooseLink();
+    ServerLink link = mayBeFollowed() ? pool.linkForPipeline(board) : super.chooseLink();
+    // The link may be silent because it still carries the last copy, which another would prolong.
+    return link != null && link.isSilent() && isLarge() ? null : link;
+  }
+
+  @Override
+  public long uploadMillis() {
+    return chars() * MAX_MILLIS_PER_CHAR;
   }
 
   @Override
@@ -189,7 +201,7 @@ final class EditSubmission extends RetryingRequest {
   /** Numbers and stamps the edit, unless an earlier attempt has. */
   String toRequest(long ref, long serverMillis, long follows) {
     if (n == 0) {
-      n = edits.nextN();
+      n = edits.numbering.next(boards());
       atMillis = serverMillis;
       for (int i = 0; i < seqsBefore.length; i++) {
         seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
@@ -204,7 +216,7 @@ final class EditSubmission extends RetryingRequest {
         + ",\"at\":"
         + atMillis
         + ",\"settled\":"
-        + edits.settled()
+        + edits.numbering.settled(boards())
         + (follows == 0 ? "" : ",\"follows\":" + follows)
         + ",\"timeoutMs\":"
         + ATTEMPT_MILLIS
@@ -261,7 +273,7 @@ final class EditSubmission extends RetryingRequest {
   }
 
   private void retryAsNewEdit(ServerMessage answer) {
-    edits.settle(n);
+    edits.numbering.settle(boards(), n);
     n = 0;
     pool.counters.retries.increment();
     sendAfterBackoff(answer);
@@ -270,24 +282,27 @@ final class EditSubmission extends RetryingRequest {
   private void onInvalid(ServerLink link, ServerMessage answer) {
     edits.rewindTo(this);
     if (isInDoubt() && answer.reason.equals("expired")) {
-      searchHistory(link.subject());
-    } else if (isInDoubt() && hasPatience()) {
-      // An earlier attempt may have been valid, since the fault may lie with this server's clock
-      // or the token.
-      pool.routes.moveOn(board, link.server(), pool.environment.nanos());
-      sendAfterBackoff(answer);
+      searchHistory(link);
     } else if (hasPatience()
         && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
       // The server's clock may have been adjusted since the link last read it.
-      link.refreshTime(() -> onTimeRefreshed(link.serverMillis(), answer));
+      link.refreshTime(isFresh -> onTimeRefreshed(link, isFresh, answer));
+    } else if (isInDoubt() && hasPatience()) {
+      resendElsewhere(link, answer);
     } else {
       giveUp(answer.reason, answer.message);
     }
   }
 
+  /** An earlier attempt may have been valid, if the fault lies with this server or the token. */
+  private void resendElsewhere(ServerLink link, ServerMessage answer) {
+    pool.routes.moveOn(board, link.server(), pool.environment.nanos());
+    sendAfterBackoff(answer);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
-  private void searchHistory(String subject) {
-    var search = new HistorySearch(edits, subject, n);
+  private void searchHistory(ServerLink link) {
+    var search = new HistorySearch(edits, link.subject(), n, atMillis, link.serverMillis());
     Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
     if (pipeline != null) {
       seqsBefore[0] = Math.max(seqsBefore[0], pipeline.clearSeq);
@@ -303,8 +318,13 @@ final class EditSubmission extends RetryingRequest {
             });
   }
 
-  private void onTimeRefreshed(long serverMillis, ServerMessage answer) {
-    if (Math.abs(atMillis - serverMillis) > MAX_AHEAD_MILLIS / 2) {
+  /** If the clock is not to blame, every server would say the same, and later edits are waiting. */
+  private void onTimeRefreshed(ServerLink link, boolean isFresh, ServerMessage answer) {
+    boolean isOff = Math.abs(atMillis - link.serverMillis()) > MAX_AHEAD_MILLIS / 2;
+    boolean isAhead = isOff && atMillis > link.serverMillis();
+    if (isInDoubt() && (isAhead || !isFresh)) {
+      resendElsewhere(link, answer);
+    } else if (isOff && !isInDoubt()) {
       retryAsNewEdit(answer);
     } else {
       giveUp(answer.reason, answer.message);
@@ -324,7 +344,7 @@ final class EditSubmission extends RetryingRequest {
   }
 
   private void finish(Outcome outcome) {
-    edits.settle(n);
+    edits.numbering.settle(boards(), n);
     if (outcome instanceof Outcome.Confirmed confirmed) {
       for (String id : boards()) {
         edits.seen.markOf(id).raise(confirmed.seqs().getOrDefault(id, 0L));

@@ -1,5 +1,7 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,15 +15,28 @@ import java.util.function.Consumer;
  * <p>An expired edit can no longer be applied, so the history is conclusive. However, the end of a
  * page need not be the end of the history, because a partitioned replica serves only what it has. A
  * default read therefore first establishes how far the search must go. Like the edit itself, the
- * search never times out.
+ * search never times out. Edits that are no longer kept leave it in doubt, unless they are older
+ * than this one.
  */
 final class HistorySearch {
   private static final int PAGE_EVENTS = 1_000;
+
+  /**
+   * An edit's time is less than this before its {@code at}, which may be a minute ahead of a clock.
+   */
+  private static final long CLOCK_SLACK_MILLIS = 300_000;
+
+  /**
+   * Less is enough where the edit is also too young for the board's retention to have dropped it.
+   */
+  private static final long YOUNG_SLACK_MILLIS = 1_000;
 
   private final EditQueue edits;
   private final Queries queries;
   private final String subject;
   private final long n;
+  private final long atMillis;
+  private final long nowMillis;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
@@ -31,14 +46,17 @@ final class HistorySearch {
   /** Whether {@code seq} has jumped. The edit may then be among those whose loss was accepted. */
   private boolean isPastGap;
 
+  private long slackMillis;
   private long clearSeq;
   private boolean isPastOpenEdit;
 
-  HistorySearch(EditQueue edits, String subject, long n) {
+  HistorySearch(EditQueue edits, String subject, long n, long atMillis, long nowMillis) {
     this.edits = edits;
     this.queries = edits.queries.untilClosed();
     this.subject = subject;
     this.n = n;
+    this.atMillis = atMillis;
+    this.nowMillis = nowMillis;
   }
 
   /** Looks on each board in turn, after the seq given for it. */
@@ -58,6 +76,7 @@ final class HistorySearch {
   private void searchNextBoard(List<String> boards, long[] seqsBefore) {
     int next = searched++;
     isPastGap = false;
+    slackMillis = CLOCK_SLACK_MILLIS;
     if (seqs.size() == boards.size()) {
       outcome.complete(new Outcome.Confirmed(n, Collections.unmodifiableMap(seqs)));
     } else if (next == boards.size()) {
@@ -90,13 +109,19 @@ final class HistorySearch {
       return;
     }
     await(
-        queries.history(board, afterSeq, PAGE_EVENTS),
+        queries
+            .history(board, afterSeq, PAGE_EVENTS)
+            .exceptionallyCompose(failure -> oldestPage(board, afterSeq, failure)),
         page -> {
-          isPastGap |= !page.isEmpty() && page.get(0).seq() != afterSeq + 1;
+          if (page.isEmpty()) {
+            outcome.complete(new Outcome.Unknown("it expired, and history ends too soon to tell"));
+            return;
+          }
+          isPastGap |= page.get(0).seq() != afterSeq + 1 && !isOlder(page.get(0));
           for (Event.Applied edit : page) {
             // Another subject may use the same client and number.
             boolean isOwn = edit.client().equals(edits.client) && edit.subject().equals(subject);
-            isPastOpenEdit |= isOwn && edit.n() != n && edits.isOpen(edit.n());
+            isPastOpenEdit |= isOwn && edit.n() != n && edits.numbering.isOpen(board, edit.n());
             if (!isPastOpenEdit && !isPastGap) {
               clearSeq = edit.seq();
             }
@@ -106,12 +131,33 @@ final class HistorySearch {
               return;
             }
           }
-          if (page.isEmpty()) {
-            outcome.complete(new Outcome.Unknown("it expired, and history ends too soon to tell"));
-          } else {
-            search(board, page.get(page.size() - 1).seq(), throughSeq, onSearched);
-          }
+          search(board, page.get(page.size() - 1).seq(), throughSeq, onSearched);
         });
+  }
+
+  /**
+   * If the edits after this seq have failed because they are gone, reads the oldest that are kept.
+   */
+  private CompletableFuture<List<Event.Applied>> oldestPage(
+      String board, long afterSeq, Throwable failure) {
+    if (!(failure.getCause() instanceof TesseraException no && no.reason().equals("gone"))) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return queries
+        .retention(board, "GET", "")
+        .thenCompose(
+            kept -> {
+              if (nowMillis - atMillis + CLOCK_SLACK_MILLIS < DAYS.toMillis(kept.retainDays())) {
+                slackMillis = YOUNG_SLACK_MILLIS;
+              }
+              return kept.oldestSeq() - 1 > afterSeq
+                  ? queries.history(board, kept.oldestSeq() - 1, PAGE_EVENTS)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private boolean isOlder(Event.Applied other) {
+    return other.time() != 0 && other.time() < atMillis - slackMillis;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Its failure becomes the outcome.

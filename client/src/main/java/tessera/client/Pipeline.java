@@ -35,6 +35,7 @@ final class Pipeline {
   private EditSubmission first;
   private final ArrayDeque<EditSubmission> early = new ArrayDeque<>(0);
   private final TreeSet<EditSubmission> waiting = new TreeSet<>(OLDEST_FIRST);
+  private long lastTicketWithoutKey;
   private int earlyChars;
   private int window = MAX_WINDOW;
 
@@ -56,7 +57,18 @@ final class Pipeline {
     return first.equals(edit);
   }
 
+  /**
+   * A later edit may use what this one made, such as a position in a list. The client knows no
+   * application, so it takes only those for independent that have keys of their own.
+   */
+  boolean mayDoWithout(EditSubmission edit) {
+    return !beginsWith(edit) && lastTicketWithoutKey < edit.ticket();
+  }
+
   void add(EditSubmission edit) {
+    if (edit.key == null) {
+      lastTicketWithoutKey = edit.ticket();
+    }
     waiting.add(edit);
     sendEarly();
   }

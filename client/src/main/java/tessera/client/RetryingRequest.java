@@ -94,9 +94,14 @@ abstract class RetryingRequest implements ServerLink.Call {
   /** An attempt gets more time than all of those before it that went unanswered. */
   @Override
   public final long graceMillis() {
-    return silences < SILENCES_BEFORE_GRACE
+    return silences < (isLarge() ? 1 : SILENCES_BEFORE_GRACE)
         ? 0
         : 2 * NANOSECONDS.toMillis(pool.environment.nanos() - firstSilenceNanos);
+  }
+
+  /** Whether the request's own upload could look like the silence of a server. */
+  final boolean isLarge() {
+    return uploadMillis() > ATTEMPT_MILLIS;
   }
 
   @Override
@@ -133,7 +138,12 @@ abstract class RetryingRequest implements ServerLink.Call {
         }
         followHint(setback);
       }
-      case ServerLink.UNREACHABLE -> pool.routes.moveOn(board, link.server(), nowNanos);
+      case ServerLink.UNREACHABLE -> {
+        pool.routes.moveOn(board, link.server(), nowNanos);
+        if (link.seemsDead() && failingMillis() > ATTEMPT_MILLIS) {
+          pool.redialIfBalanced(link);
+        }
+      }
       default -> {
         boolean lacksMajority = setback.reason.equals("no_majority");
         if (lacksMajority) {

@@ -70,6 +70,9 @@ public final class Session implements AutoCloseable {
    * Like {@link #edit}, but if the last edit with this key has not been sent yet, it fails as
    * {@code replaced}. Use it where only the latest value matters, such as a ship's position: an
    * outage or a slow link then leaves one edit for each key to be sent, instead of a backlog.
+   *
+   * <p>Edits with different keys must not build on each other. One without a key may, so it keeps
+   * the earlier edits of its boards from being replaced.
    */
   public CompletableFuture<Outcome> editLatest(String key, Edit edit) {
     return submit(edit, (queue, same, done) -> queue.submitLatest(key, same, done));

@@ -141,7 +141,7 @@ final class EditQueueTest {
 
     ScriptedEnvironment.Request move = world.next();
     assertThat(move.text()).contains("[3]");
-    assertThat(move.number("settled")).as("the edit of south is open").isEqualTo(2);
+    assertThat(move.number("settled")).as("south, whose edit is open, is not told").isEqualTo(3);
     assertThat(world.requests).isEmpty();
     move.fail("rejected", "overlap");
     assertThat(world.next().text()).contains("[4]");
@@ -268,6 +268,67 @@ final class EditQueueTest {
   }
 
   @Test
+  void aMalformedEditInDoubtEndsAtOnce() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "no_outcome");
+
+    world.next().fail("invalid", "malformed");
+    world.pass(10);
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void anEditInDoubtThatASlowClockFindsMalformedIsResentUnderItsName() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "no_outcome");
+    world.clockErrorMillis = -120_000;
+
+    world.next().fail("invalid", "malformed");
+    world.next().confirm("east", 1);
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 1L)));
+  }
+
+  @Test
+  void anOpenEditHoldsBackTheSettledMarkOfItsOwnBoardsOnly() {
+    var unused = session.editUnordered(NORTH);
+    world.next();
+    unused = session.edit(EAST);
+    world.next().confirm("east", 1);
+
+    unused = session.edit(EAST);
+    assertThat(world.next().number("settled")).isEqualTo(2);
+    unused = session.editUnordered(Edit.on("east", "[]").and("north", "[]"));
+    assertThat(world.next().number("settled")).isZero();
+  }
+
+  @Test
+  void historyThatIsGoneLeavesNoDoubtIfItIsOlderThanTheExpiredEdit() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().fail("invalid", "gone");
+    world.next().answer("'retainDays':7,'oldestSeq':7");
+    long before = ScriptedEnvironment.SERVER_EPOCH_MILLIS - 10_000;
+    world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + before + "}]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Failed.class);
+  }
+
+  @Test
+  void anEditIsNotReplacedOnceAnEditWithoutAKeyMayBuildOnIt() {
+    var unused = session.edit(Edit.on("east", "[]").and("north", "[]"));
+    var builtOn = session.editLatest("k", EAST);
+    unused = session.edit(EAST);
+    var spare = session.editLatest("k", EAST);
+
+    unused = session.editLatest("k", EAST);
+
+    assertThat(builtOn).isNotDone();
+    assertThat(spare.getNow(null)).isInstanceOf(Outcome.Failed.class);
+  }
+
+  @Test
   void anExpiredEditIsFoundInHistoryPastAShortPage() {
     var outcome = expireAnEditSentAfterSeqFive();
 
@@ -345,6 +406,9 @@ final class EditQueueTest {
     var outcome = expireAnEditSentAfterSeqFive();
 
     world.next().fail("invalid", "gone");
+    world.next().answer("'retainDays':7,'oldestSeq':7");
+    long now = ScriptedEnvironment.SERVER_EPOCH_MILLIS + world.millis;
+    world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + now + "}]");
 
     assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
   }

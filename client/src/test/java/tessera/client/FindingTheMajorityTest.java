@@ -82,6 +82,22 @@ final class FindingTheMajorityTest {
   }
 
   @Test
+  void aSessionBehindALoadBalancerLeavesASilentServer() {
+    Session session = world.openBalancedSession();
+    CompletableFuture<Outcome> outcome = session.edit(Edit.on("east", "[]"));
+    Request attempt = world.next();
+    attempt.socket().stuck = true;
+
+    while (attempt.socket().stuck) {
+      attempt = world.next();
+    }
+    attempt.confirm("east", 1);
+
+    assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+    assertThat(world.millis).isLessThan(4_000);
+  }
+
+  @Test
   void aSessionReturnsToItsLoadBalancerThoughTheServersOwnAddressesRefuseIt() {
     Session session = world.openSessionThatReachesOnlyTheBalancer();
     CompletableFuture<Outcome> outcome = session.edit(Edit.on("east", "[]"));

@@ -56,6 +56,21 @@ final class SlowLinkTest {
     assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
   }
 
+  @Test
+  void aLargeEditMayKeepItsLinkSilentForLongerThanADeadServerIsAwaited() {
+    CompletableFuture<Outcome> outcome =
+        world.session.edit(Edit.on("east", "[\"" + "x".repeat(200_000) + "\"]"));
+
+    serveUntil(
+        outcome,
+        edit -> {
+          edit.socket().stuck = true;
+          world.schedule(12_500, () -> edit.confirm("east", 1));
+        });
+
+    assertThat(outcome.join()).isInstanceOf(Outcome.Confirmed.class);
+  }
+
   /** Hands each request to the server until the outcome is known, and returns their number. */
   private int serveUntil(CompletableFuture<Outcome> outcome, Consumer<Request> server) {
     int requests = 0;
