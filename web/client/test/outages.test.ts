@@ -352,3 +352,17 @@ test("a malformed edit whose connection fails does not hold up the next", async 
 
   expect(edits.map((edit) => edit.state.status)).toEqual(["unknown", "confirmed"]);
 });
+
+test("a client that only watches learns of the server that replaces its own", async () => {
+  cluster.tamper = (it) =>
+    "servers" in it ? { ...it, servers: [{ name: "s1", url: "http://s1" }] } : it;
+  const notes = await openNotes();
+  cluster.tamper = (it) => (it.type === "snapshot" ? { ...it, type: "view", members: ["s2"] } : it);
+  cluster.pushSnapshots("notes");
+  await world.run(100);
+
+  cluster.set("s1", "dead");
+  await world.run(5_000);
+
+  expect(notes.current().status).toEqual({ kind: "live" });
+});

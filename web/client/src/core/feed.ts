@@ -185,6 +185,7 @@ export class Feed {
   }
 
   readonly #onEvent = (event: Event): void => {
+    if (event.type === "view" && this.link) this.#fleet.onMembers(event.members, this.link);
     if (event.type === "stalled") this.#stall(event.reason);
     else if (event.type !== "live") this.#owner.onEvent(event);
     // A server says `live` before it sends the edits that an old copy lacks. The probe revives that.

@@ -74,6 +74,8 @@ export class Fleet implements LinkOwner, Home {
   readonly #hints = new Map<string, Known>();
   /** Links that are waiting for their last answers. New requests to the same URL get a new link. */
   readonly #leaving = new Set<Link>();
+  /** The names of servers for whose sake the cluster has been listed again. */
+  readonly #sought = new Set<string>();
   readonly #budget: RetryBudget;
   /** Counts the links that have closed since a server last accepted a hello. */
   #reconnects: Backoff;
@@ -276,6 +278,16 @@ export class Fleet implements LinkOwner, Home {
     }
   }
 
+  /** A client that only watches would otherwise know none of the servers that replace its own. */
+  onMembers(names: readonly string[], link: Link): void {
+    const known = new Set(this.#known().map((it) => it.server.name));
+    const strangers = names.filter((name) => !known.has(name) && !this.#sought.has(name));
+    if (!this.settings.discover || strangers.length === 0) return;
+    for (const name of strangers) this.#sought.add(name);
+    this.#discoveredAt = Number.NEGATIVE_INFINITY;
+    void this.#discover(link);
+  }
+
   onCluster(answer: Answer<Ok<Cluster>>): void {
     if (answer.status !== "ok") {
       // Edits must not wait for a directory that is down, so the URLs stand for the cluster then.
@@ -329,7 +341,7 @@ export class Fleet implements LinkOwner, Home {
     if (isNamed && this.environment.now() < this.#discoveredAt + REDISCOVER_MILLIS) return;
     const answer = await link.ask<Ok<Cluster>>({ type: "cluster" });
     this.onCluster(answer);
-    if (answer.status !== "ok") return;
+    if (answer.status !== "ok") return this.#sought.clear();
     this.#discoveredAt = this.environment.now();
     this.#add(answer.server, url);
     // Each client shuffles the list, so that a dead server's clients spread over the others.

@@ -12,6 +12,7 @@ final class Queries {
   private final ConnectionPool pool;
   private final SeenSeqs seen;
   private final Persistence persistence;
+  private boolean willSurvey;
 
   Queries(ConnectionPool pool, SeenSeqs seen) {
     this(pool, seen, Persistence.WHILE_PATIENT);
@@ -105,6 +106,27 @@ final class Queries {
 
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
     return http(board, "PUT", "/v1/boards/" + board, spec.toJson()).thenAccept(created -> {});
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
+  void surveyIfDue() {
+    if (!pool.isClosed() && pool.routingTable.claimSurvey(pool.environment.nanos())) {
+      survey();
+    }
+  }
+
+  /** For a caller that may not call again: if it is too early for a survey now, one follows. */
+  void surveyWhenDue() {
+    surveyIfDue();
+    if (pool.routingTable.isStale() && !willSurvey) {
+      willSurvey = true;
+      pool.environment.schedule(
+          RoutingTable.MIN_SURVEY_GAP.toMillis(),
+          () -> {
+            willSurvey = false;
+            surveyIfDue();
+          });
+    }
   }
 
   /** Fetches the cluster's servers and rosters, and updates the routing table. */

@@ -1,8 +1,7 @@
 package tessera.client;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,7 +25,7 @@ final class RoutingTable {
   /** Boards beyond this many are treated as boards whose rosters are unknown. */
   private static final int MAX_ROUTES = 1 << 20;
 
-  private static final long MIN_SURVEY_GAP_NANOS = SECONDS.toNanos(10);
+  static final Duration MIN_SURVEY_GAP = Duration.ofSeconds(10);
 
   /** A board's roster, which is empty if it is unknown, and the server last recommended for it. */
   private static final class Route {
@@ -98,6 +97,10 @@ final class RoutingTable {
     }
   }
 
+  boolean isStale() {
+    return stale;
+  }
+
   void markStale() {
     stale = true;
   }
@@ -110,7 +113,7 @@ final class RoutingTable {
     long next = nextSurveyNanos.get();
     return stale
         && nowNanos - next >= 0
-        && nextSurveyNanos.compareAndSet(next, nowNanos + MIN_SURVEY_GAP_NANOS);
+        && nextSurveyNanos.compareAndSet(next, nowNanos + MIN_SURVEY_GAP.toNanos());
   }
 
   synchronized void learn(Placement placement) {

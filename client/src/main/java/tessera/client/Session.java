@@ -117,7 +117,7 @@ public final class Session implements AutoCloseable {
     @Override
     public void run() {
       queuing.submit(edits, edit, this);
-      surveyIfDue();
+      queries.surveyIfDue();
     }
 
     @Override
@@ -289,7 +289,7 @@ public final class Session implements AutoCloseable {
         admit(
             () -> {
               task.run();
-              surveyIfDue();
+              queries.surveyIfDue();
             });
     if (refusal != null) {
       turnedAway.accept(refusal);
@@ -307,12 +307,5 @@ public final class Session implements AutoCloseable {
       return full ? BACKLOG : CLOSED;
     }
     return null;
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
-  private void surveyIfDue() {
-    if (!pool.isClosed() && pool.routingTable.claimSurvey(pool.environment.nanos())) {
-      queries.survey();
-    }
   }
 }

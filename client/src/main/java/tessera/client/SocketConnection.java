@@ -103,7 +103,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(server + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .header("Authorization", "Bearer " + transport.token().get())
+            .header("Authorization", "Bearer " + transport.currentToken())
             .timeout(HTTP_TIMEOUT)
             .build();
     transport
@@ -162,7 +162,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void hello() {
-    String token = Json.quoted(environment.transport().token().get());
+    String token = Json.quoted(environment.transport().currentToken());
     send("{\"type\":\"hello\",\"ref\":" + ServerLink.HELLO_REF + ",\"token\":" + token + '}');
   }
 

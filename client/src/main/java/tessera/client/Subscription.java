@@ -124,6 +124,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       turnedDownNanos = null;
       followsRoute = false;
       from.attach(board, this);
+      queries.surveyWhenDue();
       // The new server reports long-lived holds, but not the end of one that only the old server
       // reported.
       if (!toldPending.equals(NO_HOLDS)) {
@@ -189,6 +190,11 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
         // A new server may repeat views that followed the same edit.
         if (event.view > view) {
           view = event.view;
+          if (event.members.stream().anyMatch(name -> pool.routingTable.named(name) == null)) {
+            // The servers that this client knows may all be about to leave.
+            pool.routingTable.markStale();
+            queries.surveyWhenDue();
+          }
           tell(new Event.View(board, event.view, event.seq, event.members));
         }
       }

@@ -33,6 +33,18 @@ record Transport(
     return new Transport(channelType, token, isSecure, http.build());
   }
 
+  /**
+   * Asks for a token. One that was read from a file ends in a newline, and the JDK would refuse
+   * that header with a message that quotes it.
+   */
+  String currentToken() {
+    String text = token.get().strip();
+    if (text.chars().anyMatch(c -> c < ' ' || c > '~')) {
+      throw new IllegalArgumentException("the token has a character that is not printable ASCII");
+    }
+    return text;
+  }
+
   URI urlOf(URI server) {
     return withScheme(isSecure ? "https" : "http", server);
   }

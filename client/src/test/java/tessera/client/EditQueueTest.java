@@ -268,6 +268,20 @@ final class EditQueueTest {
   }
 
   @Test
+  void theTimeOfAWatchedEditIsNotTakenForTheServersClock() {
+    session.stayWith("s1");
+    session.watch("east", 0, event -> {});
+    ScriptedEnvironment.Request watch = world.next();
+    watch.answer("'status':'ok'");
+    watch.socket().say("'type':'edit','board':'east','seq':1,'time':1000");
+
+    var unused = session.edit(EAST);
+
+    assertThat(world.next().number("at"))
+        .isEqualTo(ScriptedEnvironment.SERVER_EPOCH_MILLIS + world.millis);
+  }
+
+  @Test
   void aMalformedEditInDoubtEndsAtOnce() {
     var outcome = session.edit(EAST);
     world.next().fail("unknown", "no_outcome");

@@ -128,6 +128,35 @@ final class FindingTheMajorityTest {
   }
 
   @Test
+  void aWatcherWhoseSeedWasDownAtFirstLearnsTheOtherServers() {
+    world.server("s1").kill();
+    world.openBalancedSession().watch("east", event -> {});
+    world.pass(40_000);
+    world.server("s1").down = false;
+
+    Request request = world.next();
+    while (!request.is("watch")) {
+      request = world.next();
+    }
+    request.answer("'status':'ok'");
+    world.pass(100);
+
+    assertThat(world.surveys).isOne();
+  }
+
+  @Test
+  void aWatcherLearnsOfAServerThatJoinsItsBoard() {
+    world.session.watch("east", event -> {});
+    Request watch = world.next();
+    watch.answer("'status':'ok'");
+
+    watch.socket().say("'type':'view','board':'east','view':2,'members':['s1','s2','s4']");
+    world.pass(100);
+
+    assertThat(world.surveys).isOne();
+  }
+
+  @Test
   void aStalledWatchIsLiveAgainOnlyOnAMajorityThatHasReachedItsSeq() {
     var events = new ArrayList<Event>();
     world.session.watch("east", 41, events::add);

@@ -76,6 +76,7 @@ final class ScriptedEnvironment implements Environment {
       if (!path.equals("/v1/cluster") && !path.equals("/v1/placement")) {
         requests.add(new Request(this, "{\"type\":\"http\",\"ref\":" + ref + "} " + path));
       } else {
+        surveys += path.equals("/v1/cluster") ? 1 : 0;
         schedule(server.roundTripMillis, () -> answerUnlessPaused(ref, "'status':'invalid'"));
       }
     }
@@ -152,6 +153,7 @@ final class ScriptedEnvironment implements Environment {
           Comparator.comparingLong(Timer::atMillis).thenComparingLong(Timer::order));
   private final RandomGenerator random = new SplittableRandom(1);
   long clockErrorMillis;
+  int surveys;
 
   /** How often the supplier of tokens will throw. */
   int tokenFailures;

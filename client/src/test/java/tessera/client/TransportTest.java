@@ -22,6 +22,17 @@ final class TransportTest {
   }
 
   @Test
+  void aTokenFromAFileIsStrippedAndABrokenOneIsNotQuoted() {
+    Transport fromFile = Transport.of(NioSocketChannel.class, () -> "secret\n", false, null);
+    Transport broken = Transport.of(NioSocketChannel.class, () -> "secret\nmore", false, null);
+
+    assertThat(fromFile.currentToken()).isEqualTo("secret");
+    assertThatIllegalArgumentException()
+        .isThrownBy(broken::currentToken)
+        .withMessageNotContaining("secret");
+  }
+
+  @Test
   void aTokenNeverLeavesTls() {
     Transport transport = Transport.of(NioSocketChannel.class, () -> "token", true, null);
 
