@@ -136,11 +136,12 @@ groups:
       - alert: TesseraHistoryAtRisk
         expr: >
           tessera_archive_failing > 0
+          or tessera_archive_unreadable_files > 0
           or increase(tessera_archive_damaged_files_total[1h]) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot write its history, or has found damage in it"
+          summary: "{{ $labels.instance }} cannot write or read its history, or has found damage in it"
 
       - alert: TesseraCertificateExpiring
         expr: (tessera_certificate_expiry_time_seconds > 0) - time() < 14 * 86400

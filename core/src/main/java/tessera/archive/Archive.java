@@ -159,6 +159,10 @@ public final class Archive {
     return batch < (sealed.buffer().isEmpty() ? openBatch : openBatch - 1);
   }
 
+  boolean hasReadAll() {
+    return upkeep.hasReadAll();
+  }
+
   RunningTime runningTime() {
     return runningTime;
   }

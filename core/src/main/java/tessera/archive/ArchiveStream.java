@@ -258,7 +258,15 @@ public final class ArchiveStream {
 
   private void read(EntryPage page, long through, Runnable done, Runnable failed) {
     long askedId = id;
-    archive.read(id, page, through, () -> (id == askedId ? done : failed).run(), failed);
+    boolean isInDoubt = mayHaveUnread() && unfound.contains(page.last() + 1);
+    Runnable onRead =
+        () -> (id != askedId || (isInDoubt && page.entries().isEmpty()) ? failed : done).run();
+    archive.read(id, page, through, onRead, failed);
+  }
+
+  /** Returns whether missing entries may be in a pack that cannot be read just now. */
+  public boolean mayHaveUnread() {
+    return !unfound.isEmpty() && !archive.hasReadAll();
   }
 
   /** Works like {@link #read}, but also gives stored entries that were declared missing. */

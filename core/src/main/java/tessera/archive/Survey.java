@@ -85,6 +85,7 @@ final class Survey implements Task {
   private final List<Waste> waste = new ArrayList<>();
   private boolean needsAnotherPass = true;
   private boolean areCutsPlanned;
+  private long unreadablePacks;
 
   /**
    * Prepares a survey.
@@ -121,6 +122,7 @@ final class Survey implements Task {
       return true;
     }
     needsAnotherPass = false;
+    unreadablePacks = 0;
     waste.clear();
     for (Item item : items.values()) {
       item.bytes = 0;
@@ -139,6 +141,7 @@ final class Survey implements Task {
       allBytes += run.storedBytes();
       wantedBytes += item == null ? 0 : count(run, item);
     }
+    unreadablePacks += pack.isPartlyUnreadable() ? 1 : 0;
     if (wantedBytes < allBytes && pack.name().lastBatch() <= lastKnownBatch) {
       waste.add(new Waste(pack, 1 - (double) wantedBytes / allBytes));
     }
@@ -189,6 +192,10 @@ final class Survey implements Task {
       item.floor = Math.max(item.floor, cut.floor());
       needsAnotherPass = true;
     }
+  }
+
+  long unreadablePacks() {
+    return unreadablePacks;
   }
 
   long entriesCut() {

@@ -24,7 +24,12 @@ final class Upkeep {
 
   /** What a look at the packs has shown. */
   private record Look(
-      Room room, long bytes, long lastBatch, long damagedPacks, Optional<Merge> merge) {}
+      Room room,
+      long bytes,
+      long lastBatch,
+      long damagedPacks,
+      long readabilityChanges,
+      Optional<Merge> merge) {}
 
   private final PackStore store;
   private final SharedRoom.Part shared;
@@ -40,6 +45,8 @@ final class Upkeep {
   private long bytes;
   private boolean hasWriteFailed;
   private long damagedPacks;
+  private long readabilityChanges;
+  private long unreadablePacks;
   private boolean isBusy;
   private long packsDuringMerge;
   private long surveyDueNanos;
@@ -68,6 +75,10 @@ final class Upkeep {
     this.cut =
         metrics.counter(
             "archive_edits_cut_total", "Edits that left the history early, for lack of room.");
+    metrics.gauge(
+        "archive_unreadable_files",
+        "Files of history that give read errors.",
+        () -> unreadablePacks);
     metrics.gauge("archive_bytes", "The size of the history on disk.", () -> bytes);
     metrics.gauge(
         "archive_full_percent",
@@ -90,6 +101,11 @@ final class Upkeep {
   /** Returns what the last look has shown. */
   Room room() {
     return room;
+  }
+
+  /** Returns whether the last survey could read all packs. */
+  boolean hasReadAll() {
+    return unreadablePacks == 0;
   }
 
   void onPackWritten() {
@@ -126,6 +142,7 @@ final class Upkeep {
               store.bytes(),
               store.lastBatch(),
               store.damagedPacks(),
+              store.readabilityChanges(),
               Merge.due(store, settings, now));
         },
         look -> choose(look, maySurvey),
@@ -139,6 +156,10 @@ final class Upkeep {
       LOG.warn("A file of the history was damaged. Its edits will be copied from other servers.");
       damaged.add(look.damagedPacks - damagedPacks);
       damagedPacks = look.damagedPacks;
+      surveyDueNanos = clock.nanos();
+    }
+    if (look.readabilityChanges != readabilityChanges) {
+      readabilityChanges = look.readabilityChanges;
       surveyDueNanos = clock.nanos();
     }
     if (maySurvey && (room.isShort() || clock.nanos() >= surveyDueNanos)) {
@@ -164,6 +185,7 @@ final class Upkeep {
         survey,
         () -> 0,
         () -> {
+          unreadablePacks = survey.unreadablePacks();
           asked.forEach(ArchiveStream::onSurveyed);
           onCut(survey.entriesCut());
           run(new Sweep(store, shared, survey, targetBytes), () -> 0, () -> look(false));
