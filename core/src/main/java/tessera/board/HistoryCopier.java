@@ -7,17 +7,25 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
-import tessera.api.Event;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.archive.Archive;
 import tessera.archive.Ranges;
+import tessera.base.Counter;
+import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.EditHistory;
+import tessera.board.history.HistoryPage;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
@@ -25,7 +33,11 @@ import tessera.runtime.Clock;
 /**
  * Copies from a board's peers the edits that its history lacks, because the replica was filled from
  * a snapshot or its archive was damaged. Without that, the history would be gone when every replica
- * has been replaced. A copy is never given up, and goes on after a restart where it had stopped.
+ * has been replaced.
+ *
+ * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
+ * member has said that it lacks are <em>lost</em>: nobody waits for them any more, but they are
+ * still asked for now and then. A member that is silent may have them, however long that lasts.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  */
@@ -40,7 +52,9 @@ public final class HistoryCopier {
         Consumer<Answer> answer);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
   private static final int MAX_BOARDS_AT_ONCE = 4;
+  private static final int MAX_GAPS_SHOWN = 16;
   private static final int MAX_PAGE_EDITS = 1_024;
 
   /** This is long, so that a slow link is not asked twice. A failed peer ends the wait sooner. */
@@ -49,33 +63,56 @@ public final class HistoryCopier {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
   private static final long WRITE_NANOS = MILLISECONDS.toNanos(50);
 
-  /** The wait after a failure doubles so many times. Then a silent peer may be passed over. */
-  private static final int PATIENT_FAILURES = 4;
+  /** The wait after a pass that has failed doubles so many times. */
+  private static final int MAX_DOUBLINGS = 4;
+
+  /** The same if only lost edits are left. A new view ends either wait. */
+  private static final int MAX_DOUBLINGS_IF_LOST = 10;
 
   private final ServerId self;
   private final Archive archive;
   private final Sender sender;
+  private final Predicate<ServerId> isGivenUp;
+  private final Counter lostEdits;
   private final Clock clock;
   private final Clock.Timer starter;
+  private final Clock.Timer announcer;
   private final Map<GroupId, Copy> unfinished = new HashMap<>();
+  private final Set<GroupId> incomplete = new HashSet<>();
   private final Queue<Copy> due = new ArrayDeque<>();
   private int running;
   private Runnable listener = () -> {};
 
-  /** Create it before any listener of the table that asks whether it {@link #isBusy}. */
-  public HistoryCopier(ServerId self, BoardTable boards, Sender sender, Clock clock) {
+  /**
+   * Create it before any listener of the table that asks whether it {@link #isBusy}.
+   *
+   * @param isGivenUp whether a peer's disk is known not to return, so that it need not answer
+   */
+  public HistoryCopier(
+      ServerId self,
+      BoardTable boards,
+      Sender sender,
+      Predicate<ServerId> isGivenUp,
+      Clock clock,
+      Metrics metrics) {
+    this.isGivenUp = isGivenUp;
+    this.lostEdits =
+        metrics.counter(
+            "history_edits_lost_total", "Edits that were found in no replica's history.");
     this.self = self;
     this.archive = boards.archive();
     this.sender = sender;
     this.clock = clock;
     this.starter = clock.timer(this::startSome);
+    this.announcer = clock.timer(() -> listener.run());
     boards.addListener(this::onChanged);
     boards.setHistoryListener(this::onChanged);
-    boards.addCloseListener(unfinished::remove);
+    boards.addCloseListener(this::onClosed);
   }
 
+  /** Whether any replica {@linkplain EditHistory#isIncomplete has yet to complete its history}. */
   public boolean isBusy() {
-    return !unfinished.isEmpty();
+    return !incomplete.isEmpty();
   }
 
   /** The listener is called when a copy has ended. */
@@ -83,15 +120,41 @@ public final class HistoryCopier {
     this.listener = listener;
   }
 
+  /** Returns the first stretches of edits that this replica has found to be lost. */
+  public static List<Report.Gap> gapsOf(Board board) {
+    return board.editHistory().lost().ranges().stream()
+        .limit(MAX_GAPS_SHOWN)
+        .map(range -> gapOf(board, range))
+        .toList();
+  }
+
+  private static Report.Gap gapOf(Board board, Ranges.Range range) {
+    return new Report.Gap(
+        board.name(), board.jumps().seqOf(range.after() + 1), board.jumps().seqOf(range.last()));
+  }
+
   private void onChanged(Board board) {
     GroupId id = board.group().id();
-    if (board.editHistory().isIncomplete()
-        && board.group().status() != Group.Status.CATCHING_UP
-        && !unfinished.containsKey(id)) {
-      var copy = new Copy(board);
+    Copy copy = unfinished.get(id);
+    if (copy != null) {
+      copy.onBoardChanged();
+    } else if (board.group().status() == Group.Status.CATCHING_UP) {
+      return;
+    } else if (board.editHistory().lacksEdits()) {
+      copy = new Copy(board);
       unfinished.put(id, copy);
       enqueue(copy);
     }
+    if (board.editHistory().isIncomplete() && !board.group().isFrozen()) {
+      incomplete.add(id);
+    } else if (incomplete.remove(id)) {
+      announcer.setWithin(0);
+    }
+  }
+
+  private void onClosed(GroupId id) {
+    unfinished.remove(id);
+    incomplete.remove(id);
   }
 
   private void enqueue(Copy copy) {
@@ -116,43 +179,92 @@ public final class HistoryCopier {
 
     private int pageEdits = MAX_PAGE_EDITS;
     private int failures;
+    private final Clock.Timer rest = clock.timer(this::beginPass);
+    private boolean isResting;
+
+    /** The view in which this pass began. */
+    private long view;
+
+    /** The ordinal up to which this pass has left edits behind, or 0. */
+    private long skippedThrough;
+
+    /** What was lost when that was last logged. */
+    private Ranges reported;
 
     Copy(Board board) {
       this.board = board;
       this.history = board.editHistory();
+      this.view = board.group().view().number();
+      this.reported = history.lost();
+    }
+
+    void onBoardChanged() {
+      if (isResting && view != board.group().view().number()) {
+        failures = 0;
+        rest.setWithin(0);
+      }
+    }
+
+    private void beginPass() {
+      isResting = false;
+      view = board.group().view().number();
+      skippedThrough = 0;
+      enqueue(this);
     }
 
     void resume() {
       if (!isCurrent()) {
         return;
       }
-      Ranges.Range range = history.nextToCopy(board.seq());
-      if (!history.isIncomplete()) {
+      Ranges.Range range = history.nextToCopy(skippedThrough, board.seq());
+      if (!history.lacksEdits()) {
         unfinished.remove(board.group().id());
         makeWay();
-        listener.run();
       } else if (range == null) {
-        // Usually all has been copied, and is on its way to the disk.
-        archive.hurry();
-        clock.timer(() -> enqueue(this)).setWithin(WRITE_NANOS);
-        makeWay();
+        endPass();
       } else if (board.needsWholeHistory()) {
         copy(range);
       } else {
-        giveUp(range.after(), range.last());
+        history.discardThrough(range.last());
+        resume();
       }
     }
 
-    private void take(List<Event.Edit> page) {
-      history.addCopies(page);
+    private void endPass() {
+      if (history.isIncomplete()) {
+        archive.hurry(); // Usually all has been copied, and is on its way to the disk.
+      }
+      reportLosses();
+      if (skippedThrough == 0) {
+        restFor(WRITE_NANOS);
+      } else {
+        retryLater();
+      }
+    }
+
+    private void reportLosses() {
+      for (Ranges.Range range : history.lost().minus(reported).ranges()) {
+        lostEdits.add(range.last() - range.after());
+        Report.Gap gap = gapOf(board, range);
+        LOG.error(
+            "No replica of board {} has its edits {} to {} in its history any more.",
+            gap.board(),
+            gap.firstSeq(),
+            gap.lastSeq());
+      }
+      reported = history.lost();
+    }
+
+    private void onCopied() {
       failures = 0;
       pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
       archive.afterRoom(this::resume);
     }
 
-    private void giveUp(long after, long last) {
-      history.giveUp(Ranges.of(after, last));
-      resume();
+    private void skipThrough(long ordinal) {
+      skippedThrough = ordinal;
+      enqueue(this);
+      makeWay();
     }
 
     private void copy(Ranges.Range range) {
@@ -183,9 +295,15 @@ public final class HistoryCopier {
     }
 
     private void retryLater() {
-      clock.timer(() -> enqueue(this)).setWithin(RETRY_NANOS << failures);
-      failures = Math.min(failures + 1, PATIENT_FAILURES);
+      int doublings = history.isIncomplete() ? MAX_DOUBLINGS : MAX_DOUBLINGS_IF_LOST;
+      restFor(RETRY_NANOS << Math.min(failures, doublings));
+      failures = Math.min(failures + 1, doublings);
       pageEdits = Math.max(pageEdits / 4, 1);
+    }
+
+    private void restFor(long nanos) {
+      isResting = true;
+      rest.setAfter(view == board.group().view().number() ? nanos : Math.min(nanos, RETRY_NANOS));
       makeWay();
     }
 
@@ -194,11 +312,7 @@ public final class HistoryCopier {
       starter.setWithin(0);
     }
 
-    /**
-     * Asks one peer after another for a page, and gives up only the edits that all of them lack. A
-     * silent peer may hold the only copy, so it is passed over only after a while, and only if a
-     * peer that has finished its own copying lacks the page too.
-     */
+    /** Asks one peer after another for a page, and at last this replica's own disk. */
     private final class Inquiry {
       private final Request.HistoryCopy request;
       private final long after;
@@ -217,11 +331,24 @@ public final class HistoryCopier {
         if (asked < peers.size()) {
           long deadlineNanos = clock.nanos() + PAGE_NANOS;
           sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
-        } else if (!isAnySilent || (isDiscarded && failures == PATIENT_FAILURES)) {
-          giveUp(after, lackingThrough);
+        } else if (isAnySilent) {
+          skipThrough(lackingThrough);
         } else {
-          retryLater();
+          history.salvage(after, lackingThrough, this::onSalvaged);
         }
+      }
+
+      private void onSalvaged(HistoryPage.Outcome outcome) {
+        if (!isCurrent()) {
+          return;
+        }
+        if (outcome == HistoryPage.Outcome.FOUND) {
+          onCopied();
+          return;
+        } else if (outcome == HistoryPage.Outcome.MISSING) {
+          history.onLackingEverywhere(after, lackingThrough, isDiscarded);
+        }
+        skipThrough(lackingThrough);
       }
 
       private void onAnswer(Answer answer) {
@@ -230,13 +357,14 @@ public final class HistoryCopier {
         }
         if (answer instanceof Answer.Edits edits && !edits.events().isEmpty()) {
           peers.add(0, peers.remove(asked));
-          take(edits.events());
+          history.addCopies(edits.events());
+          onCopied();
           return;
         }
         if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {
           lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
           isDiscarded |= lacking.isGone();
-        } else {
+        } else if (!board.isWorking() || !isGivenUp.test(peers.get(asked))) {
           isAnySilent = true;
         }
         asked++;

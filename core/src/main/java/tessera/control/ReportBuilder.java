@@ -1,9 +1,12 @@
 package tessera.control;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.Report;
@@ -33,9 +36,7 @@ final class ReportBuilder {
         .toList();
   }
 
-  /**
-   * Of the removed servers that have answered, it lists those with copies that were declared lost.
-   */
+  /** Of the removed servers that have answered, it lists those that may not be wiped yet. */
   static Report.Fleet fleet(
       ServerId self,
       Directory directory,
@@ -48,13 +49,19 @@ final class ReportBuilder {
             .filter(
                 position -> directory.isListed(position) || uncounted.containsKey(position.id()))
             .toList();
+    Report.Findings findings = analysis.findings();
+    List<Report.Copying> copying = StopCheck.copiesUnderWay(directory, findings);
+    Set<String> copied = copying.stream().map(Report.Copying::board).collect(toSet());
     List<BoardEntry> moving =
-        directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
+        directory.boards().stream()
+            .filter(board -> !board.target().isEmpty() || copied.contains(board.name()))
+            .toList();
     List<Report.Vitals> answered =
         Stream.concat(
                 positions.stream().flatMap(it -> Stream.ofNullable(analysis.vitalsOf(it.id()))),
                 removed.stream())
             .toList();
+    boolean areAllCopiesMade = StopCheck.areAllCopiesMade(directory, findings);
     return new Report.Fleet(
         self,
         Stream.concat(
@@ -62,7 +69,7 @@ final class ReportBuilder {
                     .map(position -> server(position, directory, analysis, uncounted)),
                 removed.stream()
                     .filter(vitals -> !uncounted.containsKey(vitals.server()))
-                    .flatMap(vitals -> withLostCopies(vitals, directory)))
+                    .flatMap(vitals -> unlessCleared(vitals, directory)))
             .toList(),
         Stream.concat(positions.stream().map(FleetPosition::id), directory.unregisteredSeeds())
             .filter(id -> !analysis.hasAnswered(id))
@@ -93,7 +100,25 @@ final class ReportBuilder {
             .toList(),
         unadopted(answered),
         directory.format(),
-        directory.isReplacementPaused());
+        directory.isReplacementPaused(),
+        answered.stream()
+            .filter(it -> areAllCopiesMade && StopCheck.isEmpty(it))
+            .filter(it -> directory.isBeingEmptied(it.server()))
+            .filter(it -> replicasOn(it.server(), directory, uncounted) == 0)
+            .map(Report.Vitals::server)
+            .distinct()
+            .toList(),
+        copying.stream().limit(MAX_CHANGES_SHOWN).toList(),
+        findings.replicas().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.lostHistory()).flatMap(List::stream))
+            .distinct()
+            .limit(MAX_CHANGES_SHOWN)
+            .toList());
+  }
+
+  private static int replicasOn(
+      ServerId server, Directory directory, Map<ServerId, Long> uncounted) {
+    return directory.replicasOn(server) + uncounted.getOrDefault(server, 0L).intValue();
   }
 
   /** Merges the servers' reports. */
@@ -165,8 +190,7 @@ final class ReportBuilder {
       Directory directory,
       SurveyAnalysis analysis,
       Map<ServerId, Long> uncounted) {
-    int replicas =
-        directory.replicasOn(position.id()) + uncounted.getOrDefault(position.id(), 0L).intValue();
+    int replicas = replicasOn(position.id(), directory, uncounted);
     String state =
         switch (position.duty()) {
           case ACTIVE -> "active";
@@ -188,9 +212,9 @@ final class ReportBuilder {
         position.server().build());
   }
 
-  private static Stream<Report.Server> withLostCopies(Report.Vitals vitals, Directory directory) {
+  private static Stream<Report.Server> unlessCleared(Report.Vitals vitals, Directory directory) {
     return Stream.ofNullable(directory.position(vitals.server()))
-        .filter(position -> vitals.lostCopies() > 0 && !directory.isListed(position))
+        .filter(position -> !directory.isListed(position) && !StopCheck.isEmpty(vitals))
         .map(
             position ->
                 new Report.Server(

@@ -418,6 +418,20 @@ public final class Directory implements State, StreamedState, EraAware {
     return header.isReplacementPaused() != null;
   }
 
+  /** Whether a server is drained or removed. */
+  public boolean isBeingEmptied(ServerId server) {
+    FleetPosition position = position(server);
+    return position != null && !position.isActive();
+  }
+
+  /** Whether a lane's disk will not return: it is gone, or its server is removed and down. */
+  public boolean isGivenUp(ServerId lane) {
+    FleetPosition position = position(lane);
+    return position != null
+        && (position.isGone()
+            || (position.isDown() && position.duty() == FleetPosition.Duty.REMOVED));
+  }
+
   /** Whether a server is still of interest: it is not removed, or has yet to be emptied. */
   public boolean isListed(FleetPosition position) {
     return position.duty() != FleetPosition.Duty.REMOVED || replicasOn(position.id()) > 0;

@@ -2,6 +2,7 @@ package tessera.node;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
@@ -28,7 +29,11 @@ import tessera.group.replica.ReplicaManager;
  * its load balancer. Any other disk may be old or damaged, so its server waits for such a board if
  * it has held a copy of it.
  *
- * <p>After each start, a server also waits for the history that its snapshots lacked.
+ * <p>After each start, a server also waits for the history that it lacks, and for that of the
+ * replicas which others rebuild for its {@link FormerLanes}. A replica that arrives later does not
+ * take it out of its load balancer: the roster and the status wait for that copy instead.
+ *
+ * <p>A replica counts only once the disk has synced that it has caught up.
  *
  * <p>The sets are updated at each change, so that a probe or a scrape never visits every replica.
  */
@@ -40,7 +45,15 @@ final class Readiness implements DirectoryMirror.Listener {
   private final ReplicaManager groups;
   private final BoardTable boards;
   private final HistoryCopier historyCopier;
+  private final FormerLanes formerLanes;
+  private final Consumer<Runnable> afterSync;
   private final Set<GroupId> lagging = new HashSet<>();
+
+  /** Counts the occasions on which a replica may have caught up, beginning with the start. */
+  private long arrivals = 1;
+
+  private long syncingArrivals;
+  private long syncedArrivals;
   private boolean hasCopiedHistory;
   private int listedLanes = 1;
 
@@ -51,7 +64,9 @@ final class Readiness implements DirectoryMirror.Listener {
       DirectoryMirror mirror,
       ReplicaManager groups,
       BoardTable boards,
-      HistoryCopier historyCopier) {
+      HistoryCopier historyCopier,
+      FormerLanes formerLanes,
+      Consumer<Runnable> afterSync) {
     this.self = self;
     this.identity = identity;
     this.registration = registration;
@@ -59,6 +74,8 @@ final class Readiness implements DirectoryMirror.Listener {
     this.groups = groups;
     this.boards = boards;
     this.historyCopier = historyCopier;
+    this.formerLanes = formerLanes;
+    this.afterSync = afterSync;
     historyCopier.setListener(this::noteIfFilled);
     mirror.addListener(this);
     boards.addListener(replica -> onReplicaChanged(replica.group().id()));
@@ -66,10 +83,15 @@ final class Readiness implements DirectoryMirror.Listener {
   }
 
   boolean hasCaughtUp() {
-    return registration.hasJoined()
-        && lagging.isEmpty()
-        && !identity.isDiskNew()
-        && (hasCopiedHistory || !historyCopier.isBusy());
+    return hasReplicas() && !identity.isDiskNew() && (hasCopiedHistory || hasHistory());
+  }
+
+  private boolean hasReplicas() {
+    return registration.hasJoined() && lagging.isEmpty() && syncedArrivals == arrivals;
+  }
+
+  private boolean hasHistory() {
+    return !historyCopier.isBusy() && formerLanes.areMadeGood();
   }
 
   @Override
@@ -105,7 +127,12 @@ final class Readiness implements DirectoryMirror.Listener {
   }
 
   private void noteIfFilled() {
-    if (lagging.isEmpty() && !historyCopier.isBusy() && registration.hasJoined()) {
+    syncIfCaughtUp();
+    if (!hasReplicas()) {
+      return;
+    }
+    formerLanes.inquire(this::noteIfFilled);
+    if (hasHistory()) {
       hasCopiedHistory = true;
       if (identity.isDiskNew() && !mirror.directory().isRecovering()) {
         identity.onDiskFilled();
@@ -117,8 +144,21 @@ final class Readiness implements DirectoryMirror.Listener {
     BoardEntry board = mirror.directory().boardOf(group);
     if (board != null && board.founding() == null && isAwaited(board)) {
       lagging.add(group);
-    } else {
-      lagging.remove(group);
+    } else if (lagging.remove(group)) {
+      arrivals++;
+      syncIfCaughtUp();
+    }
+  }
+
+  private void syncIfCaughtUp() {
+    if (syncingArrivals < arrivals && registration.hasJoined() && lagging.isEmpty()) {
+      long syncing = arrivals;
+      syncingArrivals = syncing;
+      afterSync.accept(
+          () -> {
+            syncedArrivals = syncing;
+            noteIfFilled();
+          });
     }
   }
 
@@ -139,6 +179,7 @@ final class Readiness implements DirectoryMirror.Listener {
 
   private boolean isAwaited(BoardEntry board) {
     if (lacksCopyOfGoneLane(board)) {
+      formerLanes.onCopyLacking();
       return true;
     } else if (board.isExposedWithout(self) && (identity.isDiskNew() || hasHeld(board.group()))) {
       return true;

@@ -55,7 +55,9 @@ class CodecsTest {
           SOME,
           SOME,
           List.of("south"),
-          5);
+          5,
+          SOME,
+          List.of(new Report.Gap("north", 3, 4)));
   private static final Event.Edit EDIT =
       new Event.Edit(
           "north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"), 1_800_000_000_000L);
@@ -259,7 +261,10 @@ class CodecsTest {
                 SOME,
                 List.of(new Report.Foreigner(S1, "h:1", "rival", true, false)),
                 11,
-                true),
+                true,
+                SOME,
+                List.of(new Report.Copying("north", SOME)),
+                List.of(new Report.Gap("north", 3, 4))),
             new Report.StopCheck(
                 false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),
             Answer.Verdict.WAIT));

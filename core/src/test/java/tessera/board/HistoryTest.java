@@ -16,6 +16,7 @@ import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.archive.Ranges;
+import tessera.base.Metrics;
 import tessera.board.history.HistoryPage;
 import tessera.group.api.Group.Status;
 
@@ -91,7 +92,7 @@ class HistoryTest {
     replica.ask(replica.edit(1, "1"));
 
     assertThat(history(0)).isEqualTo("catching_up");
-    replica.board.editHistory().giveUp(Ranges.of(0, replica.board.seq()));
+    replica.board.editHistory().onLackingEverywhere(0, replica.board.seq(), false);
     assertThat(history(0)).isEqualTo("gone");
     var page = (Answer.Edits) replica.ask(new Request.History("north", 1, 10));
     assertThat(page.events()).extracting(Event.Edit::hash).containsExactly(replica.board.hash());
@@ -173,7 +174,7 @@ class HistoryTest {
     replica.restart();
     replica.board.restore(peer.board.snapshot());
     assertThat(history(0)).isEqualTo("edits 1 to 3");
-    assertThat(replica.board.editHistory().nextToCopy(9)).isEqualTo(new Ranges.Range(3, 9));
+    assertThat(replica.board.editHistory().nextToCopy(0, 9)).isEqualTo(new Ranges.Range(3, 9));
   }
 
   @Test
@@ -210,19 +211,25 @@ class HistoryTest {
             ScriptedReplica.A,
             lagging.boards,
             (peer, group, request, deadlineNanos, answer) -> answers.add(answer),
-            lagging.clock);
+            peer -> false,
+            lagging.clock,
+            new Metrics());
     lagging.applyEdits(3, "1");
     lagging.board.onMessagesSkipped();
     lagging.installView();
     lagging.clock.runDueTimers();
 
     // The peers have discarded their history, and each answer takes as long as an edit.
-    for (int i = 0; i < 100 && copier.isBusy(); i++) {
+    for (int i = 0; i < 100 && !answers.isEmpty(); i++) {
       lagging.applyEdits(1, "1");
       answers.remove(0).accept(new Answer.Lacking(lagging.board.seq(), true));
+      lagging.settle();
     }
 
     assertThat(lagging.board.seq()).isGreaterThan(3);
+    assertThat(answers).isEmpty();
+    lagging.pass(Duration.ofSeconds(1)); // It writes its own edits again.
+    lagging.settle();
     assertThat(copier.isBusy()).isFalse();
   }
 

@@ -65,6 +65,8 @@ class StalledBoardTest {
         none,
         none,
         List.of(),
-        era);
+        era,
+        null,
+        null);
   }
 }

@@ -27,7 +27,8 @@ import tessera.log.Log;
  * <p>Only the edits up to the last checkpoint are trusted, because a peer has confirmed that
  * checkpoint's hash. A replica that had diverged may have recorded wrong hashes since. So a restart
  * records the later edits again as it replays them, and a replica that takes a peer's snapshot
- * copies them from its peers, together with those that it has skipped.
+ * copies them from its peers, together with those that it has skipped. It keeps its own meanwhile,
+ * in case no peer has them.
  */
 public final class EditHistory {
   /** Is missing from when a peer's snapshot is logged until it is known where that ends. */
@@ -45,6 +46,9 @@ public final class EditHistory {
 
   private long lastInSnapshot;
   private long lastTrusted;
+
+  /** Beyond this ordinal, what the replica has recorded itself may well be wrong. */
+  private long lastUnrefuted = Long.MAX_VALUE;
 
   public EditHistory(
       Group group, HistoryStore store, BoardCounters counters, ArchiveStream.Owner owner) {
@@ -124,10 +128,19 @@ public final class EditHistory {
 
   /** Records, before a peer's snapshot is logged, that the edits in it are to be copied. */
   public void onMessagesSkipped() {
-    // The snapshot takes the place of the messages that an import reads.
-    if (lastTrusted == 0 || upgrade != null) {
-      erase();
+    if (upgrade != null) {
+      // The snapshot takes the place of the messages that the import reads.
+      cancelImport();
+      stream.reduceLedger();
+      lastTrusted = 0;
     }
+    if (group.status() == Group.Status.DIVERGED) {
+      lastUnrefuted = Math.min(lastUnrefuted, lastTrusted);
+    }
+    if (stream.lineage() > lineage() && lastTrusted == 0) {
+      erase(); // It has outlived the log that told whose edits these are.
+    }
+    stream.protect();
     stream.setLineage(lineage());
     stream.want(Ranges.of(lastTrusted, OPEN_END));
   }
@@ -137,7 +150,14 @@ public final class EditHistory {
     OpenBatch old = read(in, format, jumps);
     long ordinal = jumps.ordinalOf(seq);
     if (stream.missing().contains(OPEN_END) && stream.lineage() != lineage()) {
-      erase(); // After a loss, the same ordinals may be those of other edits.
+      // After a loss, the same ordinals may be those of other edits, from the first jump on.
+      long common = Math.min(lastTrusted, jumps.nextGapFrom(0));
+      if (common == 0) {
+        erase();
+      } else {
+        lastUnrefuted = Math.min(lastUnrefuted, common);
+        stream.want(Ranges.of(common, OPEN_END));
+      }
     } else if (old != null && stream.isBlank() && ordinal > 0) {
       beginImport().source().addOpenBatch(old.fullBatches, old.records);
     }
@@ -192,11 +212,15 @@ public final class EditHistory {
     }
   }
 
-  public void erase() {
+  private void cancelImport() {
     if (upgrade != null) {
       upgrade.cancel();
       upgrade = null;
     }
+  }
+
+  public void erase() {
+    cancelImport();
     lastTrusted = 0;
     stream.erase();
   }
@@ -209,25 +233,33 @@ public final class EditHistory {
   /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */
   public Answer.Lacking lackAfter(long seq) {
     long ordinal = jumps.ordinalOf(seq) + 1;
-    return new Answer.Lacking(stream.lackingThrough(ordinal), isGone(ordinal));
+    return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
   }
 
-  private boolean isGone(long ordinal) {
-    return stream.isGone(ordinal) || stream.lost().contains(ordinal);
+  /** Returns whether any edits are missing, even if they are {@link #lost}. */
+  public boolean lacksEdits() {
+    return !stream.missing().isEmpty();
   }
 
-  /** Returns whether edits have yet to be copied from peers, or to reach the disk after that. */
+  /**
+   * Returns whether edits may have yet to be copied from peers, or to reach the disk after that.
+   */
   public boolean isIncomplete() {
-    return !stream.missing().minus(stream.lost()).isEmpty();
+    return !stream.isChecked() || !stream.missing().minus(lost()).isEmpty();
   }
 
-  /** Returns the first ordinals up to this {@code seq} that should be copied now, if any. */
-  public Ranges.@Nullable Range nextToCopy(long seq) {
+  /** Returns the missing ordinals that every other member has said that it lacks too. */
+  public Ranges lost() {
+    return stream.lost();
+  }
+
+  /** Returns the first ordinals above {@code after}, and up to this {@code seq}, to copy now. */
+  public Ranges.@Nullable Range nextToCopy(long after, long seq) {
     if (stream.missing().contains(OPEN_END)) {
       // The snapshot was lost to a crash. The copy must not chase a busy board's edits for ever.
       stream.endAt(jumps.ordinalOf(seq));
     }
-    Ranges wanted = stream.wanted().minus(stream.lost()).within(Ranges.of(0, jumps.ordinalOf(seq)));
+    Ranges wanted = stream.wanted().within(Ranges.of(after, jumps.ordinalOf(seq)));
     return wanted.isEmpty() || upgrade != null ? null : wanted.ranges().get(0);
   }
 
@@ -237,9 +269,43 @@ public final class EditHistory {
         events.stream().map(it -> ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it)).toList());
   }
 
-  /** Stops waiting for those of these ordinals that are missing, because no peer has them. */
-  public void giveUp(Ranges ordinals) {
-    stream.markLost(ordinals);
+  /** Stops keeping, and asking for, the edits up to this ordinal. */
+  public void discardThrough(long ordinal) {
+    stream.raiseFloor(ordinal);
+  }
+
+  /**
+   * Stops waiting for ordinals that no member has. They are no loss if the history would begin with
+   * them, and a member has discarded them for their age or for room.
+   */
+  public void onLackingEverywhere(long after, long last, boolean isDiscarded) {
+    if (isDiscarded && after < stream.first()) {
+      discardThrough(last);
+    } else {
+      stream.markLost(Ranges.of(after, last));
+    }
+  }
+
+  /**
+   * Takes back a page of the edits that this replica had recorded itself before a peer's snapshot.
+   * That is the last resort, when no peer has them.
+   */
+  public void salvage(long after, long last, Consumer<Outcome> done) {
+    if (after >= lastUnrefuted) {
+      done.accept(Outcome.MISSING);
+      return;
+    }
+    long end = Math.min(last, after + HistoryPage.MAX_EDITS);
+    var page = new EntryPage(after, end, HistoryPage.MAX_BYTES);
+    stream.readUnconfirmed(
+        page,
+        () -> {
+          List<Entry> sound =
+              page.entries().stream().filter(it -> it.ordinal() <= lastUnrefuted).toList();
+          stream.supply(sound);
+          done.accept(sound.isEmpty() ? Outcome.MISSING : Outcome.FOUND);
+        },
+        () -> done.accept(Outcome.UNREADABLE));
   }
 
   /**
@@ -317,7 +383,8 @@ public final class EditHistory {
         finish(HistoryPage.empty(Outcome.UNREADABLE)); // The edits may have other numbers now.
       } else if (entries.isEmpty()) {
         counters.historyMisses().increment();
-        finish(HistoryPage.empty(isGone(after + 1) ? Outcome.GONE : Outcome.MISSING));
+        boolean isGone = stream.isGone(after + 1) || lost().contains(after + 1);
+        finish(HistoryPage.empty(isGone ? Outcome.GONE : Outcome.MISSING));
       } else {
         List<Event.Edit> events =
             entries.stream()

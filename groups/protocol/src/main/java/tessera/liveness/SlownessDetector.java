@@ -86,6 +86,10 @@ final class SlownessDetector {
     isLeaving = true;
   }
 
+  boolean isLeaving() {
+    return isLeaving;
+  }
+
   void setReturning(boolean isReturning) {
     this.isReturning = isReturning;
   }

@@ -1,7 +1,6 @@
 package tessera.server.cli;
 
 import java.util.List;
-import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** Tells an operator of kept copies and frozen replicas, which may hold edits that boards lack. */
@@ -42,27 +41,7 @@ final class CopyReport {
             + " board, redo what is missing, and then run `tessera board delete` on it.");
   }
 
-  /** Returns the rest of a sentence, if the server's disk may have the only copy of some edits. */
-  static Optional<String> whyNotToWipe(String name, JsonNode status) {
-    long copies =
-        status
-            .path("servers")
-            .valueStream()
-            .filter(server -> server.path("name").asString().equals(name))
-            .mapToLong(CopyReport::keptBy)
-            .sum();
-    if (copies > 0) {
-      return Optional.of(
-          ("it has %d kept copies, with edits that their boards may lack. Do not wipe it"
-                  + " before you have read and deleted them: see `tessera status`")
-              .formatted(copies));
-    }
-    return status.path("silent").valueStream().anyMatch(it -> it.asString().equals(name))
-        ? Optional.of("it did not answer, so its disk may have kept copies that are not listed")
-        : Optional.empty();
-  }
-
-  private static long keptBy(JsonNode server) {
+  static long keptBy(JsonNode server) {
     return server.path("vitals").path("lostCopies").asLong(0);
   }
 

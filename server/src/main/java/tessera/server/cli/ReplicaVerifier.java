@@ -52,6 +52,7 @@ final class ReplicaVerifier {
   private final RemoteOptions remote;
   private final Semaphore sampledBytes = new Semaphore(MAX_SAMPLED_BYTES, true);
   private final String token;
+  private final Optional<String> whyOutOfDate;
   private final String clusterId;
   private final Map<ServerId, URI> urls;
   private final Map<String, Finding> findings = new TreeMap<>();
@@ -65,9 +66,33 @@ final class ReplicaVerifier {
   ReplicaVerifier(RemoteOptions remote) throws InterruptedException {
     this.remote = remote;
     this.token = remote.token();
+    this.whyOutOfDate = bringUpToDate(remote);
     JsonNode cluster = remote.get("/v1/cluster");
     this.clusterId = cluster.path("id").asString();
     this.urls = ArchiveOptions.urlsIn(cluster, remote);
+  }
+
+  /**
+   * The lists of servers and boards come from the asked server's own copy of the directory. This
+   * request changes nothing, and is answered only once that copy is current.
+   */
+  private static Optional<String> bringUpToDate(RemoteOptions remote) throws InterruptedException {
+    List<String> anyServer =
+        ArchiveOptions.urlsIn(remote.get("/v1/cluster"), remote).keySet().stream()
+            .map(ServerId::name)
+            .limit(1)
+            .toList();
+    try {
+      remote.send("POST", "/v1/ok-to-stop", RemoteOptions.object().putPOJO("servers", anyServer));
+      return Optional.empty();
+    } catch (StartupException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Says why there may be boards that the findings lack, if there may. */
+  Optional<String> whyOutOfDate() {
+    return whyOutOfDate;
   }
 
   Map<String, Finding> run() throws InterruptedException {

@@ -12,7 +12,17 @@ final class RestartReport {
 
   static JsonNode plan(JsonNode status, JsonNode listing) {
     List<String> servers =
-        status.path("servers").valueStream().map(it -> it.path("name").asString()).toList();
+        status
+            .path("servers")
+            .valueStream()
+            // Whoever followed the plan would wait for ever for a dead server that has been
+            // replaced.
+            .filter(
+                it ->
+                    !it.path("health").asString("").equals("down")
+                        || it.path("replicas").asInt(0) > 0)
+            .map(it -> it.path("name").asString())
+            .toList();
     Stream<List<String>> boards =
         listing
             .path("boards")
@@ -37,7 +47,8 @@ final class RestartReport {
     check.path("boards").forEach(it -> table.addFields(it, "board", "roster", "absent"));
     table.print();
     System.out.printf(
-        "%d boards would have no majority. Stop fewer servers, or wait for the absent ones.%n",
+        "%d boards would have no majority with their whole history. Stop fewer servers, or wait"
+            + " for the absent ones.%n",
         check.path("blocking").asInt());
   }
 

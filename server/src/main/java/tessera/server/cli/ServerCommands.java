@@ -2,12 +2,10 @@ package tessera.server.cli;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,12 +29,12 @@ public final class ServerCommands {
   }
 
   @Command(description = "Moves every replica off a server. No edit fails meanwhile.")
-  void drain(
+  int drain(
       @Parameters(paramLabel = "SERVER") String server,
       @Option(names = "--detach", description = DETACH) boolean detach,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
-    empty(server, "drain", detach, remote);
+    return empty(server, "drain", detach, remote);
   }
 
   @Command(description = "Lets a drained or removed server hold boards again.")
@@ -47,17 +45,18 @@ public final class ServerCommands {
   }
 
   @Command(description = "Drains a server, dead or alive, and takes it out of the cluster.")
-  void remove(
+  int remove(
       @Parameters(paramLabel = "SERVER") String server,
       @Option(names = "--detach", description = DETACH) boolean detach,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
-    empty(server, "remove", detach, remote);
+    return empty(server, "remove", detach, remote);
   }
 
   @Command(
       name = "ok-to-stop",
-      description = "Exits with 0 if every board keeps a working majority without these servers.")
+      description =
+          "Exits with 0 if every board keeps a working majority, with its history, without them.")
   int okToStop(
       @Parameters(paramLabel = "SERVER", arity = "1..*", split = ",") List<String> servers,
       @Mixin RemoteOptions remote)
@@ -112,34 +111,19 @@ public final class ServerCommands {
     return yes ? 0 : 1;
   }
 
-  private static void empty(String server, String verb, boolean detach, RemoteOptions remote)
+  private static int empty(String server, String verb, boolean detach, RemoteOptions remote)
       throws InterruptedException {
     JsonNode answer = order(server, verb, remote);
     if (detach) {
       remote.say(answer, answer.path("message").asString() + "; `tessera status` shows how far.");
-      return;
+      return 0;
     }
-    remote.follow("/v1/status", status -> leftOn(server, status));
-    String done =
-        server
-            + CopyReport.whyNotToWipe(server, remote.get("/v1/status"))
-                .map(why -> " is on no board's roster, but " + why)
-                .orElse(" holds no replicas, and may be stopped");
+    var departure = new DepartureReport(server);
+    remote.follow("/v1/status", departure::awaitedIn);
+    String done = departure.conclusion();
     remote.say(((ObjectNode) answer).put("message", done), done + ".");
-  }
-
-  private static Optional<String> leftOn(String name, JsonNode status) {
-    for (JsonNode server : status.path("servers")) {
-      if (server.path("name").asString().equals(name)) {
-        if (server.path("state").asString().equals("active")) {
-          throw new StartupException(name + " has been undrained meanwhile");
-        }
-        int left = server.path("replicas").asInt();
-        String stuck = status.path("troubles").isEmpty() ? "" : "; `tessera status` shows trouble";
-        return left == 0 ? Optional.empty() : Optional.of(left + " replicas left" + stuck);
-      }
-    }
-    return Optional.empty();
+    // A removal is how an operator gives up a dead server, so there its silence is no failure.
+    return departure.isCleared() || (verb.equals("remove") && departure.isSilent()) ? 0 : 1;
   }
 
   private static JsonNode order(String server, String verb, RemoteOptions remote)

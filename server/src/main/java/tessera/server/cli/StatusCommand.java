@@ -71,6 +71,7 @@ public final class StatusCommand implements Callable<Integer> {
     printTroubles(status.path("troubles"));
     printFormat(status);
     HalfMoveTable.printPointer(status);
+    HistoryReport.print(status);
     CopyReport.print(status);
     FenceReport.print(status);
     if (!status.path("changes").isEmpty()) {

@@ -112,10 +112,16 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private int cluster() throws InterruptedException {
-    Map<String, Finding> findings = new ReplicaVerifier(remote).run();
+    var verifier = new ReplicaVerifier(remote);
+    Map<String, Finding> findings = verifier.run();
     ObjectNode json = RemoteOptions.object().put("boards", findings.size());
     List<String> differing = describe(findings, Verdict.DIFFERS, json.putObject("differing"));
     List<String> incomplete = describe(findings, Verdict.INCOMPLETE, json.putObject("incomplete"));
+    if (verifier.whyOutOfDate().isPresent()) {
+      String why = verifier.whyOutOfDate().orElseThrow();
+      json.put("unlisted", why);
+      incomplete.add(0, "There may be more boards than this server knows of: " + why);
+    }
     var lines = new ArrayList<String>();
     differing.stream().limit(MAX_BOARDS_NAMED).forEach(lines::add);
     incomplete.stream().limit(MAX_BOARDS_NAMED).forEach(lines::add);

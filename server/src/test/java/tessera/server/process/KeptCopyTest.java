@@ -42,7 +42,7 @@ class KeptCopyTest {
       run("backup " + dir.resolve("all.backup"));
       assertThat(run("verify --backup " + dir.resolve("all.backup"))).contains("its 1 boards");
       assertThat(call("GET", "/v1/placement", "").text()).doesNotContain(copy);
-      assertThat(run("server drain s5"))
+      assertThat(run("server drain s5", 1))
           .contains("Do not wipe it")
           .doesNotContain("may be stopped");
 
@@ -121,11 +121,15 @@ class KeptCopyTest {
   }
 
   private String run(String command) throws Exception {
+    return run(command, 0);
+  }
+
+  private String run(String command, int exitCode) throws Exception {
     var args = new ArrayList<>(List.of(command.split(" ", -1)));
     args.add("--url=http://127.0.0.1:" + admin.port());
     args.add("--secret-file=" + cluster.secret);
     LaunchedProcess launch = LaunchedProcess.in(dir, args.toArray(String[]::new));
-    assertThat(launch.exitCode()).as(launch.err()).isZero();
+    assertThat(launch.exitCode()).as(launch.err()).isEqualTo(exitCode);
     return launch.out();
   }
 }

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -230,9 +229,6 @@ class DrainTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the members have not heard that the move is cancelled",
-      withExceptions = AssertionError.class)
   void membersThatAreCutOffFromTheDirectoryAdmitNoServerThatWasShownAsEmpty() {
     begin(1, 7);
     var board = fleet.createBoard("north", D, E, F);
@@ -253,9 +249,6 @@ class DrainTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member does not list a replica that its own copy of the directory has",
-      withExceptions = AssertionError.class)
   void aMemberIsNotShownAsEmptyByAServerWhoseCopyOfTheDirectoryLags() {
     begin(1, 8, H);
     var board = fleet.createBoard("north", D, E, F);

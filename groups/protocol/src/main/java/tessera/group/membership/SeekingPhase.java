@@ -53,7 +53,7 @@ final class SeekingPhase implements MembershipPhase {
     if (!isCaughtUp() && peers.self().hasRoom() && transferReceiver.isIdle()) {
       transferReceiver.catchUp(donors());
     }
-    if (isCaughtUp() && isReplayingAsLearner() && !peers.self().memberStatus().lacksMemory()) {
+    if (isCaughtUp() && holdsBackAsLearner() && !peers.self().memberStatus().lacksMemory()) {
       // This schedules the next look, because deliveries come after this step.
       components.trigger().isPast(components.trigger().nowNanos() + REPLAY_POLL_NANOS);
     }
@@ -85,19 +85,21 @@ final class SeekingPhase implements MembershipPhase {
 
   @Override
   public MemberStatus.Activity activity() {
-    return isCaughtUp() && !isReplayingAsLearner()
+    return isCaughtUp() && !holdsBackAsLearner()
         ? MemberStatus.Activity.READY_TO_JOIN
         : MemberStatus.Activity.SEEKING;
   }
 
   /**
    * A learner does not know whether it has the memory for the state until it has delivered what it
-   * fetched. If it joined before, it might replace a working member, and then be unable to work.
+   * fetched. If it joined before, it might replace a working member, and then be unable to work. It
+   * may also decline to join at all.
    */
-  private boolean isReplayingAsLearner() {
+  private boolean holdsBackAsLearner() {
+    boolean isReplaying =
+        components.groupLog().hasSafeEntry() && !components.divergenceDetector().hasDiverged();
     return !peers.self().isOnRoster()
-        && components.groupLog().hasSafeEntry()
-        && !components.divergenceDetector().hasDiverged()
+        && (isReplaying || components.reconfiguration().declinesToJoin())
         && !components.groupLog().logged().view().configuration().includes(peers.self().server());
   }
 

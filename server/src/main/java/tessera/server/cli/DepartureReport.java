@@ -1,0 +1,80 @@
+package tessera.server.cli;
+
+import java.util.Optional;
+import tessera.server.runtime.StartupException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * Puts into words what the status says of a server that is being drained or removed. Only the
+ * status's list of cleared servers gives the all-clear, never a server's absence from a list.
+ */
+final class DepartureReport {
+  private final String name;
+  private JsonNode server = MissingNode.getInstance();
+  private JsonNode cleared = MissingNode.getInstance();
+
+  DepartureReport(String name) {
+    this.name = name;
+  }
+
+  /** Takes in the latest status, and returns what is worth waiting for, if anything. */
+  Optional<String> awaitedIn(JsonNode status) {
+    cleared = status.path("cleared");
+    server =
+        status
+            .path("servers")
+            .valueStream()
+            .filter(it -> it.path("name").asString().equals(name))
+            .findAny()
+            .orElse(MissingNode.getInstance());
+    if (server.path("state").asString("").equals("active")) {
+      throw new StartupException(name + " has been undrained meanwhile");
+    }
+    int replicas = server.path("replicas").asInt(0);
+    if (replicas > 0) {
+      String stuck = status.path("troubles").isEmpty() ? "" : "; `tessera status` shows trouble";
+      return Optional.of(replicas + " replicas left" + stuck);
+    }
+    int copies = status.path("copying").size();
+    if (copies > 0) {
+      return Optional.of("the history of " + copies + " boards is still being copied");
+    }
+    return isCleared() || isSilent() || keptCopies() > 0
+        ? Optional.empty()
+        : Optional.of(name + " has yet to hear of this, or some board's servers do not answer");
+  }
+
+  /** A server of format 11 clears nobody. Its word that this one is up and empty must do. */
+  boolean isCleared() {
+    return cleared.isMissingNode()
+        ? isUp() && keptCopies() == 0
+        : cleared.valueStream().anyMatch(it -> it.asString().equals(name));
+  }
+
+  boolean isSilent() {
+    return !isCleared() && !isUp();
+  }
+
+  /** Returns a sentence without its full stop, once nothing is awaited. */
+  String conclusion() {
+    if (isCleared()) {
+      return name + " holds no replicas, and may be stopped";
+    }
+    return name
+        + " is on no board's roster, but "
+        + (isSilent()
+            ? "it did not answer, so its disk may have kept copies that are not listed"
+            : ("it has %d kept copies, with edits that their boards may lack. Do not wipe it"
+                    + " before you have read and deleted them: see `tessera status`")
+                .formatted(keptCopies()));
+  }
+
+  private boolean isUp() {
+    return server.path("health").asString("").equals("up");
+  }
+
+  private long keptCopies() {
+    return CopyReport.keptBy(server);
+  }
+}

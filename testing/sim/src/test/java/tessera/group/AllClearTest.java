@@ -1,0 +1,125 @@
+package tessera.group;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Command;
+import tessera.api.Report;
+
+/** Tests that no server is said to be ready, or to be spare, before its boards are safe. */
+final class AllClearTest extends HistoryScenario {
+  @Test
+  void aServerMayNotStopWhileItsPeerCopiesTheHistory() {
+    beginWithALongHistory();
+    refillSlowly(F);
+
+    assertThat(mayStop(D)).isFalse();
+    assertThat(mayStop(F)).isTrue();
+    assertThat(status().copying()).containsExactly(new Report.Copying(board.name(), List.of(F)));
+
+    recover();
+    fleet.runFor(AGES);
+    assertThat(mayStop(D)).isTrue();
+  }
+
+  @Test
+  void aServerMayNotStopWhileItsPeerIsStopping() {
+    begin(THREE);
+    assertThat(mayStop(D)).isTrue();
+
+    fleet.server(E).terminate(ofSeconds(15).toNanos(), () -> {});
+    fleet.runFor(MOMENT);
+
+    assertThat(mayStop(D)).isFalse();
+    assertThat(fleet.server(E).isUp()).isTrue();
+  }
+
+  @Test
+  void theRemovalOfADeadServerIsUnderWayUntilItsHistoryIsRebuilt() {
+    beginWithALongHistory();
+    fleet.crash(D);
+    fleet.runFor(ofSeconds(20));
+    moveSlowly(new Command.Remove(D));
+
+    for (int polls = 0; polls < 200 && status().moving() > 0; polls++) {
+      fleet.runFor(ofSeconds(1));
+    }
+
+    assertThat(status().moving()).isZero();
+    assertThat(status().cleared()).as("a silent server may have kept copies").isEmpty();
+    assertThat(fleet.server(G).isReady()).isTrue();
+    assertThat(editsOn(G)).isEqualTo(EDITS);
+  }
+
+  @Test
+  void aDrainedServerIsClearedOnlyAfterTheCopyWhoseServerStaysReady() {
+    beginWithALongHistory();
+    moveSlowly(new Command.Drain(D));
+
+    assertThat(status().cleared()).isEmpty();
+    assertThat(fleet.server(G).isReady()).isTrue();
+
+    recover();
+    fleet.runFor(AGES);
+    assertThat(status().cleared()).containsExactly(D);
+  }
+
+  @Test
+  void aServerWithFewerLanesIsReadyOnlyWhenTheirHistoriesAreRebuilt() {
+    begin(THREE.withSmallSettings().withLanes(2));
+    for (int made = 0;
+        fleet.server(F).node(1).boards().get(board.group().orElseThrow()) == null;
+        made++) {
+      board = fleet.createBoard("quay-" + made, D, E, F);
+    }
+    makeHistory();
+    fleet.serverIds().stream()
+        .filter(server -> !List.of(D, E).contains(server))
+        .forEach(server -> network.narrow(server, NARROW_BYTES_PER_SECOND));
+
+    fleet.server(F).wipe(1);
+    fleet.restart(F);
+    for (int polls = 0; polls < 3_000 && !fleet.server(F).isReady(); polls++) {
+      fleet.runFor(ofMillis(100));
+    }
+
+    assertThat(fleet.server(F).isReady()).isTrue();
+    assertThat(wholeCopies()).isEqualTo(3);
+  }
+
+  @Test
+  void aServerThatStartsWithoutItsHistoryFilesIsReadyOnlyWithItsHistory() {
+    beginWithALongHistory();
+    fleet.crash(F);
+    deleteHistoryFiles(F);
+    network.narrow(F, 5 * NARROW_BYTES_PER_SECOND);
+
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.server(F).isReady());
+
+    assertThat(editsOn(F)).isEqualTo(EDITS);
+  }
+
+  @Test
+  void aWipedServerIsReadyOnlyOnceItsOwnDiskHasItsBoards() {
+    begin(THREE);
+    confirmManyVia(D, 10);
+    fleet.wipe(F);
+    fleet.restart(F);
+    fleet.server(F).disk().slowDown(ofMillis(300).toNanos());
+    fleet.runUntil(() -> fleet.server(F).isReady());
+
+    fleet.crash(F);
+    fleet.wipe(E);
+
+    recover();
+    confirmVia(F);
+  }
+}

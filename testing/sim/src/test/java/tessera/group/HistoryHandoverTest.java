@@ -1,0 +1,123 @@
+package tessera.group;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+
+/** Tests that neither a leaver nor a copy gives history up because somebody is silent. */
+final class HistoryHandoverTest extends HistoryScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 25})
+  void aPauseOfTheNewcomerDoesNotEndADrain(int seconds) {
+    beginWithALongHistory();
+    moveSlowly(new Command.Drain(D));
+    fleet.runFor(ofSeconds(2));
+
+    fleet.pause(G);
+    fleet.runFor(ofSeconds(seconds));
+    fleet.resume(G);
+
+    assertThat(board.roster()).contains(D);
+    fleet.heal();
+    fleet.runFor(ofMinutes(2)); // The page that was under way may have to time out.
+    fleet.runUntil(() -> !board.roster().contains(D));
+    assertThat(editsOn(G)).isEqualTo(EDITS);
+  }
+
+  @Test
+  void aLeaverThatRebootsKeepsTheOnlyWholeHistory() {
+    leaveOnlyDWithTheHistory();
+
+    fleet.runFor(ofMinutes(3));
+    recover();
+
+    fleet.runUntil(() -> !board.roster().contains(D));
+    assertThat(wholeCopies()).isEqualTo(3);
+  }
+
+  @Test
+  void removingTheDeadServerWithTheOnlyWholeHistoryEndsTheWaitAndShowsTheGap() {
+    leaveOnlyDWithTheHistory();
+    fleet.runFor(ofMinutes(1));
+    assertThat(fleet.server(E).isReady()).isFalse();
+    assertThat(status().lostHistory()).isEmpty();
+
+    fleet.order(new Command.Remove(D), A, 3);
+    fleet.runFor(ofMinutes(1));
+
+    assertThat(board.roster()).containsExactlyInAnyOrder(E, F, G);
+    assertThat(fleet.server(E).isReady()).isTrue();
+    assertThat(fleet.server(E).metric("history_edits_lost_total")).isPositive();
+    assertThat(read(E, EDITS - 10))
+        .hasFieldOrPropertyWithValue("reason", Answer.Invalid.Reason.GONE);
+    assertThat(status().lostHistory())
+        .singleElement()
+        .satisfies(
+            gap -> {
+              assertThat(gap.firstSeq()).isEqualTo(editsOn(E) + 1);
+              assertThat(gap.lastSeq()).isEqualTo(EDITS);
+            });
+  }
+
+  @Test
+  void aCopyWaitsForTheOnlyHolderThoughAnotherPeerHasCutThoseEdits() {
+    beginWithALongHistory();
+    var folder = fleet.server(D).disk().archive();
+    folder.allow(folder.usedBytes() / 4);
+    fleet.runFor(ofSeconds(30));
+    assertThat(fleet.server(D).metric("archive_edits_cut_total")).isGreaterThan(EDITS / 2);
+    refillSlowly(E);
+
+    fleet.crash(F);
+    network.heal();
+    fleet.runFor(ofMinutes(3));
+
+    assertThat(fleet.server(E).isReady()).isFalse();
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.server(E).isReady());
+    assertThat(editsOn(E)).isEqualTo(EDITS);
+  }
+
+  @Test
+  void aPeersSnapshotLeavesTheEditsThatNoPeerHas() {
+    begin(THREE.withSmallSettings());
+    confirmManyVia(D, 2); // Too few for a checkpoint.
+    fleet.runFor(ofSeconds(15));
+    fleet.crash(F);
+    makeHistory();
+    List.of(D, E).forEach(this::deleteHistoryFiles);
+    fleet.runFor(ofMinutes(1));
+    assertThat(status().lostHistory()).as("F has not answered").isEmpty();
+
+    recover();
+    fleet.runFor(ofMinutes(1));
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
+    assertThat(status().lostHistory()).extracting(Report.Gap::firstSeq).containsExactly(3L);
+    assertThat(editsOn(D)).isEqualTo(2);
+  }
+
+  /** D is drained and down. The others have the state, and are a majority. */
+  private void leaveOnlyDWithTheHistory() {
+    beginWithALongHistory();
+    moveSlowly(new Command.Drain(D));
+    refillSlowly(E);
+    refillSlowly(F);
+    fleet.crash(D);
+    network.heal();
+  }
+}
