@@ -11,6 +11,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tessera.server.backup.ApiUrls;
 import tessera.server.runtime.StartupException;
 import tools.jackson.core.JacksonException;
@@ -52,7 +53,14 @@ public final class AdminClient {
   /** Like the other form, but gives the server that long for each attempt, unless it is zero. */
   Response send(String method, String path, String body, Duration timeout)
       throws InterruptedException {
+    return send(method, () -> path, body, timeout);
+  }
+
+  /** Like the other forms, for a path that is made anew for each attempt. */
+  Response send(String method, Supplier<String> paths, String body, Duration timeout)
+      throws InterruptedException {
     while (true) {
+      String path = paths.get();
       String obstacle;
       try {
         Response response = attempt(method, path, body, timeout);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,12 @@ final class RestoreCommand implements Callable<Integer> {
       BackupArchive archive = backup.archive(AppLoader.with(appJars)).without(leftOut);
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
       int lineage = ClusterId.lineageOf(archive.manifest().cluster());
-      admin.send("POST", "/v1/init?restore=" + lineage, "");
+      String begin = "/v1/init?restore=" + lineage;
+      admin.send(
+          "POST",
+          () -> keepsSeqs ? begin : begin + "&clock=" + System.currentTimeMillis(),
+          "",
+          Duration.ZERO);
       awaitServers();
       report(restore(rehearsal, idOf(backup.id(), leftOut), admin), archive.manifest());
       return 0;

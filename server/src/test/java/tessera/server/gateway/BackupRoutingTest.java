@@ -35,6 +35,13 @@ final class BackupRoutingTest {
   }
 
   @Test
+  void aRestoreOnAClockThatIsBehindFoundsNothing() throws Exception {
+    assertThat(server.admin().send("POST", "/v1/init?restore=1&clock=1000", "").code())
+        .isEqualTo(400);
+    assertThat(server.requests).isEmpty();
+  }
+
+  @Test
   void aCommandThatWouldMisreadAMarkGetsNone() throws Exception {
     assertThat(server.admin().send("POST", "/v1/archival", "\2\5north").toString())
         .contains("too old");

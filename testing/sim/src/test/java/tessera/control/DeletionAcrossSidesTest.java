@@ -17,6 +17,8 @@ import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.World;
 
 /** Tests that a deletion ends only the era that it has sealed. */
 final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
@@ -77,6 +79,23 @@ final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
     order(new Command.Delete("north"), A);
 
     assertNorthOutlivesTheAdoptionOfAAndB();
+  }
+
+  @Test
+  void aWorkingBoardOutlivesAnotherSidesDeletionBeforeTheUpgradeIsFinalized() {
+    var world = new World(1, null);
+    world.builds().startFromRelease();
+    fleet = SimulatedFleet.unchecked(world, FleetLayout.of(5));
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
+    fleet.createBoard("north", C, D, E);
+    confirm("before", C);
+    cutOff(List.of(A, B));
+    order(new Command.AcceptLoss(List.of(C, D, E), "north", true), A);
+    order(new Command.Delete("north"), A);
+
+    assertNorthOutlivesTheAdoptionOfAAndB();
+    assertThat(fleet.server(C).directory().format()).isEqualTo(11);
   }
 
   @Test

@@ -51,6 +51,8 @@ import tessera.server.metrics.PrometheusExporter;
 
 /** Routes each request of the HTTP API to its handler. */
 public final class HttpRoutes {
+  private static final long MAX_RESTORE_SKEW_MILLIS = 60_000;
+
   private static final String READINESS_PATH = "/readyz";
   static final String WEBSOCKET_PATH = "/v1/ws";
 
@@ -354,6 +356,12 @@ public final class HttpRoutes {
       if (lineage > Integer.MAX_VALUE) {
         throw RequestDeniedException.malformed("\"restore\" is too large");
       } else if (lineage != ClientRequest.ABSENT) {
+        long clockMillis = count("clock");
+        if (clockMillis != ClientRequest.ABSENT
+            && Math.abs(clockMillis - System.currentTimeMillis()) > MAX_RESTORE_SKEW_MILLIS) {
+          throw RequestDeniedException.malformed(
+              "the clocks of this command and of the server differ by over a minute; put them right, since the restored boards take their seq from the time");
+        }
         return new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, (int) lineage);
       }
       return count("restored") == ClientRequest.ABSENT
