@@ -40,7 +40,7 @@ class KeptCopyTest {
       tryToChange(copy);
       assertThat(run("verify")).contains("All replicas of all");
       run("backup " + dir.resolve("all.backup"));
-      assertThat(run("verify --backup " + dir.resolve("all.backup"))).contains("its 1 boards");
+      assertThat(run("verify --backup " + dir.resolve("all.backup"))).contains("its 2 boards");
       assertThat(call("GET", "/v1/placement", "").text()).doesNotContain(copy);
       assertThat(run("server drain s5", 1))
           .contains("Do not wipe it")
