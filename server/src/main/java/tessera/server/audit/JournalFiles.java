@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +32,8 @@ import tessera.server.audit.AuditLog.Page;
 
 /**
  * The journals in a data folder, each in a file. While the disk is full, their ends are in the
- * {@link JournalReserve}. One thread owns them, and may block in any method.
+ * {@link JournalReserve}. A damaged line is never passed on, and is overwritten by a peer's copy.
+ * One thread owns them, and may block in any method.
  */
 final class JournalFiles {
   private static final Logger LOG = LoggerFactory.getLogger("Audit");
@@ -42,6 +45,8 @@ final class JournalFiles {
 
   /** This is several times the longest possible line. */
   private static final int PAGE_BYTES = 256 << 10;
+
+  private static final int LINE_BYTES = PAGE_BYTES / 2;
 
   private final Path folder;
   private final GuardedFolder files;
@@ -57,6 +62,9 @@ final class JournalFiles {
 
   /** The journals that could not be checked yet. Later actions must not wait for them. */
   private final Set<Long> unread = new LinkedHashSet<>();
+
+  /** Where the first line that is known to be damaged begins, in each journal that has one. */
+  private final Map<Long, Long> damagedAt = new HashMap<>();
 
   JournalFiles(Path folder, Path reserve, FileSync sync) {
     this.reserve = new JournalReserve(reserve, sync);
@@ -124,6 +132,7 @@ final class JournalFiles {
   long append(long journal, long offset, byte[] bytes, boolean isOwn) throws IOException {
     long length = lengths().getOrDefault(journal, 0L);
     long end = offset + bytes.length;
+    mend(journal, offset, bytes);
     if (offset > length || end <= length) {
       return length;
     }
@@ -147,6 +156,23 @@ final class JournalFiles {
     return end;
   }
 
+  /** Overwrites damage with these bytes, if they cover its start. */
+  private void mend(long journal, long offset, byte[] bytes) throws IOException {
+    long from = damagedAt.getOrDefault(journal, -1L);
+    long inFile = lengths().getOrDefault(journal, 0L) - tails.getOrDefault(journal, NOTHING).length;
+    long to = Math.min(offset + bytes.length, inFile);
+    if (from >= offset && from < to) {
+      write(journal, from, Arrays.copyOfRange(bytes, (int) (from - offset), (int) (to - offset)));
+      var left = new TreeSet<Long>();
+      scan(journal, left::add);
+      damagedAt.compute(journal, (unused, before) -> left.pollFirst());
+    }
+  }
+
+  Map<Long, Long> damage() {
+    return Map.copyOf(damagedAt);
+  }
+
   int reservedBytes() {
     return reserve.usedBytes();
   }
@@ -159,8 +185,21 @@ final class JournalFiles {
     reserve.clear();
   }
 
-  /** Returns up to {@code maxBytes} of the synced part of a journal. */
+  /** Returns up to {@code maxBytes} of the synced part of a journal, and stops before damage. */
   byte[] read(long journal, long offset, int maxBytes) throws IOException {
+    int before = (int) Math.min(offset, LINE_BYTES);
+    byte[] around = readUnchecked(journal, offset - before, before + maxBytes + LINE_BYTES);
+    int start = Math.min(before, around.length);
+    int end = Math.min(before + maxBytes, around.length);
+    int damaged = JournalLines.firstDamaged(around, JournalLines.startOfLine(around, start));
+    if (damaged >= 0) {
+      onDamage(journal, offset - before + damaged);
+      end = Math.max(start, Math.min(end, damaged));
+    }
+    return Arrays.copyOfRange(around, start, end);
+  }
+
+  private byte[] readUnchecked(long journal, long offset, int maxBytes) throws IOException {
     long length = lengths().getOrDefault(journal, 0L);
     byte[] tail = tails.getOrDefault(journal, NOTHING);
     long tailOffset = length - tail.length;
@@ -251,12 +290,14 @@ final class JournalFiles {
     }
     long journal = found.getKey();
     long offset = journal == from.journal() ? from.offset() : 0;
-    byte[] bytes = read(journal, offset, PAGE_BYTES);
+    byte[] bytes = readUnchecked(journal, offset, PAGE_BYTES);
     int at = 0;
     for (int end; (end = JournalLines.endOfLine(bytes, at)) > 0; at = end) {
       byte[] json = JournalLines.jsonIn(bytes, at, end);
       if (json != null) {
         entries.add(json);
+      } else {
+        onDamage(journal, offset + at);
       }
     }
     if (bytes.length == PAGE_BYTES) {
@@ -266,36 +307,50 @@ final class JournalFiles {
     return new Page(entries, next == null ? null : new Cursor(next, 0));
   }
 
-  /**
-   * Cuts a journal back to its last line before any damage, so that a peer sends the rest again.
-   * Whole lines after the damage may have no other copy, so such a file is first set aside.
-   */
-  private long recover(long journal) throws IOException {
-    Path path = pathOf(journal);
-    long sound = 0;
+  /** Reports at least the first damaged line, and returns where the last whole line ends. */
+  private long scan(long journal, LongConsumer onDamage) throws IOException {
+    long checked = 0;
     for (boolean hasMore = true; hasMore; ) {
-      byte[] bytes = readFile(journal, sound, PAGE_BYTES);
-      int at = 0;
-      int end;
-      while ((end = JournalLines.endOfLine(bytes, at)) > 0
-          && JournalLines.jsonIn(bytes, at, end) != null) {
-        at = end;
+      byte[] bytes = readFile(journal, checked, PAGE_BYTES);
+      int inLines = JournalLines.startOfLine(bytes, bytes.length);
+      hasMore = bytes.length == PAGE_BYTES;
+      boolean isNoLine = hasMore && inLines == 0;
+      int damaged = isNoLine ? 0 : JournalLines.firstDamaged(bytes, 0);
+      if (damaged >= 0) {
+        onDamage.accept(checked + damaged);
       }
-      sound += at;
-      hasMore = at > 0;
-      if (!hasMore && (end > 0 || bytes.length == PAGE_BYTES)) {
-        setAside(path, sound);
-      }
+      checked += isNoLine ? PAGE_BYTES : inLines;
     }
-    // The sync is needed even if nothing is cut: the last run may have crashed before its own.
-    long length = sound;
-    files.change(nameOf(journal), file -> sync.force(file.truncate(length), path, true));
-    return sound;
+    return checked;
   }
 
-  private void setAside(Path path, long damagedAt) throws IOException {
-    Path copy = path.resolveSibling(path.getFileName() + ".damaged-at-" + damagedAt);
+  /** Looks for damage, cuts off a last line that is unfinished, and returns the length. */
+  private long recover(long journal) throws IOException {
+    Path path = pathOf(journal);
+    long length = scan(journal, offset -> onDamage(journal, offset));
+    // The sync is needed even if nothing is cut: the last run may have crashed before its own.
+    files.change(nameOf(journal), file -> sync.force(file.truncate(length), path, true));
+    return length;
+  }
+
+  /** The file is copied first, since a peer's copy may be damaged in a later line. */
+  private void onDamage(long journal, long offset) {
+    if (!damagedAt.containsKey(journal)) {
+      try {
+        setAside(pathOf(journal), offset);
+      } catch (IOException e) {
+        LOG.warn("{} is damaged, and cannot be copied: {}", pathOf(journal), e.toString());
+      }
+    }
+    damagedAt.merge(journal, offset, Math::min);
+  }
+
+  private void setAside(Path path, long offset) throws IOException {
+    Path copy = path.resolveSibling(path.getFileName() + ".damaged-at-" + offset);
     if (CarefulFiles.exists(copy)) {
+      if (Files.mismatch(path, copy) < 0) {
+        return;
+      }
       CarefulFiles.setAside(copy, ".earlier");
     }
     try (var file = FileChannel.open(Files.copy(path, copy), WRITE)) {

@@ -32,6 +32,25 @@ final class JournalLines {
     return -1;
   }
 
+  /** Returns the start of the first whole line from this index on that is damaged, or -1. */
+  static int firstDamaged(byte[] bytes, int from) {
+    for (int at = from, end; (end = endOfLine(bytes, at)) > 0; at = end) {
+      if (jsonIn(bytes, at, end) == null) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the start of the line that has this index, or would have it. */
+  static int startOfLine(byte[] bytes, int index) {
+    int start = index;
+    while (start > 0 && bytes[start - 1] != '\n') {
+      start--;
+    }
+    return start;
+  }
+
   /** Returns the JSON of the line between two indexes, or null if the line is damaged. */
   static byte @Nullable [] jsonIn(byte[] bytes, int from, int end) {
     if (end - from <= PREFIX_BYTES) {

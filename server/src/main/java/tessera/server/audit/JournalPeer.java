@@ -51,9 +51,10 @@ final class JournalPeer {
 
   /** Notes an answer. A journal with over one chunk left to send is offered again without delay. */
   void onHolds(long journal, long length) {
+    boolean hasAdvanced = length > heldOf(journal);
     held.put(journal, length);
     offeredNanos = Clock.NEVER;
-    if (journals.lengthOf(journal) - length > CHUNK_BYTES) {
+    if (hasAdvanced && journals.lengthOf(journal) - length > CHUNK_BYTES) {
       toOffer.add(journal);
     }
   }

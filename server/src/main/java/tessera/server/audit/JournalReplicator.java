@@ -65,8 +65,15 @@ final class JournalReplicator implements Links.Receiver {
     this.timer = clock.timer(this::reviewUnsettled);
     this.placement = fleet.placement().get();
     links.register(Links.Protocol.AUDIT, this);
+    store.onDamage(this::askAgainFor);
     store.open(() -> unsettled.addAll(store.journals()));
     timer.setAfter(REVIEW_NANOS);
+  }
+
+  private void askAgainFor(long journal) {
+    for (ServerEntry server : placement.candidates()) {
+      peerOf(server.id()).send(new JournalMessage.Holds(journal, store.lengthOf(journal)));
+    }
   }
 
   void onOwnJournalChanged() {
@@ -105,6 +112,8 @@ final class JournalReplicator implements Links.Receiver {
       peer.onHolds(holds.journal(), holds.length());
       if (holds.journal() == journals.own()) {
         review(journals.own());
+      } else if (holds.length() < journals.lengthOf(holds.journal())) {
+        unsettled.add(holds.journal());
       }
       peer.offerNext();
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;
 import tessera.server.audit.AuditLog.Cursor;
@@ -33,6 +34,9 @@ final class JournalStore {
   private final Executor protocolThread;
   private final Clock clock;
   private final Map<Long, Long> lengths = new HashMap<>();
+
+  private Map<Long, Long> damage = Map.of();
+  private LongConsumer damageListener = journal -> {};
 
   /** How many operations have failed, and have not succeeded since. */
   private int failing;
@@ -67,9 +71,25 @@ final class JournalStore {
     return lengths.keySet();
   }
 
-  /** Returns how many bytes of a journal are synced here. */
+  /** Returns how many bytes of a journal are synced here, before any damage. */
   long lengthOf(long journal) {
-    return lengths.getOrDefault(journal, 0L);
+    return damage.getOrDefault(journal, lengths.getOrDefault(journal, 0L));
+  }
+
+  /** Sets the listener that is told of each journal that damage has made shorter. */
+  void onDamage(LongConsumer listener) {
+    damageListener = listener;
+  }
+
+  private void noteDamage(Map<Long, Long> found) {
+    Map<Long, Long> known = damage;
+    damage = found;
+    found.keySet().stream()
+        .filter(
+            journal ->
+                found.getOrDefault(journal, 0L) < known.getOrDefault(journal, Long.MAX_VALUE))
+        .sorted()
+        .forEach(damageListener::accept);
   }
 
   void append(long journal, long offset, byte[] bytes, boolean isOwn, Runnable synced) {
@@ -120,10 +140,12 @@ final class JournalStore {
           try {
             T result = operation.perform();
             int reserved = files.reservedBytes();
+            Map<Long, Long> damaged = files.damage();
             protocolThread.execute(
                 () -> {
                   failing -= isRetry ? 1 : 0;
                   reservedBytes = reserved;
+                  noteDamage(damaged);
                   done.accept(result);
                   emptyReserve();
                 });

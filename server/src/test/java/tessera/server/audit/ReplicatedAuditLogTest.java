@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Report;
@@ -123,6 +124,59 @@ final class ReplicatedAuditLogTest {
 
     assertThat(b.entries()).isEqualTo(a.entries());
     assertThat(filesOf(b).get(1)).content().contains("otto", "south");
+  }
+
+  @Test
+  void damageUnderARunningServerIsMendedAndNotPassedOn() throws IOException {
+    recordTwoDeletions();
+    damageFirstLine(b);
+
+    network.blocked = datagram -> datagram.isFrom(a.process);
+    Server empty = cluster.startEmpty("c");
+    network.runMillis(3_000);
+    network.blocked = datagram -> false;
+    network.runMillis(10_000);
+
+    assertThat(empty.entries()).hasSize(4).isEqualTo(a.entries()).isEqualTo(b.entries());
+  }
+
+  @Test
+  void aLineThatIsDamagedEverywhereHidesNoLaterOne() throws IOException {
+    recordTwoDeletions();
+    for (String name : List.of("a", "b", "c")) {
+      damageFirstLine(cluster.servers.get(name));
+      cluster.start(name, cluster.servers.get(name).folder);
+    }
+    network.runMillis(5_000);
+
+    assertThat(cluster.holdersOf("south")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deletion goes ahead on one disk's record if no other server takes it",
+      withExceptions = AssertionError.class)
+  void theRecordOfAnActionThatStartedOutlivesAnyOneDisk() {
+    network.blocked = datagram -> true;
+    a.delete("north", DONE);
+    network.runMillis(3_000);
+
+    Server empty = cluster.startEmpty("a");
+    network.blocked = datagram -> false;
+    network.runMillis(5_000);
+
+    assertThat(empty.requestedTargets()).isEqualTo(a.started);
+  }
+
+  private void recordTwoDeletions() {
+    a.delete("north", DONE);
+    a.delete("south", DONE);
+    network.runMillis(2_000);
+  }
+
+  private static void damageFirstLine(Server server) throws IOException {
+    Path journal = filesOf(server).get(0);
+    Files.writeString(journal, Files.readString(journal).replaceFirst("ines", "otto"));
   }
 
   @Test
