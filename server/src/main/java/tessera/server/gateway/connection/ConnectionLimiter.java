@@ -21,7 +21,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var connection = (Channel) accepted;
-    if (resources.connections.get() >= resources.maxConnections) {
+    if (resources.connections.get() >= resources.maxConnections()) {
       resources.overloads.increment();
       connection.unsafe().closeForcibly(); // The usual way to close needs an event loop.
       return;

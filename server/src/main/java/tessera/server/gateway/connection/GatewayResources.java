@@ -1,10 +1,8 @@
 package tessera.server.gateway.connection;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,12 +27,8 @@ public final class GatewayResources {
   /** A generous estimate of the memory that a connection uses without being charged for it. */
   static final long CONNECTION_BYTES = 16 << 10;
 
-  /**
-   * Clients must leave some file descriptors: a log that cannot open a segment stops the server.
-   */
-  private static final long SPARE_FILES = 1024;
-
-  public final long maxConnections;
+  private final long connectionsForHeap;
+  private volatile long filesForClients = Long.MAX_VALUE;
 
   public final AtomicInteger connections = new AtomicInteger();
 
@@ -79,7 +73,7 @@ public final class GatewayResources {
     unsent = budget(64 << 20, () -> Math.min(1 << 30, heap.limitOf(HeapShare.UNSENT)));
     watches = budget(2L * MAX_WATCHES * WATCH_BYTES, () -> heap.limitOf(HeapShare.WATCHES));
     long bytesEach = hasTls ? 2 * CONNECTION_BYTES : CONNECTION_BYTES;
-    maxConnections = Math.min(Math.min(65_536, HEAP_BYTES / bytesEach), filesForClients());
+    connectionsForHeap = Math.min(65_536, HEAP_BYTES / bytesEach);
     maxArrivingBytesPerLoop = Math.max(2L * MAX_FRAME_BYTES, HEAP_BYTES / 8 / loops);
   }
 
@@ -87,17 +81,18 @@ public final class GatewayResources {
     return new ConnectionMemoryBudget(maxBytesEach, limit, connections::get);
   }
 
-  private static long filesForClients() {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
-      long files = unix.getMaxFileDescriptorCount();
-      return files > 0 ? Math.max(files / 2, files - SPARE_FILES) : Long.MAX_VALUE;
-    }
-    return Long.MAX_VALUE;
+  public long maxConnections() {
+    return Math.min(connectionsForHeap, filesForClients);
+  }
+
+  /** See {@link DescriptorWatch}. */
+  void setFilesForClients(long count) {
+    filesForClients = count;
   }
 
   public void report(Metrics metrics) {
     metrics.gauge("gateway_connections", "Clients' open connections.", connections::get);
-    metrics.gauge("gateway_max_connections", "How many there is room for.", () -> maxConnections);
+    metrics.gauge("gateway_max_connections", "How many there is room for.", this::maxConnections);
     metrics.gauge(
         "gateway_arriving_bytes", "Requests that have yet to arrive whole.", arrivingBytes::sum);
     metrics.gauge(
