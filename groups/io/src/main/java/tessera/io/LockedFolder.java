@@ -52,6 +52,7 @@ final class LockedFolder implements Closeable {
   /** Locks the folder, and creates it if necessary. */
   static LockedFolder take(Path path) throws IOException {
     createDurably(path.toAbsolutePath());
+    CopyOnWrite.turnOffIn(path);
     FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
     try {
       if (lock.tryLock() == null) {

@@ -30,6 +30,7 @@ public final class SegmentedLog implements Log {
 
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
+  private final Disk disk;
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
   private final LogReader reader;
@@ -44,6 +45,7 @@ public final class SegmentedLog implements Log {
       Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
     this.format = () -> lastFormat;
     this.settings = settings;
+    this.disk = disk;
     var survey =
         new MoveSurvey(
             inOrder,
@@ -185,12 +187,15 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean isDiskFull() {
-    return segments.isFull() || segments.isRetrying();
+    return segments.isFull() || segments.isRetrying() || disk.awaitsRoom();
   }
 
   @Override
   public boolean isExhausted() {
-    return isHeldBack || segments.isFull() || writer.backlogBytes() > settings.backlogBytes();
+    return isHeldBack
+        || segments.isFull()
+        || disk.awaitsRoom()
+        || writer.backlogBytes() > settings.backlogBytes();
   }
 
   @Override

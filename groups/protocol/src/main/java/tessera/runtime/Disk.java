@@ -15,7 +15,8 @@ import java.util.function.Supplier;
  * requested after it.
  *
  * <p>A failed write or sync stops the server. The kernel may have dropped the pages, so a
- * successful retry would prove nothing (Rebello et al., ATC 2020).
+ * successful retry would prove nothing (Rebello et al., ATC 2020). A write that only {@linkplain
+ * #awaitsRoom lacks room} has not failed.
  *
  * <p>A failed read is not data. Only a <em>bad sector</em> is read as zeros: one that keeps failing
  * while the rest of its segment can be read. Storage that fails in any other way seems slow.
@@ -116,6 +117,14 @@ public interface Disk {
    * segment that is being written is told before that write is reported as synced.
    */
   default void onLoss(LongConsumer listener) {}
+
+  /**
+   * Returns whether a write is waiting for room. Zeros reserve none on a copy-on-write file system.
+   * All of its bytes are written again until a sync succeeds, so the log sees a stalled disk.
+   */
+  default boolean awaitsRoom() {
+    return false;
+  }
 
   /** Returns the mark that this machine's memory keeps for the disk. */
   default BootMark bootMark() {

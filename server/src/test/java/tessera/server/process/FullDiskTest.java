@@ -35,14 +35,9 @@ final class FullDiskTest {
       throws Exception {
     try (var cluster = new ProcessCluster(dir, 3)) {
       for (ProcessCluster.Server server : cluster.servers) {
-        mount(server.data);
+        mount(server.data, "tmpfs", "size=96m", "tmpfs");
       }
-      cluster.found();
-      Http http = cluster.server("s1").http;
-      assertThat(http.insist("PUT", BOARD, "{'app':'json'}").code()).isLessThan(300);
-
-      var unused = hog.scheduleWithFixedDelay(this::fillDisks, 0, 1, TimeUnit.MILLISECONDS);
-      Await.until("edits are refused for want of room", () -> isRefusedAsFull(http));
+      Http http = editUntilFull(cluster);
       long confirmed = n - 1;
       assertThat(http.insist("GET", BOARD, "").json().path("state").path("n").asLong())
           .isBetween(confirmed, n);
@@ -56,26 +51,101 @@ final class FullDiskTest {
       }
       assertThat(http.insist("GET", BOARD, "").json().path("seq").asLong()).isBetween(confirmed, n);
 
-      makeRoom();
-      for (ProcessCluster.Server server : cluster.servers) {
-        Await.until("the disk has room", () -> server.http.metric("tessera_log_disk_full") == 0);
-        assertThat(server.http.insist("POST", "/v1/edits", edit()).json().at("/seqs/b").asLong())
-            .isEqualTo(n++);
-      }
+      assertRecoversWithRoom(cluster);
     } finally {
       unmount();
+    }
+  }
+
+  @Test
+  void soItDoesWhereOverwritingNeedsRoom(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      for (ProcessCluster.Server server : cluster.servers) {
+        mountBtrfs(server.data);
+      }
+      Http http = editUntilFull(cluster);
+      assertThat(http.insist("GET", BOARD, "").json().path("seq").asLong()).isBetween(n - 1, n);
+
+      restartOnItsFullDisk(cluster.server("s3"));
+      assertRecoversWithRoom(cluster);
+    } finally {
+      unmount();
+    }
+  }
+
+  /** A snapshot shares every block of the log's reserve, which is then no reserve at all. */
+  @Test
+  void aWriteWaitsForRoomBehindASnapshot(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      for (ProcessCluster.Server server : cluster.servers) {
+        mountBtrfs(server.data);
+      }
+      Http http = foundWithBoard(cluster);
+      for (Path mount : mounts) {
+        assertThat(succeeds("btrfs", "subvolume", "snapshot", mount.toString(), mount + "/old"))
+            .isTrue();
+      }
+      var unused = hog.scheduleWithFixedDelay(this::fillDisks, 0, 1, TimeUnit.MILLISECONDS);
+      Await.until(
+          "a write waits",
+          () ->
+              tryEdit(http).code() == 503
+                  && cluster.server("s1").process().out().contains("waiting for room"));
+      Await.until("the alert can fire", () -> http.metric("tessera_log_disk_full") == 1);
+
+      restartOnItsFullDisk(cluster.server("s3"));
+      assertRecoversWithRoom(cluster);
+    } finally {
+      unmount();
+    }
+  }
+
+  private static void restartOnItsFullDisk(ProcessCluster.Server server) throws Exception {
+    server.kill();
+    server.start();
+    Await.until(
+        "it has met its disk",
+        () -> server.process().out().matches("(?s).*(waiting for room| serves ).*"));
+  }
+
+  private static Http foundWithBoard(ProcessCluster cluster) throws Exception {
+    cluster.found();
+    Http http = cluster.server("s1").http;
+    assertThat(http.insist("PUT", BOARD, "{'app':'json'}").code()).isLessThan(300);
+    return http;
+  }
+
+  private Http editUntilFull(ProcessCluster cluster) throws Exception {
+    Http http = foundWithBoard(cluster);
+    var unused = hog.scheduleWithFixedDelay(this::fillDisks, 0, 1, TimeUnit.MILLISECONDS);
+    Await.until("edits are refused for want of room", () -> isRefusedAsFull(http));
+    return http;
+  }
+
+  private void assertRecoversWithRoom(ProcessCluster cluster) throws Exception {
+    makeRoom();
+    for (ProcessCluster.Server server : cluster.servers) {
+      server.awaitReady();
+      Await.until("the disk has room", () -> server.http.metric("tessera_log_disk_full") == 0);
+      assertThat(server.http.insist("POST", "/v1/edits", edit()).json().at("/seqs/b").asLong())
+          .isEqualTo(n++);
     }
   }
 
   /**
    * Until it is confirmed the same edit is sent again, so that edit {@code n} takes seq {@code n}.
    */
-  private boolean isRefusedAsFull(Http http) throws Exception {
+  private Http.Response tryEdit(Http http) throws Exception {
     Http.Response answer = http.edit(edit());
     assertThat(answer.field("status")).isIn("confirmed", "refused", "unknown");
     if (answer.code() == 200) {
       assertThat(answer.json().at("/seqs/b").asLong()).isEqualTo(n++);
     }
+    return answer;
+  }
+
+  private boolean isRefusedAsFull(Http http) throws Exception {
+    Http.Response answer = tryEdit(http);
     return answer.code() == 503 && answer.field("message").contains("disk");
   }
 
@@ -84,10 +154,18 @@ final class FullDiskTest {
         .formatted(n, n, VALUE);
   }
 
-  private void mount(Path folder) throws Exception {
+  private void mountBtrfs(Path folder) throws Exception {
+    String image = folder + ".image";
+    assumeTrue(
+        succeeds("truncate", "-s", "400M", image) && succeeds("mkfs.btrfs", "-q", image),
+        "there is no mkfs.btrfs");
+    mount(folder, "btrfs", "loop", image);
+  }
+
+  private void mount(Path folder, String type, String options, String source) throws Exception {
     Files.createDirectories(folder);
     assumeTrue(
-        succeeds("mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", folder.toString()),
+        succeeds("mount", "-t", type, "-o", options, source, folder.toString()),
         "only root can mount a file system to fill");
     mounts.add(folder);
   }
