@@ -1,9 +1,7 @@
 package tessera.io;
 
-import static java.nio.file.StandardOpenOption.READ;
 import static tessera.runtime.Disk.SECTOR_BYTES;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,23 +22,26 @@ import org.slf4j.LoggerFactory;
 final class PageCacheRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PageCacheRepair.class);
 
-  /**
-   * A direct read must be aligned to the file system's block size, and this is a multiple of any.
-   */
-  private static final int CHUNK_BYTES = 1 << 20;
-
   private PageCacheRepair() {}
 
   /**
-   * Repairs the file at this path.
+   * Repairs the file at this path, or returns false if its file system has no direct reads.
    *
    * @param cached its content as an ordinary read returned it
    * @param unreadable the offsets of the sectors which that read failed on. They are left alone,
    *     because recovery must see them, and they may yet hold data
    */
-  static void repair(Path path, byte[] cached, List<Integer> unreadable, FileChannel file)
+  static boolean repair(Path path, byte[] cached, List<Integer> unreadable, FileChannel file)
       throws IOException {
-    writeDifferences(cached, readFromDevice(path, cached.length), Set.copyOf(unreadable), file);
+    ByteBuffer stored;
+    try (var device = new DirectFile(path)) {
+      stored = readWhatIsGiven(new SectorReader(path, device, cached.length), cached.length);
+    } catch (IOException e) {
+      LOG.info("Cannot read {} past the page cache: {}", path, e.toString());
+      return false;
+    }
+    writeDifferences(cached, stored, Set.copyOf(unreadable), file);
+    return true;
   }
 
   /**
@@ -62,30 +63,7 @@ final class PageCacheRepair {
     file.force(false);
   }
 
-  /**
-   * Returns the file as the device has it, or nothing if there are no direct reads. A sector that
-   * the device does not give is left blank, so that what the cache has of it is written again.
-   */
-  private static ByteBuffer readFromDevice(Path path, int size) {
-    var chunk = ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
-    try (var device = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT)) {
-      SectorReader.Source aligned =
-          (target, position) -> {
-            int sectors = (target.remaining() + SECTOR_BYTES - 1) / SECTOR_BYTES;
-            int read = device.read(chunk.clear().limit(sectors * SECTOR_BYTES), position);
-            target.put(chunk.flip());
-            return read;
-          };
-      return readWhatIsGiven(new SectorReader(path, aligned, size), size);
-    } catch (IOException | UnsupportedOperationException e) {
-      LOG.warn(
-          "Cannot read {} past the page cache, so it is being written again in place: {}",
-          path,
-          e.toString());
-    }
-    return ByteBuffer.allocate(0);
-  }
-
+  /** A sector that the device does not give is left blank, so that it is written from the cache. */
   private static ByteBuffer readWhatIsGiven(SectorReader device, int size) throws IOException {
     try {
       return ByteBuffer.wrap(device.readOnce(0, size));
@@ -95,7 +73,9 @@ final class PageCacheRepair {
         try {
           stored.put(offset, device.readOnce(offset, Math.min(SECTOR_BYTES, size - offset)));
         } catch (UnreadableFileException e) {
-          LOG.debug("The device does not give offset {}", offset, e);
+          if (!DirectFile.isErrorOfDevice(e)) {
+            throw e;
+          }
         }
       }
       return stored;

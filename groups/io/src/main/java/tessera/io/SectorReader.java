@@ -1,6 +1,7 @@
 package tessera.io;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tessera.runtime.Disk.MARK_SLOTS;
 import static tessera.runtime.Disk.SECTOR_BYTES;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * the same error. But a bad sector is one server's loss, which its peers repair, while shared
  * storage fails on all of them together and loses nothing.
  *
- * <p>A sector counts as bad only if it fails every try for ten seconds, although nearly all of its
- * file can be read. Any other failure is waited out for as long, and is then thrown. Any thread may
- * read.
+ * <p>A sector counts as bad only if it fails every try for ten seconds, although most of its file
+ * can be read, and the device gives a sector past the page cache. Any other failure is waited out
+ * for as long, and is then thrown. Any thread may read.
  */
 final class SectorReader {
   private static final Logger LOG = LoggerFactory.getLogger(SectorReader.class);
@@ -38,10 +40,15 @@ final class SectorReader {
 
   private static final long LAST_PAUSE_MILLIS = 5_120;
 
-  /** A file, and the passing of time on its device. */
+  /** A file, its device, and the passing of time there. */
   interface Source {
     /** Works like {@link java.nio.channels.FileChannel#read(ByteBuffer, long)}. */
     int read(ByteBuffer target, long position) throws IOException;
+
+    /** Returns whether the device fails at a sector that the page cache may have. */
+    default boolean failsPastCache(Path path, int sector) {
+      return DirectFile.failsAt(path, sector);
+    }
 
     default void pause(long millis) throws InterruptedIOException {
       try {
@@ -128,12 +135,13 @@ final class SectorReader {
   /** Returns once the sector has been read, or counts as bad. */
   private void awaitVerdict(int sector, UnreadableFileException failure) throws IOException {
     List<Integer> suspects = failingSectors();
-    boolean isOutage = suspects.size() > MAX_BAD_SECTORS;
+    boolean isOutage = suspects.size() > maxBadSectors();
     for (long millis = FIRST_PAUSE_MILLIS; millis <= LAST_PAUSE_MILLIS; millis *= 2) {
       file.pause(millis);
       if (canRead(sector, SECTOR_BYTES)) {
         return;
       }
+      isOutage = isOutage || isRestOnlyCached(suspects);
       suspects = isOutage ? List.of() : stillFailing(suspects);
     }
     if (!suspects.contains(sector)) {
@@ -144,10 +152,22 @@ final class SectorReader {
     bad.addAll(suspects);
   }
 
+  /** Recovery can do without the marks, so all of their small file may be bad. */
+  private int maxBadSectors() {
+    return Math.min(MAX_BAD_SECTORS, Math.max(MARK_SLOTS, size / SECTOR_BYTES / 3));
+  }
+
+  private boolean isRestOnlyCached(List<Integer> suspects) {
+    return IntStream.iterate(0, sector -> sector < size, sector -> sector + SECTOR_BYTES)
+        .filter(sector -> !suspects.contains(sector))
+        .limit(1)
+        .anyMatch(sector -> file.failsPastCache(path, sector));
+  }
+
   /** Reads the whole file, or until more sectors have failed than can be bad. */
   private List<Integer> failingSectors() throws IOException {
     var failing = new ArrayList<Integer>();
-    for (int from = 0; from < size && failing.size() <= MAX_BAD_SECTORS; from += CHUNK_BYTES) {
+    for (int from = 0; from < size && failing.size() <= maxBadSectors(); from += CHUNK_BYTES) {
       int end = Math.min(size, from + CHUNK_BYTES);
       if (!canRead(from, end - from)) {
         for (int sector = from; sector < end; sector += SECTOR_BYTES) {

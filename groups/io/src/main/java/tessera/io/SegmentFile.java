@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
@@ -115,9 +116,16 @@ final class SegmentFile implements Closeable {
   }
 
   /** See {@link PageCacheRepair}. */
-  void matchDeviceToCache() throws IOException {
+  boolean matchDeviceToCache() throws IOException {
     byte[] cached = read(0, size);
-    PageCacheRepair.repair(path(), cached, unreadableSectors(), channel);
+    return PageCacheRepair.repair(path(), cached, unreadableSectors(), channel);
+  }
+
+  /** Writes all that can be read again. A power loss meanwhile may harm what was synced. */
+  void rewriteInPlace() throws IOException {
+    byte[] cached = read(0, size);
+    PageCacheRepair.writeDifferences(
+        cached, ByteBuffer.allocate(0), Set.copyOf(unreadableSectors()), channel);
   }
 
   boolean hasSlotFor(Disk.Mark mark) {

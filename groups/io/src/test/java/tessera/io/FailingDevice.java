@@ -2,12 +2,16 @@ package tessera.io;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 
 /** Storage whose reads fail for a range of each file. Its time passes only in a reader's pauses. */
 final class FailingDevice {
   private long from;
   private long to;
   private long millisLeft;
+
+  /** Whether the reads that succeed are only served by the page cache. */
+  volatile boolean isDown;
 
   void failAll() {
     fail(0, Long.MAX_VALUE);
@@ -43,6 +47,11 @@ final class FailingDevice {
           throw new IOException("Input/output error");
         }
         return file.read(target, position);
+      }
+
+      @Override
+      public boolean failsPastCache(Path path, int sector) {
+        return isDown;
       }
 
       @Override

@@ -51,6 +51,15 @@ final class SectorReaderTest {
   }
 
   @Test
+  void norHasItIfThePageCacheHasNearlyAllOfTheFile() {
+    device.isDown = true;
+    device.fail(BAD, BAD + SECTOR_BYTES);
+
+    assertThatThrownBy(() -> reader.read(BAD, 20)).isInstanceOf(UnreadableFileException.class);
+    assertThat(reader.badSectors()).isEmpty();
+  }
+
+  @Test
   void aBadSectorThatHasRecoveredIsWaitedForLikeAnyOther() throws IOException {
     device.fail(BAD, BAD + SECTOR_BYTES);
     assertThat(reader.read(BAD, 20)).containsOnly(0);

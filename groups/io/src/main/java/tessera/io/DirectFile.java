@@ -1,0 +1,57 @@
+package tessera.io;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import tessera.runtime.Disk;
+
+/** Reads a file from its device, past the page cache. Each read must begin with a sector. */
+final class DirectFile implements SectorReader.Source, Closeable {
+  /** The buffer must be aligned to the file system's block size, and this is a multiple of any. */
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final ByteBuffer chunk =
+      ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
+  private final FileChannel channel;
+
+  DirectFile(Path path) throws IOException {
+    try {
+      this.channel = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT);
+    } catch (UnsupportedOperationException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** Returns whether the device fails to give this sector, and false if it cannot be asked. */
+  static boolean failsAt(Path path, int sector) {
+    try (var file = new DirectFile(path)) {
+      file.read(ByteBuffer.allocate(Disk.SECTOR_BYTES), sector);
+      return false;
+    } catch (IOException e) {
+      return isErrorOfDevice(e);
+    }
+  }
+
+  /** Tells EIO from the errors of a file system that has no direct reads. */
+  static boolean isErrorOfDevice(IOException e) {
+    return String.valueOf(e.getMessage()).matches("(?s).*(Input/output|I/O) error.*");
+  }
+
+  @Override
+  public int read(ByteBuffer target, long position) throws IOException {
+    int length = target.remaining() + Math.floorMod(-target.remaining(), Disk.SECTOR_BYTES);
+    int count = channel.read(chunk.clear().limit(length), position);
+    target.put(chunk.flip());
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}
