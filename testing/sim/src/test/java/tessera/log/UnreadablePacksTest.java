@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
 import tessera.sim.world.SimulatedArchive.ReadErrors;
@@ -60,6 +61,28 @@ final class UnreadablePacksTest {
 
     owner.assertHoldsAllFrom(1);
     assertThat(archive.folder.names()).contains(bad);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the newer pack itself says that an entry was replaced",
+      withExceptions = AssertionError.class)
+  void aReplacedEntryDoesNotShowWhileItsSuccessorCannotBeRead() {
+    owner.append(500, 100);
+    archive.awaitUpkeep();
+    List<String> older = archive.folder.names();
+    archive.folder.setReadErrors((name, offset, length) -> !older.contains(name));
+    owner.rewind();
+    owner.append(1, 100);
+    archive.awaitUpkeep();
+
+    var page = new EntryPage(500, 501, 1);
+    owner.stream.read(page, () -> {}, () -> {});
+    archive.awaitUpkeep();
+
+    assertThat(page.entries())
+        .allSatisfy(
+            it -> assertThat(it.content().rest()).isEqualTo(owner.entries.get(500).bytes()));
   }
 
   @Test
