@@ -30,7 +30,10 @@ final class AdoptionCheck {
     this.via = via;
     this.dryRun = dryRun;
     List<String> listed =
-        fleet.server(via).directory().boards().stream().map(BoardEntry::name).toList();
+        fleet.server(via).directory().boards().stream()
+            .filter(board -> !board.isDirectory())
+            .map(BoardEntry::name)
+            .toList();
     this.working = listed.stream().filter(it -> read(it) instanceof Answer.Found).toList();
     this.copies = copiesOnAdoptees().map(Report.KeptCopy::board).toList();
   }
