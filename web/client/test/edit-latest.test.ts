@@ -166,3 +166,17 @@ test("one write to the store exchanges an edit for the one that replaces it", as
 
   expect(putWithRemoval).toEqual([next.id]);
 });
+
+test.fails("a reload does not send a replaced edit, although its removal has failed", async () => {
+  const { latest } = await openBehindMove("notes", json);
+  disk.fails = (_, remove) => remove.length > 0;
+  latest("x", set("/list/-", 1));
+  latest("x", set("/list/-", 2));
+  await world.run(10);
+  ines.close();
+
+  const next = await world.connect("ines", { store: disk.open() });
+
+  const withKey = next.unanswered.current().filter((edit) => edit.parts.length === 1);
+  expect(withKey).toHaveLength(1);
+});

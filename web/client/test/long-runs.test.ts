@@ -85,6 +85,11 @@ describe("an expired edit of a board that was not open, and whose oldest history
     expect(await outcomeIf(fate, 2)).toEqual(["confirmed", [1]]);
   });
 
+  // The client cannot tell this case from the next.
+  test.fails("is applied if it was lost, and no edit from before it is kept", async () => {
+    expect(await outcomeIf("lost", 3)).toEqual(["confirmed", [1]]);
+  });
+
   test("is not sent again if it may be among the edits that are gone", async () => {
     expect(await outcomeIf("unanswered", 4)).toEqual(["unknown", [1]]);
   });

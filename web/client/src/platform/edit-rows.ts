@@ -13,6 +13,8 @@ export interface Row extends StoredEdit {
   readonly savedAt: number;
   /** The edit's first shelf and id, which identify it. A row of an earlier release has none. */
   readonly origin?: string | undefined;
+  /** The same as `shelf` if that client took the edit over. It then precedes the client's own. */
+  readonly takenBy?: string | undefined;
   /** The URLs at which its client sought the cluster. A row of an earlier release has none. */
   readonly servers?: readonly string[];
 }
@@ -61,7 +63,9 @@ export function belongsTo(home: Home | undefined, { cluster, servers }: Row): bo
  */
 export function merged(rows: readonly Row[], nextId: (former: number) => number): Row[] {
   const latest = new Map<string, number>();
-  const timed = rows.map((row) => {
+  const rankOf = (row: Row) => (row.takenBy === row.shelf ? 0 : 1);
+  const ordered = rows.toSorted((a, b) => rankOf(a) - rankOf(b));
+  const timed = ordered.map((row) => {
     const savedAt = Math.max(latest.get(row.shelf) ?? 0, row.savedAt);
     latest.set(row.shelf, savedAt);
     return { ...row, savedAt };

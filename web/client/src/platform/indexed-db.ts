@@ -49,7 +49,10 @@ class Shelf implements Store {
   readonly #tab: Tab;
   readonly #liveness: Liveness;
   /** The edits that this client has put on its shelf, and the database in which it did so. */
-  readonly #shelved = new Map<number, Pick<Row, "savedAt" | "origin"> & { database: string }>();
+  readonly #shelved = new Map<
+    number,
+    Pick<Row, "savedAt" | "origin" | "takenBy"> & { database: string }
+  >();
   #subject: string | undefined;
   #home: Home | undefined;
   #database: IDBPDatabase<Schema> | undefined;
@@ -193,14 +196,25 @@ class Shelf implements Store {
   }
 
   #rowOf(edit: StoredEdit, now: number): Row {
-    const { savedAt = now, origin = `${this.#id} ${edit.id}` } = this.#shelved.get(edit.id) ?? {};
-    const row = { ...edit, shelf: this.#id, subject: this.#subject ?? "", savedAt, origin };
+    const {
+      savedAt = now,
+      origin = `${this.#id} ${edit.id}`,
+      takenBy,
+    } = this.#shelved.get(edit.id) ?? {};
+    const row = {
+      ...edit,
+      shelf: this.#id,
+      subject: this.#subject ?? "",
+      savedAt,
+      origin,
+      takenBy,
+    };
     // If another cluster has turned out to be at these URLs, they no longer stand for the edit's.
     return { ...row, servers: belongsTo(this.#home, row) ? this.#home?.servers : [] };
   }
 
-  #onShelved({ id, savedAt, origin }: Row, database: string): void {
-    this.#shelved.set(id, { savedAt, origin, database });
+  #onShelved({ id, savedAt, origin, takenBy }: Row, database: string): void {
+    this.#shelved.set(id, { savedAt, origin, takenBy, database });
   }
 
   async #takeOver(earlier: string[], nextId: (former: number) => number): Promise<StoredEdit[]> {
@@ -214,6 +228,7 @@ class Shelf implements Store {
       const moved = merged(taken, nextId).map((row) => ({
         ...row,
         shelf: this.#id,
+        takenBy: this.#id,
         origin: row.origin ?? `${this.#id} ${row.id}`,
       }));
       await Promise.all([
@@ -223,7 +238,7 @@ class Shelf implements Store {
       return { moved, database };
     });
     for (const row of moved) this.#onShelved(row, database);
-    return moved.map(({ shelf, subject, savedAt, origin, servers, ...edit }) => edit);
+    return moved.map(({ shelf, subject, savedAt, origin, takenBy, servers, ...edit }) => edit);
   }
 
   /** Lists the shelves that have edits for this client, and whose own clients seem to have gone. */

@@ -1,7 +1,7 @@
 import fc from "fast-check";
 
 /** Every run tries these. Add each seed that has ever failed, and never take one out. */
-const FIXED = [1];
+const FIXED = [1, 1020642509];
 
 /** `TESSERA_SEEDS` is `fresh` for a new seed, or a list such as `7,8`. A failure prints its seed. */
 export const SEEDS: readonly number[] = process.env.TESSERA_SEEDS

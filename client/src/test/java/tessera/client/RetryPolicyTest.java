@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.client.ScriptedEnvironment.Request;
 
 /** Tests how much a session sends, and to whom, when servers are late, refusing or gone. */
@@ -273,6 +274,17 @@ final class RetryPolicyTest {
 
     assertThat(world.next().server()).isEqualTo("s2");
     assertThat(world.millis - sentMillis).isBetween(2_000L, 2_700L);
+  }
+
+  @Test
+  @ExpectedToFail("Each open HTTP request takes a connection, and nothing bounds them")
+  void aSessionStaysWithinItsConnectionsWhileItReadsManyHistories() {
+    for (int i = 0; i < 1_000; i++) {
+      var unused = session.history("east", 0, 10);
+    }
+    world.pass(10);
+
+    assertThat(world.requests.stream().filter(it -> it.is("http")).count()).isLessThan(64);
   }
 
   @Test
