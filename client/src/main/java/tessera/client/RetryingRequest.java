@@ -12,6 +12,8 @@ abstract class RetryingRequest implements ServerLink.Call {
 
   private static final int SETBACKS_BEFORE_UNPINNING = 6;
 
+  private static final int FURTHER_OPINIONS = 2;
+
   /** One or two servers may fail a request. Beyond that, the request may be large for its link. */
   private static final int SILENCES_BEFORE_GRACE = 3;
 
@@ -34,6 +36,7 @@ abstract class RetryingRequest implements ServerLink.Call {
   private int silences;
 
   private long firstSilenceNanos;
+  private int timesTurnedDown;
 
   RetryingRequest(ConnectionPool pool, String board) {
     this.pool = pool;
@@ -116,6 +119,11 @@ abstract class RetryingRequest implements ServerLink.Call {
     if (answer.status.equals("refused") || answer.status.equals("unknown")) {
       reroute(link, answer);
       onSetback(answer);
+    } else if (answer.reason.equals("unauthorized") && awaitsSecondOpinion()) {
+      pool.routes.moveOn(board, link.server(), pool.environment.nanos());
+      pool.unpin(link.server());
+      onRetrying(answer);
+      sendAfterBackoff(answer);
     } else {
       followHint(answer);
       // A refused hello also ends here, and must not end the backoff of connections.
@@ -125,6 +133,11 @@ abstract class RetryingRequest implements ServerLink.Call {
       }
       onOutcome(link, answer);
     }
+  }
+
+  /** One server's clock or keys may be at fault, and not the token, so others are asked too. */
+  boolean awaitsSecondOpinion() {
+    return ++timesTurnedDown <= FURTHER_OPINIONS;
   }
 
   private void reroute(ServerLink link, ServerMessage setback) {

@@ -112,12 +112,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   void onOutcome(ServerLink from, ServerMessage answer) {
-    if (answer.reason.equals("unauthorized") && awaitsSecondOpinion()) {
-      pool.routes.moveOn(board, from.server(), pool.environment.nanos());
-      pool.unpin(from.server());
-      onRetrying(answer);
-      sendAfterBackoff(answer);
-    } else if (answer.status.equals("invalid")) {
+    if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);
     } else {
       forgetSetbacks();
@@ -133,8 +128,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
     }
   }
 
-  /** One server's clock or keys may be at fault, and not the token, so others are asked too. */
-  private boolean awaitsSecondOpinion() {
+  /** Nobody repeats a watch that has ended, so it asks for longer than other requests do. */
+  @Override
+  boolean awaitsSecondOpinion() {
     long nowNanos = pool.environment.nanos();
     askedNanos =
         turnedDownNanos == null

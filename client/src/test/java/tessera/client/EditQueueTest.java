@@ -227,11 +227,21 @@ final class EditQueueTest {
   }
 
   @Test
-  void aBadTokenFailsAnEditAtOnce() {
+  void aTokenThatOneServerTurnsDownIsShownToAnother() {
     world.server("s1").helloAnswer = "'status':'invalid','reason':'unauthorized'";
 
     var outcome = session.edit(EAST);
-    world.pass(1);
+    world.next().confirm("east", 1);
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  @Test
+  void aBadTokenFailsAnEditAtOnce() {
+    world.servers.forEach(it -> it.helloAnswer = "'status':'invalid','reason':'unauthorized'");
+
+    var outcome = session.edit(EAST);
+    world.pass(3); // One hello to each server.
 
     assertThat(outcome).isCompletedWithValue(new Outcome.Failed("unauthorized", ""));
   }
