@@ -32,6 +32,11 @@ public sealed interface Answer
     return this;
   }
 
+  /** An answer that only servers give each other. A client must never take one for a success. */
+  private static Answer notForClients() {
+    return new Unknown("the servers did not reach an outcome");
+  }
+
   /** A final outcome: the edit is durable, and was applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
 
@@ -62,7 +67,12 @@ public sealed interface Answer
   }
 
   /** The answers to the requests of a {@link Request.Batch}, in their order. */
-  record Batch(List<Answer> answers) implements Answer {}
+  record Batch(List<Answer> answers) implements Answer {
+    @Override
+    public Answer forClients() {
+      return notForClients();
+    }
+  }
 
   /** The request may or may not take effect. */
   record Unknown(String message) implements Answer {}
@@ -138,6 +148,11 @@ public sealed interface Answer
     public Voted(long timestamp) {
       this(timestamp, 0);
     }
+
+    @Override
+    public Answer forClients() {
+      return notForClients();
+    }
   }
 
   /**
@@ -148,10 +163,20 @@ public sealed interface Answer
   record Verdict(long timestamp, @Nullable Eras eras) implements Answer {
     public static final Verdict RELEASE = new Verdict(0, null);
     public static final Verdict WAIT = new Verdict(-1, null);
+
+    @Override
+    public Answer forClients() {
+      return notForClients();
+    }
   }
 
   /** The answer to a barrier: no edit beyond {@code seq} was confirmed before the request. */
-  record Reached(long seq) implements Answer {}
+  record Reached(long seq) implements Answer {
+    @Override
+    public Answer forClients() {
+      return notForClients();
+    }
+  }
 
   /** Consecutive edits from a board's history. */
   record Edits(List<Event.Edit> events) implements Answer {}
@@ -160,7 +185,12 @@ public sealed interface Answer
    * The replica lacks the edits from the first that a {@link Request.HistoryCopy} asks for, up to
    * this ordinal at least. It has given them up if they are gone, and otherwise still seeks them.
    */
-  record Lacking(long lastOrdinal, boolean isGone) implements Answer {}
+  record Lacking(long lastOrdinal, boolean isGone) implements Answer {
+    @Override
+    public Answer forClients() {
+      return notForClients();
+    }
+  }
 
   /**
    * The board or cluster exists and accepts edits. It is {@code fresh} if this request created it.

@@ -89,6 +89,7 @@ public sealed interface MultiBoardStep extends Request {
       case 7, 14 ->
           new Inquire(board, EditId.read(in), kind == 14 ? in.fixed64() : Fingerprint.NONE);
       case 8 -> new Verify(board, EditId.read(in), in.fixed64(), in.number());
+      case 16 -> new LookUp(board, EditId.read(in), in.fixed64());
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -252,6 +253,19 @@ public sealed interface MultiBoardStep extends Request {
     public void write(Encoder out) {
       id.write(out.number(8).string(board));
       out.fixed64(fingerprint).number(seq);
+    }
+  }
+
+  /**
+   * Asks a decider for an edit's outcome, for an attempt that cannot itself be made. The answer is
+   * that outcome, a refusal, or {@link Answer.Verdict#RELEASE} if the decider has none to give. It
+   * changes nothing, and is never logged.
+   */
+  record LookUp(String board, EditId id, long fingerprint) implements MultiBoardStep {
+    @Override
+    public void write(Encoder out) {
+      id.write(out.number(16).string(board));
+      out.fixed64(fingerprint);
     }
   }
 

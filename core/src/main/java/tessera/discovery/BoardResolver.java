@@ -189,6 +189,13 @@ public final class BoardResolver {
     return route == null ? List.of() : route.roster().servers();
   }
 
+  /** Checks in the background a route that is only cached, and may be that of a deleted board. */
+  public void recheck(String name) {
+    if (!mirror.isWhole() && locations.cached(name) != null) {
+      locations.refresh(name, () -> {});
+    }
+  }
+
   /** Returns the app of a board whose route has just been resolved. */
   public String appOf(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());

@@ -6,10 +6,14 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.base.ActiveFormat;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.board.machine.AppRegistry;
+import tessera.board.machine.BoardRefusals;
 import tessera.board.multiboard.StepSender;
 import tessera.discovery.BoardResolver;
 import tessera.routing.TimeoutQueue;
@@ -18,7 +22,7 @@ import tessera.routing.TimeoutQueue;
 final class MultiBoardRequestHandler {
   private final Member self;
   private final BoardResolver resolver;
-
+  private final ActiveFormat format;
   private final StepSender stepSender;
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
@@ -28,6 +32,7 @@ final class MultiBoardRequestHandler {
   MultiBoardRequestHandler(
       Member self,
       BoardResolver resolver,
+      ActiveFormat format,
       StepSender stepSender,
       AppRegistry apps,
       LongSupplier roomForCopies,
@@ -36,7 +41,7 @@ final class MultiBoardRequestHandler {
     this.heldCopies = new MultiBoardRead.HeldCopies(roomForCopies);
     this.self = self;
     this.resolver = resolver;
-
+    this.format = format;
     this.stepSender = stepSender;
     this.apps = apps;
     this.deadlines = deadlines;
@@ -60,7 +65,47 @@ final class MultiBoardRequestHandler {
             parts,
             edit.follows(),
             edit.isStampedHere());
-    vet(sorted, parts.size() - 1, deadlineNanos, reply);
+    vet(
+        sorted,
+        parts.size() - 1,
+        deadlineNanos,
+        given -> onAnswered(sorted, given, deadlineNanos, reply));
+  }
+
+  private void onAnswered(
+      Request.Edit edit, Reply given, long deadlineNanos, Consumer<Reply> reply) {
+    if (given.answer() instanceof Answer.Rejected no
+        && no.reason().equals(Answer.Rejected.ABORTED)) {
+      // This server sends the voters nothing, so it would never learn that one was deleted.
+      resolver.recheck(no.board());
+    }
+    if (mayHideOutcome(given.answer()) && format.number() >= Formats.OUTCOME_LOOKUP) {
+      lookUp(edit, given, deadlineNanos, reply);
+    } else {
+      reply.accept(given);
+    }
+  }
+
+  /** An earlier attempt may have been spelled otherwise, or have come before a deletion. */
+  private static boolean mayHideOutcome(Answer answer) {
+    return answer.forClients() instanceof Answer.Invalid invalid
+        && (invalid.reason() == Answer.Invalid.Reason.MALFORMED
+            || invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD);
+  }
+
+  private void lookUp(Request.Edit edit, Reply invalid, long deadlineNanos, Consumer<Reply> reply) {
+    String decider = edit.parts().get(0).board();
+    var id = new EditId(edit.subject(), edit.client(), edit.n());
+    resolver.submit(
+        decider,
+        new MultiBoardStep.LookUp(decider, id, edit.fingerprint()),
+        deadlineNanos,
+        found -> {
+          boolean hasNone =
+              found.answer().equals(Answer.Verdict.RELEASE)
+                  || BoardRefusals.saysDeleted(found.answer(), decider);
+          reply.accept(hasNone ? invalid : found);
+        });
   }
 
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {

@@ -3,8 +3,10 @@ package tessera.presence;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -35,6 +37,9 @@ public final class PresenceRelay {
 
   /** Participants and listeners on boards beyond this number receive nothing. */
   private static final int MAX_BOARDS = 20_000;
+
+  /** Beyond this, the departure of a connection's longest silent client is not published. */
+  private static final int MAX_CLIENTS_PER_PARTICIPANT = 64;
 
   private final ServerId self;
   private final Links links;
@@ -180,11 +185,8 @@ public final class PresenceRelay {
     private final PresenceSubscribers subscribers;
     private final TokenBucket updates = new TokenBucket(MAX_UPDATES_PER_PARTICIPANT_PER_SECOND);
 
-    /**
-     * The last update published for this participant, or null if there is none or it has been
-     * withdrawn.
-     */
-    private @Nullable Presence lastPublished;
+    /** The departures to publish for this participant's clients, the longest silent first. */
+    private final Set<Presence> departures = new LinkedHashSet<>(2);
 
     Participant(PresenceSubscribers subscribers) {
       this.subscribers = subscribers;
@@ -193,9 +195,9 @@ public final class PresenceRelay {
     @Override
     public void announce(Presence presence) {
       if (presence.dataJson() == null) {
-        withdraw();
+        withdraw(presence);
       } else if (updates.take(1, clock.nanos())) {
-        lastPublished = presence;
+        remember(presence.left());
         publish(subscribers, presence, this);
       } else {
         dropped.increment();
@@ -204,14 +206,21 @@ public final class PresenceRelay {
 
     @Override
     public void leave() {
-      withdraw();
+      List.copyOf(departures).forEach(this::withdraw);
       subscribers.participants.remove(this);
     }
 
-    private void withdraw() {
-      if (lastPublished != null) {
-        publish(subscribers, lastPublished.left(), this);
-        lastPublished = null;
+    private void remember(Presence departure) {
+      departures.remove(departure);
+      departures.add(departure);
+      if (departures.size() > MAX_CLIENTS_PER_PARTICIPANT) {
+        departures.remove(departures.iterator().next());
+      }
+    }
+
+    private void withdraw(Presence departure) {
+      if (departures.remove(departure)) {
+        publish(subscribers, departure, this);
       }
     }
   }

@@ -116,6 +116,28 @@ class PresenceRelayTest {
   }
 
   @Test
+  void eachClientOfAConnectionLeavesByItself() {
+    var desk = new Planner("desk", "a", "north");
+    var left = new ArrayList<String>();
+    requireNonNull(presenceRelay.get("a"))
+        .join(
+            "north",
+            update -> {
+              if (update.dataJson() == null) {
+                left.add(update.client());
+              }
+            });
+    for (String client : List.of("ada", "ben", "cy")) {
+      desk.participant.announce(new Presence("north", "desk", client, "1".getBytes(UTF_8)));
+    }
+
+    desk.participant.announce(new Presence("north", "desk", "ada", null));
+    assertThat(left).containsExactly("ada");
+    desk.participant.leave();
+    assertThat(left).containsExactly("ada", "ben", "cy");
+  }
+
+  @Test
   void aCrowdedBoardIsThinnedAndSilencesNoOther() {
     var crowd = IntStream.range(0, 500).mapToObj(i -> new Planner("p" + i, "a", "north")).toList();
     var ines = new Planner("ines", "a", "south");

@@ -9,6 +9,7 @@ import tessera.app.Format7Reasons;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.SelfCheckingState;
+import tessera.app.ShrinkingHolds;
 import tessera.app.SizedState;
 import tessera.app.StateHash;
 import tessera.app.VersionedState;
@@ -17,7 +18,8 @@ import tessera.app.VersionedState;
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
-final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, Format7Reasons {
+final class BerthPlan
+    implements SizedState, SelfCheckingState, VersionedState, Format7Reasons, ShrinkingHolds {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -170,6 +172,16 @@ final class BerthPlan implements SizedState, SelfCheckingState, VersionedState, 
     var draft = new Draft(this);
     Optional<Rejection> own = draft.evaluate(ops, seq.orElse(Limits.MAX_INTEGER));
     return judge(EditFootprint.of(ops, draft, draft.written()), own);
+  }
+
+  @Override
+  public Rejection heldIfRoomMayBeFreed(byte[] opsJson, long seq, boolean isPart, Rejection given) {
+    if (holds == null || !given.reason().equals(Rejections.FULL)) {
+      return given;
+    }
+    var draft = new Draft(this);
+    var unused = draft.evaluate(Parser.ops(opsJson), isPart ? HELD_VERSION : seq);
+    return holds.collisionWithFreedRoom(draft.growth()).orElse(given);
   }
 
   void prefetchTimelines() {

@@ -179,9 +179,13 @@ final class Draft {
         : bytes + PlanJson.bytesOfTimeZone(timeZone) - PlanJson.bytesOfTimeZone(plan.timeZone());
   }
 
+  /** Returns how much the plan has grown by the operations so far. */
+  SizeDelta growth() {
+    return new SizeDelta(grownCalls, grownBytes(), berths.grownCount(), cranes.grownCount());
+  }
+
   private Optional<Rejection> checkRoom() {
-    peak =
-        peak.max(new SizeDelta(grownCalls, grownBytes(), berths.grownCount(), cranes.grownCount()));
+    peak = peak.max(growth());
     if (plan.calls().size() + grownCalls > Limits.MAX_CALLS) {
       return Rejections.full(Limits.MAX_CALLS, "calls");
     }

@@ -50,6 +50,15 @@ final class Holds {
         : held;
   }
 
+  /** Returns "held" if so much growth would fit once the parts have freed all that they can. */
+  Optional<Rejection> collisionWithFreedRoom(SizeDelta growth) {
+    SizeDelta least = growth;
+    for (Part part : parts) {
+      least = least.plus(part.shrinkage(), -1);
+    }
+    return least.fits(plan) ? Rejections.held("the room that this edit needs") : Optional.empty();
+  }
+
   Hold add(byte[] opsJson, SingleCallEdit edit) {
     return new Part(opsJson, null, edit.sketch(), edit.peak(), edit.footprintBytes(plan.calls()));
   }
@@ -91,6 +100,7 @@ final class Holds {
     private final long bytes;
     private int position = parts.size();
     private @Nullable EditFootprint footprint;
+    private @Nullable SizeDelta shrinkage;
 
     Part(byte[] opsJson, @Nullable List<Op> ops, Sketch sketch, SizeDelta peak, long bytes) {
       this.opsJson = opsJson;
@@ -101,6 +111,17 @@ final class Holds {
       parts.add(this);
       reserved = reserved.plus(peak, 1);
       footprintBytes += bytes;
+    }
+
+    /** Returns the most that the part frees, which is with the shortest version. */
+    SizeDelta shrinkage() {
+      if (shrinkage == null) {
+        List<Op> unconditional = Parser.ops(opsJson).stream().map(Op::withoutVersion).toList();
+        var draft = new Draft(plan);
+        var unused = plan.allowingOverflow(() -> draft.evaluate(unconditional, 1));
+        shrinkage = SizeDelta.NONE.plus(draft.growth(), -1).max(SizeDelta.NONE);
+      }
+      return shrinkage;
     }
 
     void enter(EditFootprint own) {

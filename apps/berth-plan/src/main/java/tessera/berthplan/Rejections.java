@@ -5,6 +5,8 @@ import tessera.app.Rejection;
 
 /** Every reason for which an edit of a berth plan is rejected, and what the planner is told. */
 final class Rejections {
+  static final String FULL = "full";
+
   private Rejections() {}
 
   static Optional<Rejection> exists(Object kind, Utf8Text name) {
@@ -28,7 +30,7 @@ final class Rejections {
   }
 
   static Optional<Rejection> full(int limit, String things) {
-    return of("full", "a board holds at most " + limit + " " + things);
+    return of(FULL, "a board holds at most " + limit + " " + things);
   }
 
   static Optional<Rejection> held(String what) {

@@ -233,9 +233,8 @@ public sealed interface BoardMessage {
           id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit, follows);
     }
 
-    /** Returns the attempt as if its client had sent these operations to that board. */
-    Edit withOps(String board, byte[] ops) {
-      long ofOps = Fingerprint.ofPart(board, ops);
+    /** Returns the attempt with these operations and their fingerprint. */
+    Edit withOps(byte[] ops, long ofOps) {
       return new Edit(
           id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows);
     }

@@ -147,6 +147,10 @@ public final class BoardRefusals {
     return catchingUp("is in an earlier era than the one that took part in the edit", LATER_MILLIS);
   }
 
+  static Answer stillApplying() {
+    return catchingUp("has yet to hear that all of the edit's boards have applied it", SOON_MILLIS);
+  }
+
   public static Answer sealed() {
     return catchingUp("is being deleted", LATER_MILLIS);
   }

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
-import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 
 /**
@@ -41,7 +41,7 @@ public final class ShareCheck {
   }
 
   /** Asks every board of the edit but those that are known to have their parts. */
-  public void begin(BoardMessage.Edit edit, Set<String> known, StepSender stepSender) {
+  public void begin(EditId id, long fingerprint, Set<String> known, StepSender stepSender) {
     remembered
         .seqs()
         .forEach(
@@ -49,7 +49,7 @@ public final class ShareCheck {
               if (!known.contains(board)) {
                 unanswered++;
                 stepSender.send(
-                    new MultiBoardStep.Verify(board, edit.id(), edit.fingerprint(), seq),
+                    new MultiBoardStep.Verify(board, id, fingerprint, seq),
                     VERIFY_NANOS,
                     given -> onAnswer(board, given));
               }

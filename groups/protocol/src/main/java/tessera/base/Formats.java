@@ -33,6 +33,15 @@ public final class Formats {
   /** A board gets its retention while it is founded. */
   public static final int FOUNDING_RETENTION = 12;
 
+  /** A decider can be asked for the outcome of a multi-board edit, without a new attempt. */
+  public static final int OUTCOME_LOOKUP = 12;
+
+  /** The outcome of an edit with relative versions has a fingerprint that can leave them out. */
+  public static final int SPLIT_FINGERPRINTS = 12;
+
+  /** A berth plan says "held" instead of "full" if its holds may free the room. */
+  public static final int ROOM_OF_HOLDS = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -1,0 +1,23 @@
+package tessera.server.gateway.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+
+final class InternalAnswersTest {
+  @Test
+  void anAnswerThatIsMeantForServersIsNoSuccess() {
+    List<Answer> internal =
+        List.of(
+            Answer.Verdict.WAIT,
+            Answer.Verdict.RELEASE,
+            new Answer.Voted(1),
+            new Answer.Reached(1),
+            new Answer.Batch(List.of()),
+            new Answer.Lacking(1, false));
+
+    assertThat(internal).map(answer -> ResponseJson.status(answer).code()).containsOnly(504);
+  }
+}

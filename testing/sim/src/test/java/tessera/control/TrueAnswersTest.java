@@ -1,0 +1,159 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.MALFORMED;
+import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.ifVersion;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Request;
+import tessera.board.machine.BoardRefusals;
+import tessera.sim.fleet.FleetLayout;
+
+/** Tests that final answers are true and stay so, and that hopeless requests get one. */
+final class TrueAnswersTest extends NorthScenario {
+  private static final String BOOKING = book("aurora", "B1", 0, 1000);
+
+  @Test
+  void aMoveToADeletedBoardIsAbortedAtMostOnceByAServerThatHasCachedItsRoute() {
+    beginUnchecked(FleetLayout.of(4).withLanes(2));
+    fleet.createBoard("a", A, B, C);
+    // D serves these on different lanes.
+    for (String voter : List.of("b0", "b1", "b2", "b3")) {
+      fleet.createBoard(voter, A, B, C);
+      String op = "{\"op\":\"equip\"}";
+      var parts = List.of(part("a", op), part(voter, op));
+      LongFunction<Request> move =
+          n -> new Request.Edit("s", voter, n, fleet.server(D).wallMillis(), 0, parts);
+      for (int n = 1; n <= 8; n++) {
+        assertThat(ask(move.apply(n), D)).isInstanceOf(Answer.Confirmed.class);
+      }
+      order(new Command.Delete(voter), D);
+
+      int aborted = 0;
+      for (int n = 9; n <= 24; n++) {
+        aborted += BoardRefusals.saysDeleted(ask(move.apply(n), D), voter) ? 0 : 1;
+        fleet.runFor(Duration.ofMillis(100));
+      }
+      assertThat(aborted).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void aResentMoveGetsItsOutcomeAlthoughItCouldNotBeMadeNow() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("east", A, B, C);
+    Answer first = ask(move(1, BOOKING), A);
+    assertThat(first).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(NOTICED);
+    String respelled = BOOKING.replace("1000", "1000.0");
+
+    assertThat(ask(move(1, respelled), D)).isEqualTo(first);
+    assertTurnedDown(move(2, respelled), D, MALFORMED, "");
+    order(new Command.Delete("north"), A);
+
+    fleet.serverIds().forEach(via -> assertThat(ask(move(1, BOOKING), via)).isEqualTo(first));
+    assertTurnedDown(move(2, BOOKING), A, NO_SUCH_BOARD, "north");
+  }
+
+  @Test
+  void anEditWithARelativeVersionIsRecognizedInEachOfItsForms() {
+    beginWithNorthOn(3, A, B, C);
+    long seq = seqOf(ask(edit(1, 0, 0, BOOKING), A));
+    Answer first = ask(amendment(1, -1), A);
+    assertThat(seqOf(first)).isEqualTo(seq + 1);
+
+    for (long settled = 0; settled <= 1; settled++) {
+      ask(edit(3 + settled, 0, settled, annotate("aurora", 2)), A);
+
+      assertThat(Stream.of(amendment(1, -1), amendment(0, -1), amendment(0, seq)))
+          .allSatisfy(resend -> assertThat(ask(resend, A)).isEqualTo(first));
+      assertThat(ask(amendment(0, seq + 1), A)).isEqualTo(BoardRefusals.REUSED);
+    }
+  }
+
+  @Test
+  void anEditWithARelativeVersionIsRecognizedAfterALossHasRenumberedIt() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(D));
+    beginAsking(edit(1, 0, 0, BOOKING), D);
+    fleet.runFor(Duration.ofMillis(10));
+    beginAsking(amendment(1, -1), D);
+    fleet.runFor(NOTICED);
+    loseTheMajority();
+
+    long seq = seqOf(ask(edit(1, 0, 0, BOOKING), D));
+
+    assertThat(seqOf(ask(amendment(1, -1), D))).isEqualTo(seq + 1);
+    assertThat(seqOf(ask(amendment(0, seq), D))).isEqualTo(seq + 1);
+    assertThat(ask(edit(2, 0, 0, ifVersion(seq, annotate("aurora", 9))), D))
+        .isEqualTo(BoardRefusals.REUSED);
+  }
+
+  @Test
+  void aChangeOfABoardThatSeemsToLackAMajorityIsRefused() {
+    beginWithNorthOn(7, D, E, F);
+    fleet.network().partition(List.of(E, F));
+    fleet.runFor(CALM);
+
+    for (Command change : List.of(new Command.Resize("north", 4), new Command.Delete("north"))) {
+      assertThat(ask(change, D)).isInstanceOf(Answer.Refused.class);
+    }
+    fleet.network().heal();
+    fleet.runFor(CALM);
+
+    order(new Command.Delete("north"), D);
+  }
+
+  private void loseTheMajority() {
+    fleet.wipe(E, F);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    acceptLossOf(E, F);
+  }
+
+  private Request.Edit amendment(long follows, long version) {
+    return edit(2, follows, 0, ifVersion(version, annotate("aurora", 1)));
+  }
+
+  private Request.Edit edit(long n, long follows, long settled, String op) {
+    return new Request.Edit(
+        "s",
+        "ines",
+        n,
+        fleet.server(A).wallMillis(),
+        settled,
+        List.of(part("north", op)),
+        follows,
+        false);
+  }
+
+  private Request.Edit move(long n, String op) {
+    var parts = List.of(part("east", op), part("north", op));
+    return new Request.Edit("s", "ines", n, fleet.server(A).wallMillis(), 0, parts);
+  }
+
+  private static Request.Part part(String board, String op) {
+    return new Request.Part(board, ("[" + op + "]").getBytes(UTF_8));
+  }
+
+  private static long seqOf(Answer answer) {
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    return ((Answer.Confirmed) answer).seqs().values().iterator().next();
+  }
+}
