@@ -7,6 +7,7 @@ import static tessera.board.Answers.brief;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
@@ -53,15 +54,40 @@ class Format7HistoryTest {
     replica.redeliverAfter(0);
     replica.logged.headMap(replica.position() - EDITS + 4).clear();
 
-    for (int i = 0; i < 3; i++) {
-      replica.settle();
-      replica.pass(Duration.ofSeconds(1));
-    }
+    awaitImport();
     assertThat(replica.notes.records).isEmpty();
     replica.logged.clear();
 
     assertThat(brief(replica.ask(new Request.History("north", 2, 100)))).isEqualTo("catching_up");
     assertThat(history(3)).isEqualTo(formerHashes().subList(3, EDITS));
+  }
+
+  @Test
+  void anImportThatARestartInterruptsKeepsWhatItHasArchived() {
+    logInFormat7();
+    var oldRecords = new TreeMap<>(replica.notes.records);
+    replica.restart();
+    replica.redeliverAfter(0);
+    awaitImport();
+    byte[] checkpoint = replica.board.snapshot();
+
+    // The import's end was not logged, and its messages cannot be read a second time.
+    replica.notes.records.putAll(oldRecords);
+    replica.logged.clear();
+    replica.restart();
+    replica.board.restore(checkpoint);
+    replica.boards.archive().start();
+    awaitImport();
+
+    assertThat(replica.notes.records).isEmpty();
+    assertThat(history(0)).isEqualTo(formerHashes());
+  }
+
+  private void awaitImport() {
+    for (int i = 0; i < 3; i++) {
+      replica.settle();
+      replica.pass(Duration.ofSeconds(1));
+    }
   }
 
   @Test

@@ -139,6 +139,46 @@ final class LastingHistoryTest extends GroupScenario {
   }
 
   @Test
+  void aRestartUnderClocksThatAreAheadExpiresNothing() {
+    confirmManyVia(D, 20);
+    fleet.runFor(UPKEEP);
+
+    setClocks(ofDays(400), D, E, F);
+    fleet.restart(D, E, F);
+    fleet.runFor(UPKEEP);
+
+    historyOf(E, 0);
+  }
+
+  @Test
+  void editsThatSlowClocksHaveDatedAreKeptAsLongAsOthers() {
+    pass(ofDays(30));
+    setClocks(Duration.ZERO, E, F);
+    confirmManyVia(D, 20);
+
+    pass(ofHours(1));
+    fleet.runFor(UPKEEP);
+
+    assertThat(historyOf(D, 0).get(0).timeMillis())
+        .isLessThan(fleet.server(D).wallMillis() - ofDays(29).toMillis());
+  }
+
+  @Test
+  void theDaysAddUpOverRestarts() {
+    confirmManyVia(D, 200);
+    fleet.runFor(UPKEEP);
+    for (int day = 0; day < 8; day++) {
+      pass(ofDays(1));
+      fleet.runFor(ofSeconds(5));
+      fleet.restart(D, E, F);
+      fleet.runFor(ofSeconds(5));
+    }
+    fleet.runFor(UPKEEP);
+
+    assertThat(retain(0)).isEqualTo(new Report.Retention(board.name(), 7, 201));
+  }
+
+  @Test
   void anEditThroughAServerWithAWrongClockHasTheRightTime() {
     for (Duration error : List.of(ofDays(400), ofDays(-400), Duration.ZERO)) {
       setClocks(error, D);

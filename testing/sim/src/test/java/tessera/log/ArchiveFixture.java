@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveSettings;
@@ -25,10 +26,16 @@ final class ArchiveFixture {
   final LogFixture rig;
   final SimulatedArchive folder;
   final List<Owner> owners;
+  private final Supplier<SharedRoom> room;
   private Archive archive;
   private Metrics metrics;
 
   ArchiveFixture(long seed, int streams) {
+    this(seed, streams, SharedRoom::new);
+  }
+
+  ArchiveFixture(long seed, int streams, Supplier<SharedRoom> room) {
+    this.room = room;
     rig = new LogFixture(seed, LogSettings.small());
     folder = rig.disk.archive();
     owners = IntStream.range(0, streams).mapToObj(Owner::new).toList();
@@ -42,7 +49,7 @@ final class ArchiveFixture {
     archive =
         new Archive(
             rig.disk.openArchiveFolder(Runnable::run),
-            new SharedRoom(),
+            room.get(),
             ArchiveSettings.small(),
             rig.log,
             rig.clock(),
@@ -107,7 +114,7 @@ final class ArchiveFixture {
     }
 
     void checkpoint() {
-      stream.protect();
+      assertThat(stream.protect()).isTrue();
       rig.sync();
       checkpoint = entries.size();
     }

@@ -34,6 +34,8 @@ public final class SimulatedArchive {
   private long allowedBytes = Long.MAX_VALUE;
   private long usedBytes;
   private long changesBeforePowerLoss = Long.MAX_VALUE;
+  private long quotaBytes = Long.MAX_VALUE;
+  private boolean isUnwritable;
   private boolean isUnavailable;
   private ReadErrors readErrors = ReadErrors.NONE;
 
@@ -53,6 +55,16 @@ public final class SimulatedArchive {
   /** Sets the archive's share, which is otherwise half of the disk. */
   public void allow(long bytes) {
     allowedBytes = bytes;
+  }
+
+  /** Refuses writes beyond this size of the archive, without any sign in the disk's figures. */
+  public void setQuota(long bytes) {
+    quotaBytes = bytes;
+  }
+
+  /** Sets whether no file can be made, as on a disk without a free inode. */
+  public void setUnwritable(boolean isUnwritable) {
+    this.isUnwritable = isUnwritable;
   }
 
   /** Sets whether no file can be opened, as in a process without a free descriptor. */
@@ -157,6 +169,9 @@ public final class SimulatedArchive {
       @Override
       public NewFile create(String name) throws IOException {
         requireAvailable();
+        if (isUnwritable) {
+          throw new IOException("No space left on device");
+        }
         return new UnfinishedFile(name);
       }
 
@@ -183,7 +198,8 @@ public final class SimulatedArchive {
 
     @Override
     public void append(byte[] bytes, int length) throws IOException {
-      if ((long) content.size() + length > freeBytes.getAsLong()) {
+      if ((long) content.size() + length
+          > Math.min(freeBytes.getAsLong(), quotaBytes - usedBytes)) {
         throw new ArchiveFolder.NoRoomException("No space left on device");
       }
       content.write(bytes, 0, length);
