@@ -73,8 +73,7 @@ public final class Archive {
     this.open = new Batch(log, LEDGERS.get(0), this::onInTheWay);
     this.sealed = new Batch(log, LEDGERS.get(1), this::onInTheWay);
     this.runningTime = new RunningTime(log, clock);
-    this.upkeep =
-        new Upkeep(store, room.join(folder), this::surveyItems, settings, log, clock, metrics);
+    this.upkeep = new Upkeep(store, room, this::surveyItems, settings, log, clock, metrics);
     this.flushTimer = clock.timer(this::flush);
     this.added = metrics.counter("archive_edits_total", "Edits that were added to the history.");
     metrics.gauge("archive_backlog_bytes", "History that waits to be written.", this::backlogBytes);

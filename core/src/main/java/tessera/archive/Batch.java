@@ -41,7 +41,8 @@ final class Batch {
     this.log = log;
     this.ledger = log.ledger(Log.Namespace.HISTORY, ledgerNumber);
     if (ledger.lastIndex() > 0 || ledger.wasDamaged()) {
-      releaseSegments = log.keepAllSegments(this.ifInTheWay);
+      releaseSegments =
+          log.keepSegmentsFrom(ledger.segmentOf(ledger.firstIndex()), this.ifInTheWay);
       ledger.replay(unused -> {}, this::recover);
       if (buffer.isEmpty()) {
         onWritten();
@@ -67,7 +68,7 @@ final class Batch {
       return false;
     }
     if (releaseSegments == null) {
-      releaseSegments = log.keepNewSegments(ifInTheWay);
+      releaseSegments = log.keepSegmentsFrom(Long.MAX_VALUE, ifInTheWay);
     }
     logged.put(stream, buffer.newestAddressOf(stream));
     loggedOrdinals.merge(stream, Ranges.of(entries), Ranges::plus);
@@ -83,7 +84,7 @@ final class Batch {
       return;
     }
     Runnable releaseFormer = releaseSegments;
-    releaseSegments = log.keepNewSegments(ifInTheWay);
+    releaseSegments = log.keepSegmentsFrom(Long.MAX_VALUE, ifInTheWay);
     loggedOrdinals.keySet().forEach(stream -> append(stream, loggedEntriesOf(stream)));
     isMoving = true;
     log.afterSync(

@@ -150,6 +150,10 @@ final class PackStore {
     return readabilityChanges;
   }
 
+  ArchiveFolder folder() {
+    return folder;
+  }
+
   long bytes() throws IOException {
     return packs().stream().mapToLong(Pack::bytes).sum();
   }

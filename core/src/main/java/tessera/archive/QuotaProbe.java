@@ -12,11 +12,13 @@ final class QuotaProbe {
   private static final int UPKEEPS_TO_BE_SURE = 3;
   private static final int PIECES = 256;
 
-  private final SharedRoom.Part room;
+  private final ArchiveFolder folder;
+  private final SharedRoom room;
   private final ArchiveSettings settings;
   private long refusedSinceNanos = Clock.NEVER;
 
-  QuotaProbe(SharedRoom.Part room, ArchiveSettings settings) {
+  QuotaProbe(ArchiveFolder folder, SharedRoom room, ArchiveSettings settings) {
+    this.folder = folder;
     this.room = room;
     this.settings = settings;
   }
@@ -32,17 +34,17 @@ final class QuotaProbe {
       refusedSinceNanos = nowNanos;
     } else if (nowNanos - refusedSinceNanos >= UPKEEPS_TO_BE_SURE * settings.upkeepNanos()) {
       refusedSinceNanos = Clock.NEVER;
-      room.onQuotaReached(room.folder().space());
+      room.onQuotaReached(folder.space());
     }
   }
 
   private boolean seemsFree() throws IOException {
-    return room.folder().space().free() > 2 * settings.workingBytes();
+    return folder.space().free() > 2 * settings.workingBytes();
   }
 
   private boolean isRefused() {
     try {
-      ArchiveFolder.NewFile trial = room.folder().create("trial");
+      ArchiveFolder.NewFile trial = folder.create("trial");
       try {
         byte[] piece = new byte[(int) (settings.workingBytes() / PIECES)];
         for (int i = 0; i < PIECES; i++) {

@@ -77,7 +77,7 @@ final class Survey implements Task {
   record Waste(Pack pack, double share) {}
 
   private final PackStore store;
-  private final SharedRoom.Part room;
+  private final SharedRoom room;
   private final Map<Long, Item> items = new LinkedHashMap<>();
   private final long lastKnownBatch;
   private final long targetBytes;
@@ -96,7 +96,7 @@ final class Survey implements Task {
    */
   Survey(
       PackStore store,
-      SharedRoom.Part room,
+      SharedRoom room,
       Collection<Item> items,
       long lastKnownBatch,
       long targetBytes) {

@@ -16,13 +16,13 @@ final class Sweep implements Task {
   private static final double WASTEFUL_SHARE_OF_FULL_DISK = 0.1;
 
   private final PackStore store;
-  private final SharedRoom.Part room;
+  private final SharedRoom room;
   private final Survey survey;
   private final long targetBytes;
   private final Queue<Survey.Waste> left;
   private @Nullable Merge rewrite;
 
-  Sweep(PackStore store, SharedRoom.Part room, Survey survey, long targetBytes) {
+  Sweep(PackStore store, SharedRoom room, Survey survey, long targetBytes) {
     this.store = store;
     this.room = room;
     this.survey = survey;
@@ -40,7 +40,7 @@ final class Sweep implements Task {
     if (next == null) {
       return true;
     }
-    Room now = room.measure(store.bytes());
+    Room now = room.measure(store.bytes(), store.folder().space());
     boolean isWorthIt =
         next.share() >= (now.affordsCopyOf(0) ? WASTEFUL_SHARE : WASTEFUL_SHARE_OF_FULL_DISK);
     if (!isWorthIt && now.usedBytes() <= targetBytes) {

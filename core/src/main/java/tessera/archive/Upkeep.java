@@ -32,7 +32,7 @@ final class Upkeep {
       Optional<Merge> merge) {}
 
   private final PackStore store;
-  private final SharedRoom.Part shared;
+  private final SharedRoom shared;
   private final QuotaProbe quota;
   private final Log log;
   private final Supplier<Map<ArchiveStream, Survey.Item>> items;
@@ -56,7 +56,7 @@ final class Upkeep {
 
   Upkeep(
       PackStore store,
-      SharedRoom.Part shared,
+      SharedRoom shared,
       Supplier<Map<ArchiveStream, Survey.Item>> items,
       ArchiveSettings settings,
       Log log,
@@ -64,7 +64,7 @@ final class Upkeep {
       Metrics metrics) {
     this.store = store;
     this.shared = shared;
-    this.quota = new QuotaProbe(shared, settings);
+    this.quota = new QuotaProbe(store.folder(), shared, settings);
     this.log = log;
     this.items = items;
     this.settings = settings;
@@ -136,7 +136,7 @@ final class Upkeep {
     store.submit(
         () -> {
           quota.step(lacksRoom, nowNanos);
-          Room now = shared.measure(store.bytes());
+          Room now = shared.measure(store.bytes(), store.folder().space());
           return new Look(
               now,
               store.bytes(),

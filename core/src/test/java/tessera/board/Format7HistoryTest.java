@@ -48,7 +48,7 @@ class Format7HistoryTest {
   }
 
   @Test
-  void theHistoryLeavesTheLogOnceItIsInTheArchiveAndAnEditWithoutItsMessageIsMissing() {
+  void theHistoryLeavesTheLogOnceItIsInTheArchiveAndAnEditWithoutItsMessageIsGone() {
     logInFormat7();
     replica.restart();
     replica.redeliverAfter(0);
@@ -58,7 +58,7 @@ class Format7HistoryTest {
     assertThat(replica.notes.records).isEmpty();
     replica.logged.clear();
 
-    assertThat(brief(replica.ask(new Request.History("north", 2, 100)))).isEqualTo("catching_up");
+    assertThat(brief(replica.ask(new Request.History("north", 2, 100)))).isEqualTo("gone");
     assertThat(history(3)).isEqualTo(formerHashes().subList(3, EDITS));
   }
 
@@ -77,7 +77,9 @@ class Format7HistoryTest {
     replica.restart();
     replica.board.restore(checkpoint);
     replica.boards.archive().start();
-    awaitImport();
+    for (int i = 0; i < 5; i++) {
+      awaitImport(); // It follows a survey.
+    }
 
     assertThat(replica.notes.records).isEmpty();
     assertThat(history(0)).isEqualTo(formerHashes());

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -24,12 +25,24 @@ final class MemoryHistory implements Log, Ledger {
   /** A real read ends early too, as at the end of a segment. */
   private static final int MAX_RECORDS_PER_READ = 50;
 
-  final TreeMap<Long, byte[]> records = new TreeMap<>();
+  final NavigableMap<Long, byte[]> records;
+  private final NavigableMap<Long, byte[]> messages;
   private final Map<Integer, Ledger> ledgers = new HashMap<>();
   private byte @Nullable [] state;
   private final Queue<Runnable> later;
 
-  MemoryHistory(int number, Queue<Runnable> later) {
+  /** Takes the messages that the group's own ledger has. */
+  MemoryHistory(int number, NavigableMap<Long, byte[]> messages, Queue<Runnable> later) {
+    this(number, new TreeMap<>(), messages, later);
+  }
+
+  private MemoryHistory(
+      int number,
+      NavigableMap<Long, byte[]> records,
+      NavigableMap<Long, byte[]> messages,
+      Queue<Runnable> later) {
+    this.records = records;
+    this.messages = messages;
     ledgers.put(number, this);
     this.later = later;
   }
@@ -37,8 +50,9 @@ final class MemoryHistory implements Log, Ledger {
   @Override
   public Ledger ledger(Namespace namespace, int number) {
     return namespace == Namespace.HISTORY
-        ? ledgers.computeIfAbsent(number, unused -> new MemoryHistory(number, later))
-        : new MemoryHistory(number, later);
+        ? ledgers.computeIfAbsent(number, unused -> new MemoryHistory(number, messages, later))
+        : new MemoryHistory(
+            number, namespace == Namespace.GROUP ? messages : new TreeMap<>(), messages, later);
   }
 
   @Override
@@ -123,8 +137,8 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public Runnable keepNewSegments(LongConsumer ifInTheWay) {
-    return () -> {};
+  public long segmentOf(long index) {
+    return records.containsKey(index) ? 0 : Long.MAX_VALUE;
   }
 
   @Override
@@ -134,7 +148,7 @@ final class MemoryHistory implements Log, Ledger {
   public void makeRoom(long bytes) {}
 
   @Override
-  public Runnable keepAllSegments(LongConsumer ifInTheWay) {
+  public Runnable keepSegmentsFrom(long segment, LongConsumer ifInTheWay) {
     return () -> {};
   }
 

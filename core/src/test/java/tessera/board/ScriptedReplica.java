@@ -52,12 +52,12 @@ final class ScriptedReplica implements Group {
   final Clock clock = new Clock();
   final SkewedClocks clocks = new SkewedClocks(clock);
   final ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
-  final MemoryHistory notes = new MemoryHistory(7, diskReads);
+  final TreeMap<Long, byte[]> logged = new TreeMap<>();
+  final MemoryHistory notes = new MemoryHistory(7, logged, diskReads);
   private final MemoryFolder folder = new MemoryFolder(diskReads);
   private final SplittableRandom random = new SplittableRandom(1);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
-  final TreeMap<Long, byte[]> logged = new TreeMap<>();
   Metrics metrics;
   BoardTable boards;
   Board board;

@@ -1,5 +1,6 @@
 package tessera.board.history;
 
+import java.util.function.Consumer;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.EntryPage;
@@ -7,28 +8,42 @@ import tessera.archive.Ranges;
 import tessera.log.Log;
 
 /**
- * Moves one replica's {@link LoggedHistory} into the archive, after an upgrade. Until all of it is
- * on disk there, the log keeps its segments and serves the reads, even on a full disk. After a
+ * Moves one replica's {@link LoggedHistory} into the archive, after an upgrade. The log serves the
+ * reads meanwhile, and even on a full disk keeps each segment until its edits are in packs. After a
  * restart it takes only what the archive lacks. What the log cannot give is left to the peers.
  */
 final class HistoryImport {
+  /** What follows a step. */
+  enum Next {
+    STEP,
+    PAUSE,
+    NOTHING
+  }
+
+  /** The log cannot shrink meanwhile, so what is unreadable in so many passes is left to peers. */
+  private static final int MAX_PASSES = 120;
+
   private final LoggedHistory source;
   private final ArchiveStream stream;
   private final Archive archive;
-  private final Runnable releaseSegments;
+  private final Log log;
+  private Runnable releaseSegments;
 
   /** The last ordinal to import. A replay gives the archive all later ones. */
   private long last;
 
-  private final boolean isFirstTry;
+  private boolean isScanned;
+  private long lastRead;
+  private boolean hasPassFailed;
+  private int passes;
   private boolean isOver;
 
   HistoryImport(LoggedHistory source, ArchiveStream stream, Archive archive, Log log) {
     this.source = source;
     this.stream = stream;
     this.archive = archive;
-    this.isFirstTry = stream.isBlank();
-    this.releaseSegments = log.keepAllSegments(unused -> {});
+    this.log = log;
+    this.releaseSegments = log.keepSegmentsFrom(0, unused -> {});
     this.last = source.lastInFullBatches();
     stream.holdElsewhere(last);
   }
@@ -64,50 +79,73 @@ final class HistoryImport {
     return isOver || stream.isChecked();
   }
 
+  /** Returns the oldest segment that has yet to be read. */
+  long nextSegment() {
+    return isScanned ? source.segmentNeededAfter(lastRead) : -1;
+  }
+
   /**
-   * Runs the import.
+   * Scans the log, or imports a page.
    *
-   * @param onRead is called when the log has been read, so that the next import can begin
    * @param onOver is called when all is on disk, unless the import was cancelled
    */
-  void run(Runnable onRead, Runnable onOver) {
-    if (isFirstTry && !stream.missing().contains(1)) {
-      stream.raiseFloor(Math.min(last, source.after())); // The earlier release had let these go.
-    }
-    takeAfter(0, onRead, onOver);
-  }
-
-  private void takeAfter(long after, Runnable onRead, Runnable onOver) {
-    Ranges rest = stream.absent().within(Ranges.of(Math.max(after, source.after()), last));
+  void step(Consumer<Next> done, Runnable onOver) {
+    Ranges rest = stream.absent().within(Ranges.of(Math.max(lastRead, source.after()), last));
     if (isOver) {
-      onRead.run();
-    } else if (rest.isEmpty()) {
-      finish(onRead, onOver);
-    } else {
+      done.accept(Next.NOTHING);
+    } else if (!isScanned) {
+      source.scan(() -> onScanned(done));
+    } else if (!rest.isEmpty()) {
       Ranges.Range next = rest.ranges().get(0);
-      source.read(
-          next.after(),
-          next.last(),
-          found -> {
-            if (!isOver) {
-              stream.supply(found.entries());
-            }
-            archive.afterRoom(() -> takeAfter(found.last(), onRead, onOver));
-          });
+      source.read(next.after(), next.last(), found -> take(found, done));
+    } else if (hasPassFailed && ++passes < MAX_PASSES) {
+      hasPassFailed = false;
+      lastRead = 0;
+      done.accept(Next.PAUSE);
+    } else {
+      archive.afterWritten(() -> finish(onOver));
+      archive.hurry();
+      done.accept(Next.NOTHING);
     }
   }
 
-  private void finish(Runnable onRead, Runnable onOver) {
-    archive.afterWritten(
-        () -> {
-          if (!isOver) {
-            stream.reduceLedger();
-            cancel();
-            onOver.run();
-          }
-        });
-    archive.hurry();
-    onRead.run();
+  private void onScanned(Consumer<Next> done) {
+    isScanned = true;
+    long after = Math.min(last, source.after());
+    boolean isAllAbsent = Ranges.of(0, after).minus(stream.absent()).isEmpty();
+    if (!isOver && isAllAbsent && !stream.missing().contains(1)) {
+      stream.raiseFloor(after); // The earlier release had let these go.
+    }
+    keepSegmentsFrom(nextSegment());
+    done.accept(Next.STEP);
+  }
+
+  private void take(LoggedHistory.Found found, Consumer<Next> done) {
+    if (!isOver) {
+      stream.supply(found.entries());
+    }
+    lastRead = found.last();
+    hasPassFailed |= found.hasFailed();
+    if (!hasPassFailed) {
+      long segment = nextSegment();
+      archive.afterWritten(() -> keepSegmentsFrom(segment));
+    }
+    archive.afterRoom(() -> done.accept(Next.STEP));
+  }
+
+  private void keepSegmentsFrom(long segment) {
+    if (!isOver) {
+      releaseSegments.run();
+      releaseSegments = log.keepSegmentsFrom(segment, unused -> {});
+    }
+  }
+
+  private void finish(Runnable onOver) {
+    if (!isOver) {
+      stream.reduceLedger();
+      cancel();
+      onOver.run();
+    }
   }
 
   void cancel() {

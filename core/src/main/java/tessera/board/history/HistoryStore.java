@@ -1,10 +1,6 @@
 package tessera.board.history;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +13,6 @@ import tessera.runtime.Clock;
 
 /** What the histories of all a node's replicas share. */
 public final class HistoryStore {
-  private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
-
   private final Archive archive;
   private final Log log;
   private final HistoryBudget budget;
@@ -27,15 +21,14 @@ public final class HistoryStore {
   /** The ledgers that the log had at the start, and that no replica has claimed yet. */
   private final Set<Integer> unclaimed;
 
-  private final Queue<Runnable> imports = new ArrayDeque<>();
-  private final Clock.Timer nextImport;
+  private final ImportQueue imports;
 
   public HistoryStore(Archive archive, Log log, HistoryBudget budget, Clock clock) {
     this.archive = archive;
     this.log = log;
     this.budget = budget;
     this.unclaimed = new TreeSet<>(log.ledgers(Log.Namespace.HISTORY));
-    this.nextImport = clock.timer(() -> imports.element().run());
+    this.imports = new ImportQueue(clock);
     Archive.LEDGERS.forEach(unclaimed::remove);
     unclaimed.remove(Archive.TIME_LEDGER);
   }
@@ -91,25 +84,7 @@ public final class HistoryStore {
     return unclaimed.remove(ledgerNumber);
   }
 
-  /** Runs the import later, after those that came before it. */
   void schedule(HistoryImport work, Runnable onOver) {
-    imports.add(
-        () -> {
-          if (work.canRun()) {
-            work.run(this::onImportRead, onOver);
-          } else {
-            nextImport.setAfter(POLL_NANOS);
-          }
-        });
-    if (imports.size() == 1) {
-      nextImport.setAfter(0);
-    }
-  }
-
-  private void onImportRead() {
-    imports.remove();
-    if (!imports.isEmpty()) {
-      nextImport.setAfter(0);
-    }
+    imports.add(work, onOver);
   }
 }

@@ -1,5 +1,6 @@
 package tessera.board.history;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -25,17 +26,33 @@ final class LoggedHistory {
   private static final int MAX_READS_IN_FLIGHT = 256;
   private static final int USUAL_RECORD_BYTES = 24;
 
-  /** The edits that were found among those up to {@code last}, in ascending order. */
-  record Found(List<Entry> entries, long last) {}
+  private static final long NOT_KEPT = Long.MAX_VALUE;
+
+  /**
+   * The edits that were found among those up to {@code last}, in ascending order.
+   *
+   * @param hasFailed whether the log has others among them, which could not be read
+   */
+  record Found(List<Entry> entries, long last, boolean hasFailed) {}
+
+  /** No edit after this ordinal needs this segment, or an older one. */
+  private record Need(long segment, long lastOrdinal) {}
 
   private final Group group;
   private final Ledger batches;
   private final Ledger copies;
+  private final Ledger messages;
+
+  /** In ascending order. A part of a multi-board edit may be applied long after its message. */
+  private final ArrayDeque<Need> needs = new ArrayDeque<>();
+
+  private long firstScanned = Long.MAX_VALUE;
 
   LoggedHistory(Group group, Log log) {
     this.group = group;
     this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
     this.copies = log.ledger(Log.Namespace.HISTORY, copiesLedgerOf(group));
+    this.messages = log.ledger(Log.Namespace.GROUP, group.id().number());
   }
 
   static int copiesLedgerOf(Group group) {
@@ -49,11 +66,64 @@ final class LoggedHistory {
     }
   }
 
-  /** Returns the ordinal before the first edit that may be here, or the highest number. */
+  /** Finds out which segments the edits need. The callback runs later. */
+  void scan(Runnable done) {
+    scanFrom(batches.firstIndex(), done);
+  }
+
+  private void scanFrom(long first, Runnable done) {
+    batches.read(
+        first,
+        MAX_READS_IN_FLIGHT * USUAL_RECORD_BYTES,
+        read -> {
+          if (first > batches.lastIndex()) {
+            done.run();
+            return;
+          }
+          if (read.isEmpty()) {
+            addNeed(0, (first - 1) * RECORDS_PER_BATCH + 1); // It may be readable later.
+            addNeed(0, first * RECORDS_PER_BATCH);
+          }
+          for (int i = 0; i < read.size(); i++) {
+            scanBatch(first + i, read.get(i));
+          }
+          scanFrom(first + Math.max(1, read.size()), done);
+        });
+  }
+
+  private void scanBatch(long index, byte[] batch) {
+    long ordinal = (index - 1) * RECORDS_PER_BATCH;
+    for (HistoryRecord record : HistoryRecord.readAll(batch)) {
+      ordinal++;
+      long segment = messages.segmentOf(record.position());
+      if (segment != NOT_KEPT || record.part() != null) {
+        addNeed(Math.min(segment, batches.segmentOf(index)), ordinal);
+      }
+    }
+  }
+
+  private void addNeed(long segment, long ordinal) {
+    firstScanned = Math.min(firstScanned, ordinal);
+    while (!needs.isEmpty() && needs.getLast().segment >= segment) {
+      needs.removeLast();
+    }
+    needs.add(new Need(segment, ordinal));
+  }
+
+  /** After a scan, returns the oldest segment that the edits after this one need. */
+  long segmentNeededAfter(long ordinal) {
+    long ofRecords =
+        needs.stream()
+            .filter(need -> need.lastOrdinal > ordinal)
+            .mapToLong(Need::segment)
+            .findFirst()
+            .orElse(NOT_KEPT);
+    return Math.min(ofRecords, copies.segmentOf(Math.max(ordinal + 1, copies.firstIndex())));
+  }
+
+  /** After a scan, returns the ordinal before the first edit that may be here, or a huge number. */
   long after() {
-    return Math.min(
-        isEmpty(batches) ? Long.MAX_VALUE : (batches.firstIndex() - 1) * RECORDS_PER_BATCH,
-        isEmpty(copies) ? Long.MAX_VALUE : copies.firstIndex() - 1);
+    return Math.min(firstScanned - 1, isEmpty(copies) ? Long.MAX_VALUE : copies.firstIndex() - 1);
   }
 
   /** Returns an ordinal beyond which no edit is here. */
@@ -98,7 +168,11 @@ final class LoggedHistory {
                   .toList();
           if (records.isEmpty()) {
             long lackingBatches = Math.max(index, batches.firstIndex() - 1);
-            done.accept(new Found(List.of(), Math.min(end, lackingBatches * RECORDS_PER_BATCH)));
+            done.accept(
+                new Found(
+                    List.of(),
+                    Math.min(end, lackingBatches * RECORDS_PER_BATCH),
+                    read.isEmpty() && batches.segmentOf(index) != NOT_KEPT));
           } else {
             new MessageReads(after, done).start(records);
           }
@@ -115,7 +189,7 @@ final class LoggedHistory {
             var in = new Decoder(events.get(i));
             entries.add(ArchivedEdit.toEntry(after + 1 + i, EventCodec.readUntimedEdit(in)));
           }
-          done.accept(new Found(entries, after + Math.max(1, entries.size())));
+          done.accept(new Found(entries, after + Math.max(1, entries.size()), entries.isEmpty()));
         });
   }
 
@@ -134,6 +208,7 @@ final class LoggedHistory {
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private long last;
     private int unfinished = 1;
+    private boolean hasFailed;
 
     MessageReads(long after, Consumer<Found> done) {
       this.last = after;
@@ -157,6 +232,8 @@ final class LoggedHistory {
               if (part != null) {
                 found.put(
                     ordinal, ArchivedEdit.toEntry(ordinal, 0, record.hash(), record.view(), part));
+              } else if (message == null) {
+                hasFailed |= messages.segmentOf(record.position()) != NOT_KEPT;
               }
               finishOne();
             });
@@ -166,7 +243,7 @@ final class LoggedHistory {
 
     private void finishOne() {
       if (--unfinished == 0) {
-        done.accept(new Found(List.copyOf(found.values()), last));
+        done.accept(new Found(List.copyOf(found.values()), last, hasFailed));
       }
     }
   }

@@ -41,6 +41,9 @@ public interface Ledger {
   /** Returns the index of the newest record, or else that of the checkpoint, or else 0. */
   long lastIndex();
 
+  /** Returns the segment in which a record begins, or the highest number if it is not kept. */
+  long segmentOf(long index);
+
   /**
    * Atomically drops any records at or after {@code index} and adds this one. The index must be
    * after the checkpoint and leave no gap. In the history namespace a gap is allowed, and drops all

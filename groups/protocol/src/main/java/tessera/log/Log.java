@@ -65,16 +65,13 @@ public interface Log {
   boolean reserveForMove(long bytes);
 
   /**
-   * Keeps the segments of all later changes, and so the records of the history's namespace in them,
-   * until the returned action is run. That holds on a full disk too.
+   * Keeps a segment and all later ones, and so the dispensable records in them, until the returned
+   * action is run. That holds on a full disk too. The segment that is being written is always kept.
    *
    * @param ifInTheWay is told how many bytes are kept, now and then while the log lacks room for
    *     that reason. It may write its records again, and let the old ones go
    */
-  Runnable keepNewSegments(LongConsumer ifInTheWay);
-
-  /** Works like {@link #keepNewSegments}, for the present segments too. */
-  Runnable keepAllSegments(LongConsumer ifInTheWay);
+  Runnable keepSegmentsFrom(long segment, LongConsumer ifInTheWay);
 
   /**
    * Sets whether the log counts as {@linkplain #isExhausted exhausted}, because something else that

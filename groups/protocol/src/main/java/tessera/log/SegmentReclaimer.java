@@ -92,7 +92,7 @@ final class SegmentReclaimer {
     }
   }
 
-  /** See {@link Log#keepNewSegments}. */
+  /** See {@link Log#keepSegmentsFrom}. */
   Runnable keepFrom(long segment, LongConsumer ifInTheWay) {
     var keeper = new Keeper(segment, ++lastKeeper, ifInTheWay);
     keepers.add(keeper);

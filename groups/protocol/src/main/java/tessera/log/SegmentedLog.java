@@ -211,13 +211,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public Runnable keepNewSegments(LongConsumer ifInTheWay) {
-    return reclaimer.keepFrom(LogOffset.segment(writer.end()), ifInTheWay);
-  }
-
-  @Override
-  public Runnable keepAllSegments(LongConsumer ifInTheWay) {
-    return reclaimer.keepFrom(segments.oldest(), ifInTheWay);
+  public Runnable keepSegmentsFrom(long segment, LongConsumer ifInTheWay) {
+    return reclaimer.keepFrom(Math.min(segment, LogOffset.segment(writer.end())), ifInTheWay);
   }
 
   @Override

@@ -101,6 +101,15 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
+  public long segmentOf(long index) {
+    forgetReclaimed();
+    return contents.records().has(index)
+        ? LogOffset.segment(
+            FrameLocation.position(contents.records().placesOf(index)[0], segments.oldest()))
+        : Long.MAX_VALUE;
+  }
+
+  @Override
   public int prefetch(int depth) {
     return depth == 0 ? (int) key + Prefetch.field(copy) : contents.prefetch(depth - 1);
   }

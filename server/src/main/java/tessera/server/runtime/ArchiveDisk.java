@@ -7,7 +7,9 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +24,14 @@ public final class ArchiveDisk {
 
   private final double share;
   private final int lanes;
-  private final SharedRoom room = new SharedRoom();
+  private final List<SharedRoom> room;
+  private final AtomicInteger joined = new AtomicInteger();
 
   /** Takes the share of the file system's size that all archives together may have. */
   public ArchiveDisk(double share, int lanes) {
     this.share = share;
     this.lanes = lanes;
+    this.room = SharedRoom.of(lanes);
   }
 
   /**
@@ -41,7 +45,7 @@ public final class ArchiveDisk {
     loadCompressor(laneFolder);
     return new Archive(
         new ArchiveFiles(folder, share, protocolThread),
-        room,
+        room.get(joined.getAndIncrement()),
         ArchiveSettings.forHeap(Runtime.getRuntime().maxMemory() / lanes),
         stack.log(),
         stack.clock(),

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.archive.Retention;
 import tessera.archive.SharedRoom;
@@ -80,9 +80,9 @@ final class ArchiveRoomTest {
 
   @Test
   void theLanesOfAServerShareOneRoomAndOneLimit() {
-    var room = new SharedRoom();
+    var room = SharedRoom.of(4);
     List<ArchiveFixture> lanes =
-        LongStream.range(0, 4).mapToObj(seed -> new ArchiveFixture(seed, 1, () -> room)).toList();
+        IntStream.range(0, 4).mapToObj(i -> new ArchiveFixture(i, 1, () -> room.get(i))).toList();
     lanes.forEach(lane -> lane.folder.allow(250_000));
     lanes.forEach(lane -> lane.owners.get(0).append(50, 1_000));
     runTogether(lanes);
