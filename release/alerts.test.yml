@@ -230,7 +230,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: ticket, job: tessera, instance: s1}
-            exp_annotations: {summary: "The history on s1 is running out of room, and the largest boards lose theirs early"}
+            exp_annotations: {summary: "The history on s1 is running out of room"}
 
   - interval: 1m
     input_series:
@@ -247,11 +247,11 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tessera_archive_failing{job="tessera", instance="s1"}', values: '0 1x30'}
+      - {series: 'tessera_archive_failing{job="tessera", instance="s1"}', values: '0 3x30'}
       - {series: 'tessera_archive_failing{job="tessera", instance="s2"}', values: '0 1 0x30'}
     alert_rule_test:
       - alertname: TesseraHistoryAtRisk
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: ticket, job: tessera, instance: s1}
-            exp_annotations: {summary: "s1 cannot write its history, or has found damage in it"}
+            exp_annotations: {summary: "s1 cannot write or read its history, or has found damage in it"}
