@@ -96,6 +96,7 @@ final class PermanentFailureCheck {
       require(
           entry.roster().stream().noneMatch(dead::sameHost)
               || entry.pinned()
+              || entry.kept() != null
               || able < entry.size(),
           REPAIR,
           "%s is still in %s: %s",
