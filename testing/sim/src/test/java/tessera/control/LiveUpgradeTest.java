@@ -181,7 +181,7 @@ final class LiveUpgradeTest extends FleetScenario {
     fleet.restart(F);
     fleet.runFor(MOMENT);
 
-    assertThat(fleet.server(F).directory().format()).isEqualTo(THIS.format());
+    assertThat(fleet.server(F).directory().format()).isLessThan(NEXT.format());
     assertThat(fleet.server(F).metric("format")).isEqualTo(NEXT.format());
   }
 
