@@ -1,20 +1,7 @@
-import { expect, type Page } from "@playwright/test";
+import { expect } from "@playwright/test";
 import { api, createQuay, disturb, edit, expectCall, hour, SERVERS, urlOf } from "./cluster.ts";
 import { Planner, test } from "./planner.ts";
 import { SocketProxy } from "./socket-proxy.ts";
-
-/** Edits that have reached the browser's disk, which takes a moment after they show. */
-function stored(page: Page): Promise<number> {
-  return page.evaluate(async () => {
-    const done = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve) =>
-        request.addEventListener("success", () => resolve(request.result)),
-      );
-    return done(
-      (await done(indexedDB.open("tessera"))).transaction("edits").objectStore("edits").count(),
-    );
-  });
-}
 
 test("a reload keeps unanswered edits, and each is applied once", async ({ open }) => {
   const board = await createQuay("reload");
@@ -26,7 +13,7 @@ test("a reload keeps unanswered edits, and each is applied once", async ({ open 
   await ada.shift("Aurora", 2);
   await expectCall(board, "a", { start: hour(6) });
   await ada.shift("Petrel", 5);
-  await expect.poll(() => stored(ada.page)).toBe(2);
+  await expect.poll(() => ada.stored()).toBe(2);
   await ada.page.reload();
   await expect(ada.saving).toHaveText("2 edits pending");
 
@@ -35,7 +22,7 @@ test("a reload keeps unanswered edits, and each is applied once", async ({ open 
   await ada.expectCaughtUp(board, 3);
   await expectCall(board, "p", { start: hour(15) });
   await expect(ada.alert).toHaveCount(0);
-  await expect.poll(() => stored(ada.page)).toBe(0);
+  await expect.poll(() => ada.stored()).toBe(0);
 });
 
 test("a closed tab's edits go on in the next tab, and an open tab keeps its own", async ({
@@ -58,7 +45,7 @@ test("a closed tab's edits go on in the next tab, and an open tab keeps its own"
   tap.delayEdits();
   await ada.shift("Aurora", 1);
   await ada.shift("Petrel", 5);
-  await expect.poll(() => stored(ada.page)).toBe(3);
+  await expect.poll(() => ada.stored()).toBe(3);
   const bystander = await newTab();
   await bystander.expectCaughtUp(board, 2);
   await ada.page.close();
@@ -71,9 +58,9 @@ test("a closed tab's edits go on in the next tab, and an open tab keeps its own"
   await next.expectCaughtUp(board, 4);
   await expectCall(board, "a", { start: hour(7) });
   await expect(next.page.locator(".banners")).toContainText(
-    /Saved 2 edits of the 3 .*You moved call p on Closed, which was not saved/,
+    /Saved 2 edits of the 3 .*You moved Petrel on Closed, which was not saved/,
   );
-  await expect.poll(() => stored(next.page)).toBe(0);
+  await expect.poll(() => next.stored()).toBe(0);
 });
 
 test("on a minority side the page says so and is read-only, until the cut heals", async ({

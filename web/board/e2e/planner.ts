@@ -28,6 +28,10 @@ export class Planner {
     this.saving = page.getByLabel("Saving");
   }
 
+  button(name: string): Locator {
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
   pane(place = 0): Locator {
     return this.page.locator(".pane").nth(place);
   }
@@ -56,6 +60,26 @@ export class Planner {
     const { middle } = await this.hull(vessel, place);
     await this.page.mouse.click(middle.x, middle.y);
     await expect(this.form).toBeVisible();
+  }
+
+  async find(vessel: string): Promise<void> {
+    await this.page.keyboard.press("f");
+    await this.page.getByRole("dialog").getByRole("combobox").fill(vessel);
+    await this.page.keyboard.press("Enter");
+    await expect(this.form.getByRole("heading")).toHaveText(vessel);
+  }
+
+  /** Counts the edits that have reached the browser's disk, which takes a moment after they show. */
+  stored(): Promise<number> {
+    return this.page.evaluate(async () => {
+      const done = <T>(request: IDBRequest<T>) =>
+        new Promise<T>((resolve) =>
+          request.addEventListener("success", () => resolve(request.result)),
+        );
+      return done(
+        (await done(indexedDB.open("tessera"))).transaction("edits").objectStore("edits").count(),
+      );
+    });
   }
 
   /** Presses the mouse button and moves the pointer. `drop` releases the button. */

@@ -5,6 +5,7 @@ import { Account } from "./account/account.ts";
 import { acceptLinkedToken, pastedTokens, takeTokenFromAddress } from "./account/pasted.ts";
 import { provider } from "./account/provider.ts";
 import { SignIn } from "./account/SignIn.tsx";
+import { guardUnstored } from "./plan/unstored.ts";
 import { App } from "./shell/App.tsx";
 import { servers } from "./shell/session.ts";
 import { restoreTheme } from "./shell/theme.ts";
@@ -30,7 +31,11 @@ async function start() {
   });
   return (
     <TesseraProvider client={client}>
-      <App account={account} restored={client.unanswered.current()} />
+      <App
+        account={account}
+        restored={client.unanswered.current()}
+        unstored={guardUnstored(client)}
+      />
     </TesseraProvider>
   );
 }

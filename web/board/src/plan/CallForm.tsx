@@ -1,17 +1,18 @@
 import type { Amendment } from "@tessera/client/berth-plan";
 import { useView } from "@tessera/client/react";
 import { ArrowRightLeft, SearchX, Trash2, X } from "lucide-react";
-import { type FormEvent, useEffect, useMemo, useRef, useState, useSyncExternalStore } from "react";
-import { duration, type Zone, zoneOf } from "../chart/time.ts";
+import { type FormEvent, useEffect, useMemo, useRef, useSyncExternalStore } from "react";
+import { duration, zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { EmptyState, IconButton } from "../shell/widgets.tsx";
 import { Clashes } from "./Clashes.tsx";
 import { CustomFields } from "./CustomFields.tsx";
 import { craneList, nameOf } from "./describe.ts";
-import { draftFor, hasTyping, typedInto } from "./draft.ts";
+import { draftFor, hasBadTime, hasTyping, problemWith, typedInto } from "./draft.ts";
 import type { Editor, Selection } from "./editor.ts";
 import { callsDuring, moved, movedAcross, opsOf, type PlanBoard, type Proposal } from "./moves.ts";
 import { explain } from "./outcomes.ts";
+import { TimeField } from "./TimeField.tsx";
 
 interface Props {
   readonly board: PlanBoard;
@@ -32,7 +33,11 @@ export function CallForm({ board, selection, editor }: Props) {
   const plan = (draft?.seen ?? view).state;
   const { berths, cranes } = plan;
   const isUnsent =
-    draft && !draft.isSaving && draft.call.berth !== "" && (draft.isBooking || hasTyping(draft));
+    draft &&
+    !draft.isSaving &&
+    !hasBadTime(draft) &&
+    draft.call.berth !== "" &&
+    (draft.isBooking || hasTyping(draft));
   const [wanted, base] = isUnsent ? [draft.call, draft.isBooking ? undefined : draft.base] : [];
   const unsent = useMemo(
     (): Proposal | undefined =>
@@ -87,19 +92,27 @@ export function CallForm({ board, selection, editor }: Props) {
 
   function discard() {
     drafts.discard((each) => each === draft);
-    if (stored) toChart();
+    if (stored) form.current?.focus();
     else close();
   }
 
+  const editable = editor.canEdit(board);
+  const op = unsent && opsOf(unsent)[0]?.op;
+  const problem = problemWith(draft);
+  const canSave = editable && op && !problem && clashes.length === 0;
+
   const save = (event: FormEvent) => {
     event.preventDefault();
-    if (unsent && clashes.length === 0) void drafts.save(draft, board, () => editor.submit(unsent));
-    toChart();
+    if (!canSave) return;
+    void drafts.save(draft, board, () => editor.submit(unsent));
+    // On the chart, a Backspace that was meant for the text would cancel the call. Only a crane's
+    // box takes no such key. Text keeps the focus, and the other controls are about to be disabled.
+    const focused = document.activeElement;
+    if (focused?.matches("[name=cranes]")) toChart();
+    else if (!focused?.matches("input, textarea")) form.current?.focus();
   };
 
-  const op = unsent && opsOf(unsent)[0]?.op;
-  const backwards = call.start >= call.end;
-  const conflict = op && !backwards ? board.check(op) : undefined;
+  const conflict = op && !problem ? board.check(op) : undefined;
   const warning = conflict && explain(conflict, plan, call);
   const holders = new Map(
     callsDuring(plan, call, call.id).flatMap((other) =>
@@ -107,7 +120,8 @@ export function CallForm({ board, selection, editor }: Props) {
     ),
   );
   const zone = zoneOf(plan);
-  const editable = editor.canEdit(board);
+  const canType = editor.canType(board);
+  const hasStay = call.start < call.end && !hasBadTime(draft);
   const other = editor.otherThan(board);
   const title = isBooking ? "Book a call" : nameOf(stored ?? call);
   return (
@@ -115,6 +129,7 @@ export function CallForm({ board, selection, editor }: Props) {
       ref={form}
       className="panel"
       aria-label="Call"
+      tabIndex={-1}
       onSubmit={save}
       onKeyDown={({ key }) => key === "Escape" && close()}
     >
@@ -131,16 +146,17 @@ export function CallForm({ board, selection, editor }: Props) {
       </header>
       <div className="clashes" aria-live="polite">
         <Clashes draft={draft} zone={zone} onChange={(next) => drafts.put(next)} />
+        {problem && <p className="notice warn">{problem}</p>}
       </div>
       {/* Without a field that takes the focus, the keyboard could not scroll the form. */}
-      <div className="scrolls" tabIndex={editable ? undefined : 0}>
-        <fieldset className="body" disabled={!editable || isSaving}>
+      <div className="scrolls" tabIndex={canType ? undefined : 0}>
+        <fieldset className="body" disabled={!canType}>
           <label className="field">
             Vessel
             <input
               name="vessel"
               value={call.vessel}
-              maxLength={64}
+              readOnly={isSaving}
               autoComplete="off"
               placeholder="None: the berth is closed"
               onChange={(e) => change({ vessel: e.target.value })}
@@ -148,7 +164,11 @@ export function CallForm({ board, selection, editor }: Props) {
           </label>
           <label className="field">
             Berth
-            <select value={call.berth} onChange={(e) => changeBerth(e.target.value)}>
+            <select
+              value={call.berth}
+              disabled={isSaving}
+              onChange={(e) => changeBerth(e.target.value)}
+            >
               {call.berth === "" && <option value="">Choose a berth</option>}
               {plan.berths.map((berth) => (
                 <option key={berth} value={berth}>
@@ -161,17 +181,19 @@ export function CallForm({ board, selection, editor }: Props) {
             label="Arrival"
             hint={`${zone.name}, ${zone.offsetLabel(call.start)}`}
             zone={zone}
-            time={call.start}
-            onChange={(start) => change({ start })}
+            draft={draft}
+            edge="start"
+            onChange={(next) => drafts.put(next)}
           />
           <TimeField
             label="Departure"
-            hint={backwards ? "" : `${duration(call.end - call.start)} alongside`}
+            hint={hasStay ? `${duration(call.end - call.start)} alongside` : ""}
             zone={zone}
-            time={call.end}
-            onChange={(end) => change({ end })}
+            draft={draft}
+            edge="end"
+            onChange={(next) => drafts.put(next)}
           />
-          <fieldset className="field">
+          <fieldset className="field" disabled={isSaving}>
             <legend>Cranes</legend>
             <div className="chips">
               {plan.cranes.map((crane) => {
@@ -206,17 +228,17 @@ export function CallForm({ board, selection, editor }: Props) {
             Note
             <textarea
               rows={3}
-              maxLength={4096}
+              readOnly={isSaving}
               value={call.note}
               onChange={(e) => change({ note: e.target.value })}
             />
           </label>
           <CustomFields
             plan={plan}
+            readOnly={isSaving}
             fields={call.fields ?? {}}
             onChange={(fields) => change({ fields })}
           />
-          {backwards && <p className="notice warn">The departure must come after the arrival.</p>}
           {warning && (
             <p className="notice warn">
               <span>
@@ -228,7 +250,7 @@ export function CallForm({ board, selection, editor }: Props) {
             <button
               type="button"
               className="button"
-              disabled={!editor.canEdit(other)}
+              disabled={!editable || isSaving || !editor.canEdit(other)}
               onClick={() => editor.submit(movedAcross(board, stored, other))}
             >
               <ArrowRightLeft size={14} /> Move to {titleOf(other.id)}
@@ -237,11 +259,7 @@ export function CallForm({ board, selection, editor }: Props) {
         </fieldset>
       </div>
       <footer>
-        <button
-          type="submit"
-          className="button primary"
-          disabled={!editable || !op || backwards || clashes.length > 0}
-        >
+        <button type="submit" className="button primary" disabled={!canSave}>
           {isSaving ? "Saving…" : isBooking ? "Book" : "Save"}
         </button>
         {hasTyping(draft) && (
@@ -261,33 +279,5 @@ export function CallForm({ board, selection, editor }: Props) {
         )}
       </footer>
     </form>
-  );
-}
-
-function TimeField(props: {
-  label: string;
-  hint: string;
-  zone: Zone;
-  time: number;
-  onChange(time: number): void;
-}) {
-  // A half-typed date is no time at all, and must stay in the field until it is whole.
-  const [partial, setPartial] = useState<string>();
-  return (
-    <label className="field">
-      <span>
-        {props.label} <small>{props.hint}</small>
-      </span>
-      <input
-        type="datetime-local"
-        value={partial ?? props.zone.toField(props.time)}
-        onBlur={() => setPartial(undefined)}
-        onChange={({ target: { value } }) => {
-          const whole = /^2\d{3}-/.test(value);
-          setPartial(whole ? undefined : value);
-          if (whole) props.onChange(props.zone.fromField(value));
-        }}
-      />
-    </label>
   );
 }

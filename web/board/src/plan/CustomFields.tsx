@@ -14,6 +14,7 @@ type Fields = Readonly<Record<string, string>>;
 export function CustomFields(props: {
   plan: Plan;
   fields: Fields;
+  readOnly: boolean;
   onChange(fields: Fields): void;
 }) {
   const values = new Map(Object.entries(props.fields));
@@ -46,7 +47,7 @@ export function CustomFields(props: {
           {name}
           <input
             value={values.get(name) ?? ""}
-            maxLength={255}
+            readOnly={props.readOnly}
             autoComplete="off"
             // biome-ignore lint/a11y/noAutofocus: the user has just asked for this field.
             autoFocus={name === added}
@@ -62,6 +63,7 @@ export function CustomFields(props: {
             placeholder="Add a field, such as IMO"
             value={newName}
             maxLength={64}
+            readOnly={props.readOnly}
             onChange={(e) => setNewName(e.target.value)}
             onKeyDown={(event) => {
               if (event.key !== "Enter") return;

@@ -1,3 +1,4 @@
+import type { Edit } from "@tessera/client";
 import { useUnanswered } from "@tessera/client/react";
 import {
   CircleAlert,
@@ -32,6 +33,8 @@ import { VesselSearch } from "./VesselSearch.tsx";
 interface Props {
   readonly route: Route;
   readonly session: Session;
+  /** The edits that an earlier page left pending. */
+  readonly restored: readonly Edit[];
   /** Another page is shown. The boards, the typing and the undo stacks wait, and notices still appear. */
   readonly isAway: boolean;
   /** Asks for a board to put in the first place, or the second. */
@@ -41,10 +44,10 @@ interface Props {
 const ZOOM_STEP = 1.5;
 
 /** One or two boards, their tools, and the side panel. */
-export function Planner({ isAway, ...props }: Props) {
+export function Planner({ isAway, restored, ...props }: Props) {
   const [ids, setIds] = useState<readonly string[]>([]);
   if (!isAway && ids !== props.route.boards) setIds(props.route.boards);
-  const editor = useEditor(useOpenBoards(ids), props.session);
+  const editor = useEditor(useOpenBoards(ids), props.session, restored);
   return (
     <>
       {!isAway && <Desk {...props} editor={editor} />}
@@ -53,7 +56,12 @@ export function Planner({ isAway, ...props }: Props) {
   );
 }
 
-function Desk({ route, session, onSearch, editor }: Omit<Props, "isAway"> & { editor: Editor }) {
+function Desk({
+  route,
+  session,
+  onSearch,
+  editor,
+}: Omit<Props, "isAway" | "restored"> & { editor: Editor }) {
   const { boards } = editor;
   const unanswered = useUnanswered();
   const [activeId, setActiveId] = useState<string>();
@@ -79,7 +87,9 @@ function Desk({ route, session, onSearch, editor }: Omit<Props, "isAway"> & { ed
 
   function toggleHistory() {
     setHistoryWanted(selected !== undefined || !showsHistory);
-    if (selected) editor.select(selected, undefined);
+    if (selected === undefined) return;
+    setActiveId(selected.id);
+    editor.select(selected, undefined);
   }
 
   const [undo, redo] = readOnly ? [] : [editor.undo, editor.redo];

@@ -15,19 +15,16 @@ const ZONES = ["UTC", ...Intl.supportedValuesOf("timeZone")];
 /** Edits a board's berths, cranes and time zone, and saves all of the changes as one edit. */
 export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }) {
   const view = useView(board);
-  const [typing, setTyping] = useState(
-    () => editor.quayDrafts.get(board.id) ?? { seen: view, draft: draftOf(view.state) },
-  );
-  const [saving, setSaving] = useState(false);
-  const [failure, setFailure] = useState<string>();
-  const { seen, draft } = typing;
+  // The editor keeps all of the form's state, since the form may be reopened while it is being saved.
+  const typing = editor.quayDrafts.get(board.id) ?? { seen: view, draft: draftOf(view.state) };
+  const [merger, setMerger] = useState<string>();
+  const { seen, draft, isSaving: saving = false, failure = merger } = typing;
   const base = seen.state;
   const problem = problemWith(draft);
   const calls = [...view.state.calls.values()];
 
   function keep(next: QuayTyping) {
     const isChanged = JSON.stringify(next.draft) !== JSON.stringify(draftOf(next.seen.state));
-    setTyping(next);
     editor.keepQuayDraft(board.id, isChanged ? next : undefined);
   }
   const setDraft = (changed: QuayDraft) => keep({ seen, draft: changed });
@@ -41,25 +38,28 @@ export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }
   async function save(event: FormEvent) {
     event.preventDefault();
     const now = board.current();
-    const ops = changesAnother(draft, seen, now) ? undefined : opsFor(draft, base, now.state);
+    // The form may show an edit that was pending when it was filled, and has been rejected since.
+    const isStale =
+      seen.pending.some(({ edit }) => !["pending", "confirmed"].includes(edit.state.status)) &&
+      JSON.stringify(draftOf(base)) !== JSON.stringify(draftOf(now.state));
+    const ops =
+      isStale || changesAnother(draft, seen, now) ? undefined : opsFor(draft, base, now.state);
     if (ops === undefined) {
       const { draft: merged, lost } = carriedOver(draft, seen, now);
       keep({ seen: now, draft: merged });
       const except = lost.length > 0 ? `, except for ${lost.join(", ")}` : "";
-      return setFailure(
+      return setMerger(
         `Someone was quicker, so nothing is saved yet. The form now has their changes and yours${except}.`,
       );
     }
     if (ops.length === 0) return discard();
-    setSaving(true);
-    editor.keepQuayDraft(board.id, undefined);
+    setMerger(undefined);
+    keep({ seen, draft, isSaving: true });
     const outcome = await editor.send(board, ops).outcome;
-    if (outcome.status === "confirmed") return onClose();
-    keep(typing);
-    setSaving(false);
-    if (outcome.status !== "rejected") return setFailure(outcome.message);
-    const { title, detail } = explain(outcome, board.current().state, undefined);
-    setFailure(`${title}. ${detail}`);
+    if (outcome.status === "confirmed") return discard();
+    const notice =
+      outcome.status === "rejected" && explain(outcome, board.current().state, undefined);
+    keep({ seen, draft, failure: notice ? `${notice.title}. ${notice.detail}` : outcome.message });
   }
 
   return (
@@ -102,7 +102,7 @@ export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }
             {[failure, problem].filter(Boolean).join(" ") ||
               "List them in their order along the quay. Calls follow a new name."}
           </p>
-          {editor.quayDrafts.has(board.id) && (
+          {editor.quayDrafts.has(board.id) && !saving && (
             <button type="button" className="button" onClick={discard}>
               Discard
             </button>
@@ -148,7 +148,6 @@ function EquipmentList({ noun, first, rows, inUse, onChange }: ListProps) {
             <input
               aria-label={`${noun} ${index + 1}`}
               value={name}
-              maxLength={64}
               // biome-ignore lint/a11y/noAutofocus: the user has just asked for this row.
               autoFocus={was === undefined}
               onChange={(e) => onChange(rows.with(index, { ...row, name: e.target.value }))}

@@ -1,38 +1,50 @@
-import type { Edit, Outcome } from "@tessera/client";
+import type { Edit } from "@tessera/client";
+import { useClient } from "@tessera/client/react";
 import { X } from "lucide-react";
 import { useEffect, useState } from "react";
 import { count, IconButton } from "../shell/widgets.tsx";
-import { describeUnsaved } from "./describe.ts";
+import { recover } from "./inherited.ts";
 
 const MAX_LISTED = 5;
 
 /** Reports what became of the edits that an earlier page left, whichever boards are open now. */
-export function Restored({ edits }: { edits: readonly Edit[] }) {
-  const [outcomes, setOutcomes] = useState<readonly Outcome[]>([]);
-  useEffect(() => void Promise.all(edits.map((edit) => edit.outcome)).then(setOutcomes), [edits]);
-  if (outcomes.length === 0) return null;
-  const troubles = edits.flatMap((edit) => troubleWith(edit) ?? []);
-  const saved = count(edits.length - troubles.length, "edit");
+export function Restored({ edits, unstored }: { edits: readonly Edit[]; unstored: number }) {
+  const client = useClient();
+  const [saved, setSaved] = useState(0);
+  const [troubles, setTroubles] = useState<readonly string[]>([]);
+  const [dismissed, setDismissed] = useState(0);
+  useEffect(() => {
+    for (const edit of edits) {
+      void recover(client, edit).then((trouble) => {
+        if (trouble) setTroubles((earlier) => [...earlier, trouble.report]);
+        else setSaved((earlier) => earlier + 1);
+      });
+    }
+  }, [client, edits]);
+
+  const badNews = troubles.length + unstored;
+  const news = badNews + (saved + troubles.length === edits.length ? saved : 0);
+  if (news === dismissed) return null;
   return (
     <div
-      className={`notice banner ${troubles.length > 0 ? "bad" : "good"}`}
-      role={troubles.length > 0 ? "alert" : "status"}
+      className={`notice banner ${badNews ? "bad" : "good"}`}
+      role={badNews ? "alert" : "status"}
     >
       <div>
-        {troubles.length === 0
-          ? `Saved ${saved} that you had left pending.`
-          : `Saved ${saved} of the ${edits.length} that you had left pending.`}
-        {troubles.slice(0, MAX_LISTED).map((trouble) => (
-          <p key={trouble}>{trouble}</p>
+        {edits.length > 0 &&
+          `Saved ${count(saved, "edit")}${saved < edits.length ? ` of the ${edits.length}` : ""} that you had left pending.`}
+        {unstored > 0 && (
+          <p>
+            Your last {count(unstored, "edit")} may be lost: the page closed before the browser had
+            finished storing. Check the plan.
+          </p>
+        )}
+        {troubles.slice(0, MAX_LISTED).map((trouble, index) => (
+          <p key={index}>{trouble}</p>
         ))}
+        {troubles.length > MAX_LISTED && <p>And {troubles.length - MAX_LISTED} more.</p>}
       </div>
-      <IconButton icon={X} label="Dismiss" onClick={() => setOutcomes([])} />
+      <IconButton icon={X} label="Dismiss" onClick={() => setDismissed(news)} />
     </div>
   );
-}
-
-function troubleWith(edit: Edit): string | undefined {
-  const { state } = edit;
-  if (state.status === "confirmed" || state.status === "pending") return undefined;
-  return `${describeUnsaved(edit, (id) => `call ${id}`)}: ${state.message}.`;
 }

@@ -25,12 +25,14 @@ export function Unsaved({ editor, route }: { editor: Editor; route: Route }) {
         editor.reveal(board, call);
       },
     }));
-  const quays = [...editor.quayDrafts.keys()].map((board) => ({
-    key: board,
-    board,
-    name: "the quay",
-    show: () => editor.setEquipping(board),
-  }));
+  const quays = [...editor.quayDrafts]
+    .filter(([, quay]) => !quay.isSaving)
+    .map(([board]) => ({
+      key: board,
+      board,
+      name: "the quay",
+      show: () => editor.setEquipping(board),
+    }));
   return [...calls, ...quays].map(({ key, board, name, show }) => (
     <button
       key={key}

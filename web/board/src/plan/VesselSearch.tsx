@@ -1,5 +1,6 @@
 import { Ship } from "lucide-react";
 import { useMemo, useState } from "react";
+import { flushSync } from "react-dom";
 import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { Picker } from "../shell/Picker.tsx";
@@ -29,7 +30,9 @@ export function VesselSearch({ editor, onClose }: { editor: Editor; onClose(): v
       footer={`${count(found.length, "call")} on ${boards.map(({ id }) => titleOf(id)).join(" and ")}`}
       onQuery={setQuery}
       onPick={({ board, call }) => {
-        editor.select(board, call.id);
+        // The dialog must close first, since that gives the focus back to the chart that had it.
+        flushSync(() => editor.selectFound(board, call.id));
+        editor.surfaces.get(board.id)?.frame.focus();
         editor.reveal(board.id, board.current().state.calls.get(call.id) ?? call);
       }}
       render={({ board, call, zone }) => (

@@ -1,13 +1,23 @@
 /** Describes calls and edits in text for the user. */
 
 import type { Edit } from "@tessera/client";
-import { type Call, isQuayGuard, type PlanOp } from "@tessera/client/berth-plan";
+import {
+  type Call,
+  isQuayGuard,
+  type Plan,
+  type PlanOp,
+  reusedBy,
+} from "@tessera/client/berth-plan";
 import { type Zone, zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { count } from "../shell/widgets.tsx";
 
 export function nameOf(call: { readonly vessel?: string; readonly note?: string }): string {
   return call.vessel || (call.note ? `Closed: ${call.note.slice(0, 60)}` : "Closed");
+}
+
+export function namesIn(plan: Plan | undefined): (id: string) => string {
+  return (id) => nameOf(plan?.calls.get(id) ?? { vessel: `call ${id}` });
 }
 
 /** "QC4–6" for a run of three or more. */
@@ -70,7 +80,7 @@ export function describeEdit(
         vessel !== undefined && `named ${vessel || "a closure"}`,
         berth !== undefined && `to ${berth}`,
         start !== undefined && `arrives ${zone.moment(start)}`,
-        end !== undefined && !both && `leaves ${zone.moment(end)}`,
+        end !== undefined && `leaves ${zone.moment(end)}`,
         cranes !== undefined && (craneList(cranes) || "no cranes"),
         note !== undefined && (note ? `“${note}”` : "note removed"),
         fields !== undefined && (fieldList(fields) || "fields removed"),
@@ -97,15 +107,40 @@ export function fieldList(fields: Call["fields"]): string {
     .join(" · ");
 }
 
-/** Equipment that is both removed and added has only changed its place in the list. */
 function quayChanges(ops: readonly PlanOp[]): string {
+  const zones = ops.flatMap((op) =>
+    op.op === "equip" && op.timeZone !== undefined ? op.timeZone || "no time zone" : [],
+  );
+  const lists = [listChanges(ops, "Berths"), listChanges(ops, "Cranes")];
+  const names = [...lists.flatMap(({ names }) => names), ...zones].join(" ");
+  return [names, ...lists.flatMap(({ remarks }) => remarks)].filter(Boolean).join(" · ");
+}
+
+/** A name that is both removed and added has changed its place in the list, or its bearer. */
+function listChanges(ops: readonly PlanOp[], list: "Berths" | "Cranes") {
+  const noun = list === "Berths" ? "berths" : "cranes";
   const equips = ops.filter((op) => op.op === "equip");
-  const added = equips.flatMap((op) => [...(op.addBerths ?? []), ...(op.addCranes ?? [])]);
-  const removed = equips.flatMap((op) => [...(op.removeBerths ?? []), ...(op.removeCranes ?? [])]);
-  const changes = [
-    ...added.flatMap((name) => (removed.includes(name) ? [] : `+${name}`)),
-    ...removed.flatMap((name) => (added.includes(name) ? [] : `−${name}`)),
-    ...equips.flatMap(({ timeZone }) => (timeZone === undefined ? [] : timeZone || "no time zone")),
+  const added = new Set(equips.flatMap((op) => op[`add${list}`] ?? []));
+  const removed = new Set(equips.flatMap((op) => op[`remove${list}`] ?? []));
+  const names = [
+    ...[...added].flatMap((name) => (removed.has(name) ? [] : `+${name}`)),
+    ...[...removed].flatMap((name) => (added.has(name) ? [] : `−${name}`)),
   ];
-  return changes.join(" ") || "new order";
+  const reused = reusedBy(ops)[noun];
+  const isSwap = reused.length === 2 && names.length === 0;
+  const before = equips.map((op) => op[`if${list}`]).find(Boolean);
+  const kept = (before ?? [...removed]).filter(
+    (name) => !reused.includes(name) && (added.has(name) || !removed.has(name)),
+  );
+  const after = [
+    ...kept.filter((name) => !removed.has(name)),
+    ...[...added].filter((name) => removed.has(name) && kept.includes(name)),
+  ];
+  const isOnlyRelisted = removed.size > 0 && names.length + reused.length === 0;
+  const remarks = [
+    isSwap && `${noun} ${reused.join(" and ")} swapped names`,
+    !isSwap && reused.length > 0 && `names passed to other ${noun}: ${reused.join(", ")}`,
+    (isOnlyRelisted || kept.some((name, i) => name !== after[i])) && `new order of ${noun}`,
+  ];
+  return { names, remarks };
 }

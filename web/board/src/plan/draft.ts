@@ -1,11 +1,14 @@
 /** What a planner has typed into a call's panel, and how it follows the board until it is saved. */
 
 import { type Amendment, type Call, changesBetween } from "@tessera/client/berth-plan";
+import { FIELD_BYTES, NAME_BYTES, NOTE_BYTES, tooLong } from "./limits.ts";
 import { rebased } from "./moves.ts";
 import { type Seen, successorIn } from "./renames.ts";
 
 /** A part of a call that two planners can disagree about. */
 export type Topic = Exclude<keyof Amendment, "fields"> | `field ${string}`;
+
+export type Edge = "start" | "end";
 
 export interface Draft {
   readonly board: string;
@@ -15,6 +18,8 @@ export interface Draft {
   readonly base: Call;
   /** The call as the planner wants it. Its berth is empty if the chosen one is gone. */
   readonly call: Call;
+  /** What a time's field holds while that is no time. `call` then has the last time that it held. */
+  readonly badTimes: { readonly [edge in Edge]?: string | undefined };
   readonly isBooking: boolean;
   readonly isSaving: boolean;
   /** What has been both typed here and saved by another edit. The planner must choose before saving. */
@@ -24,11 +29,43 @@ export interface Draft {
 }
 
 export function draftFor(board: string, seen: Seen, call: Call, isBooking = false): Draft {
-  return { board, seen, base: call, call, isBooking, isSaving: false, clashes: [], remarks: [] };
+  return {
+    board,
+    seen,
+    base: call,
+    call,
+    badTimes: {},
+    isBooking,
+    isSaving: false,
+    clashes: [],
+    remarks: [],
+  };
 }
 
-export function hasTyping({ base, call }: Draft): boolean {
-  return Object.keys(changesBetween(base, call)).length > 0;
+export function hasBadTime({ badTimes }: Draft): boolean {
+  return (badTimes.start ?? badTimes.end) !== undefined;
+}
+
+export function hasTyping(draft: Draft): boolean {
+  return hasBadTime(draft) || Object.keys(changesBetween(draft.base, draft.call)).length > 0;
+}
+
+/** Returns what must be put right before the draft can be saved, if anything. */
+export function problemWith(draft: Draft): string | undefined {
+  const { call, badTimes } = draft;
+  if (hasBadTime(draft)) {
+    const edge = badTimes.start === undefined ? "departure" : "arrival";
+    return `The ${edge} is incomplete, or there is no such time.`;
+  }
+  if (call.start >= call.end) return "The departure must come after the arrival.";
+  return [
+    tooLong("The vessel’s name", call.vessel, NAME_BYTES),
+    tooLong("The note", call.note, NOTE_BYTES),
+    ...Object.entries(call.fields ?? {}).flatMap(([name, value]) => [
+      tooLong(`The name of the field ${name}`, name, NAME_BYTES),
+      tooLong(`The field ${name}`, value, FIELD_BYTES),
+    ]),
+  ].find(Boolean);
 }
 
 export function typedInto(draft: Draft, set: Amendment): Draft {
@@ -103,11 +140,11 @@ function merged(draft: Draft, stored: Call): Draft {
 }
 
 /** Puts a draft's typing into one on another board, where its berth and cranes mean nothing. */
-export function carried({ base, call, clashes }: Draft, onto: Draft): Draft {
+export function carried({ base, call, clashes, badTimes }: Draft, onto: Draft): Draft {
   const { berth, cranes, ...portable } = changesBetween(base, call);
   const remarks = berth !== undefined || cranes ? ["The move has set the berth and cranes."] : [];
   return typedInto(
-    { ...onto, clashes: [...new Set([...onto.clashes, ...clashes])], remarks },
+    { ...onto, badTimes, clashes: [...new Set([...onto.clashes, ...clashes])], remarks },
     portable,
   );
 }

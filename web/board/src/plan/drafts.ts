@@ -2,7 +2,7 @@
 
 import type { Edit } from "@tessera/client";
 import type { PlanOp } from "@tessera/client/berth-plan";
-import { carried, type Draft, draftFor, followed } from "./draft.ts";
+import { carried, type Draft, draftFor, followed, hasTyping } from "./draft.ts";
 import { type PlanBoard, wantedBy } from "./moves.ts";
 
 export class Drafts {
@@ -23,6 +23,12 @@ export class Drafts {
   put(draft: Draft): void {
     const former = this.find(draft.board, draft.call.id);
     this.#set(former ? this.#all.with(this.#all.indexOf(former), draft) : [...this.#all, draft]);
+  }
+
+  /** Brings back an earlier page's typing, unless the planner has typed into that call since. */
+  restore(draft: Draft): void {
+    const newer = this.find(draft.board, draft.call.id);
+    if (hasTyping(draft) && !(newer && hasTyping(newer))) this.put(draft);
   }
 
   discard(isUnwanted: (draft: Draft) => boolean): void {

@@ -3,15 +3,17 @@
 import type { Edit } from "@tessera/client";
 import { type Call, cancel, type PlanOp } from "@tessera/client/berth-plan";
 import { useClient, useOutcomes } from "@tessera/client/react";
-import { useCallback, useReducer, useState } from "react";
+import { useCallback, useEffect, useLayoutEffect, useReducer, useState } from "react";
 import { type Lanes, timeAt, type Viewport, xOf } from "../chart/geometry.ts";
 import { useExpiring } from "../shell/hooks.ts";
 import type { Session } from "../shell/session.ts";
 import { draftFor } from "./draft.ts";
+import { recover } from "./inherited.ts";
 import { callsNamedBy, opsOf, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
 import {
   conflictTargetsOf,
   craneShortageOf,
+  explainObstacle,
   type Notice,
   type Rejection,
   troubleOf,
@@ -35,6 +37,8 @@ export interface Selection {
   readonly id: string;
   /** The field to put the focus in. */
   readonly focus?: "vessel" | "cranes" | undefined;
+  /** The call was picked in the search field, for which a Backspace may still be meant. */
+  readonly isFound?: boolean;
 }
 
 /** A proposal that is drawn on a chart, but not yet sent. */
@@ -55,7 +59,11 @@ function aroundNow(pxPerHour: number): Viewport {
   return { pxPerHour, start: timeAt({ pxPerHour, start: Date.now() / 1000 }, -NOW_PX) };
 }
 
-export function useEditor(boards: readonly PlanBoard[], session: Session) {
+export function useEditor(
+  boards: readonly PlanBoard[],
+  session: Session,
+  restored: readonly Edit[],
+) {
   const client = useClient();
   // Both boards show the same times, so that a ship's place reads straight across.
   const [view, setView] = useState(() => aroundNow(11));
@@ -73,13 +81,21 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
   const [stacks] = useState(() => new UndoStacks(client));
   const [, onStacksChanged] = useReducer((changes: number) => changes + 1, 0);
 
+  const [own] = useState(() => new WeakSet<Edit>());
+  const [revealed, setRevealed] = useState<{ board: string; call: Call }>();
+
   const canEdit = (board: PlanBoard) => session.mayWrite(board.id) && !board.current().readOnly;
 
   /** Scrolls as little as brings the call into sight. */
-  function reveal(board: string, call: Call) {
-    const surface = surfaces.get(board);
-    if (surface === undefined) return;
-    const { frame, lanes, width } = surface;
+  const reveal = (board: string, call: Call) => setRevealed({ board, call });
+
+  // A panel that opens with the call narrows the chart, so the chart is measured after that.
+  useLayoutEffect(() => {
+    const surface = revealed && surfaces.get(revealed.board);
+    if (!revealed || !surface) return;
+    const { call } = revealed;
+    const { frame, lanes, water } = surface;
+    const width = frame.getBoundingClientRect().right - water.getBoundingClientRect().left;
     setView((view) => {
       const [left, right] = [xOf(view, call.start), xOf(view, call.end)];
       return right > 60 && left < width - 60
@@ -93,6 +109,24 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
     ) {
       frame.scrollTop = top;
     }
+  }, [revealed, surfaces]);
+
+  const { drafts } = typing;
+  useEffect(() => {
+    for (const edit of restored) {
+      void recover(client, edit).then((left) => left?.draft && drafts.restore(left.draft));
+    }
+  }, [client, restored, drafts]);
+
+  /** Reports an edit that the client has taken over from a tab that closed. */
+  async function onAdoptedTrouble(edit: Edit) {
+    const left = await recover(client, edit);
+    if (left === undefined) return;
+    if (left.draft) drafts.restore(left.draft);
+    setFailures((earlier) => [
+      ...earlier,
+      { title: "An edit from a closed tab", detail: left.report },
+    ]);
   }
 
   useOutcomes((edit, outcome) => {
@@ -104,6 +138,8 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
       );
       return;
     }
+    if (restored.includes(edit)) return; // `Restored` reports these.
+    if (!own.has(edit)) return void onAdoptedTrouble(edit);
     const trouble = troubleOf(edit, outcome, boards);
     const { home, wanted } = "anchor" in trouble ? trouble : {};
     if (home && selection?.board === wanted?.board && selection?.id === wanted?.call.id) {
@@ -144,10 +180,11 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
   }, []);
 
   function onSent(edit: Edit) {
+    own.add(edit);
     setRejection(undefined);
     setNotice(undefined);
     onStacksChanged();
-    void typing.drafts.accompany(edit, boards);
+    void drafts.accompany(edit, boards);
   }
 
   function sent(edit: Edit): Edit {
@@ -158,10 +195,17 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
 
   /** Returns undefined when there is nothing to take back. */
   function reverser(direction: Direction) {
-    if (!stacks.can(direction, boards)) return undefined;
+    if (!stacks.can(direction)) return undefined;
     return () => {
       const reversal = stacks.reverse(direction, boards);
-      if (reversal) onSent(reversal);
+      if (reversal) return onSent(reversal);
+      const obstacle = stacks.obstacle(direction, boards);
+      if (obstacle === undefined) return;
+      setRejection(undefined);
+      setNotice({
+        ...explainObstacle(obstacle, boards),
+        ...("edit" in obstacle && { skip: () => stacks.skip(direction, obstacle.edit) }),
+      });
     };
   }
 
@@ -180,6 +224,9 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
     notice: notice ?? failures[0],
     confirmed,
     canEdit,
+    /** Typing needs no majority, so a field keeps the focus through an outage. */
+    canType: (board: PlanBoard) =>
+      session.mayWrite(board.id) && board.current().status.kind !== "failed",
     reveal,
     undo: reverser("undo"),
     redo: reverser("redo"),
@@ -198,9 +245,12 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
       setSelection(id === undefined ? undefined : { board: board.id, id, focus });
     },
 
+    selectFound: (board: PlanBoard, id: string) =>
+      setSelection({ board: board.id, id, isFound: true }),
+
     startBooking(board: PlanBoard, call: Call) {
       if (!canEdit(board)) return;
-      typing.drafts.put(draftFor(board.id, board.current(), call, true));
+      drafts.put(draftFor(board.id, board.current(), call, true));
       setSelection({ board: board.id, id: call.id, focus: "vessel" });
       reveal(board.id, call);
     },

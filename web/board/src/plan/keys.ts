@@ -39,6 +39,7 @@ export function onChartKey(event: KeyboardEvent, board: PlanBoard, editor: Edito
     return true;
   }
   if (call === undefined || !editor.canEdit(board)) return false;
+  if (event.key === "Backspace" && editor.selection?.isFound) return false;
 
   if (event.key === "Enter") editor.select(board, call.id, "vessel");
   else if (event.key === "c") editor.select(board, call.id, "cranes");

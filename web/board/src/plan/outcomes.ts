@@ -5,13 +5,14 @@ import type { Call, Plan, PlanOp } from "@tessera/client/berth-plan";
 import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { count } from "../shell/widgets.tsx";
-import { describeUnsaved, nameOf } from "./describe.ts";
+import { describeUnsaved, nameOf, namesIn } from "./describe.ts";
 import { callsNamedBy, type PlanBoard, type Proposal, wantedBy } from "./moves.ts";
+import type { Obstacle } from "./undo.ts";
 
 export interface Notice {
   readonly title: string;
   readonly detail: string;
-  /** Gives up an undo or a redo that was rejected. */
+  /** Gives up an undo or a redo that is not possible. */
   readonly skip?: () => void;
 }
 
@@ -138,8 +139,29 @@ export function withEdit(
   open: readonly PlanBoard[],
 ): Notice {
   const plan = open.find(({ id }) => id === edit.parts.at(-1)?.board)?.current().state;
-  const nameById = (id: string) => nameOf(plan?.calls.get(id) ?? { vessel: `call ${id}` });
-  return { title, detail: `${describeUnsaved(edit, nameById)}. ${detail}` };
+  return { title, detail: `${describeUnsaved(edit, namesIn(plan))}. ${detail}` };
+}
+
+export function explainObstacle(obstacle: Obstacle, open: readonly PlanBoard[]): Notice {
+  switch (obstacle.kind) {
+    case "unsaved": {
+      const title = "There is nothing to take back";
+      return withEdit(
+        { title, detail: "Skip it to reach the edit before it." },
+        obstacle.edit,
+        open,
+      );
+    }
+    case "closed":
+      return {
+        title: "That edit’s board is closed",
+        detail: `Open ${titleOf(obstacle.board)} to take it back. A move needs both of its boards.`,
+      };
+    case "unknown":
+      return { title: "That may already be taken back", detail: "The history will tell." };
+    case "waiting":
+      return { title: "The last attempt is still pending", detail: "Wait for its answer." };
+  }
 }
 
 export function craneShortageOf({ to, call, was }: Proposal): Notice | undefined {

@@ -8,6 +8,7 @@ import {
   type PlanOp,
   reequip,
 } from "@tessera/client/berth-plan";
+import { NAME_BYTES, tooLong } from "./limits.ts";
 
 /** A berth or crane in the form. */
 export interface Row {
@@ -38,6 +39,10 @@ export function problemWith(draft: QuayDraft): string | undefined {
   ] as const) {
     const names = namesOf(rows);
     if (names.includes("")) return `Every ${noun} needs a name.`;
+    const excess = names
+      .map((name, i) => tooLong(`The name of ${noun} ${i + 1}`, name, NAME_BYTES))
+      .find(Boolean);
+    if (excess) return excess;
     const repeated = names.find((name, index) => names.indexOf(name) < index);
     if (repeated) return `Two ${noun}s are called ${repeated}.`;
   }

@@ -1,14 +1,16 @@
 import { useEffect, useState } from "react";
 import { hasTyping } from "./draft.ts";
 import { Drafts } from "./drafts.ts";
-import type { PlanBoard } from "./moves.ts";
+import type { PlanBoard, PlanView } from "./moves.ts";
 import type { QuayDraft } from "./quay.ts";
-import type { Seen } from "./renames.ts";
 
 /** The form of berths and cranes, and the view that it was filled from. */
 export interface QuayTyping {
-  readonly seen: Seen;
+  readonly seen: PlanView;
   readonly draft: QuayDraft;
+  readonly isSaving?: boolean;
+  /** Why the last attempt to save it failed. */
+  readonly failure?: string;
 }
 
 /** Keeps the typing of every form, open or not, and warns before the tab would lose it. */
@@ -36,10 +38,11 @@ export function useTyping(
   }, [selected, drafts]);
 
   useEffect(() => {
-    // An edit that is being saved is in the client's store, and survives a reload.
+    // An edit that is being saved is the client's: see `guardUnstored`.
     const warn = (event: Event) => {
       const hasUnsaved = drafts.current().some((draft) => hasTyping(draft) && !draft.isSaving);
-      if (hasUnsaved || quayDrafts.size > 0) event.preventDefault();
+      if (hasUnsaved || [...quayDrafts.values()].some((quay) => !quay.isSaving))
+        event.preventDefault();
     };
     addEventListener("beforeunload", warn);
     return () => removeEventListener("beforeunload", warn);

@@ -27,7 +27,7 @@ test.each(["rejected", "failed"])(
     end(stacks.reverse("undo", open), status);
     const second = stacks.reverse("undo", open) as Edit;
     end(second, status);
-    expect([second.id, stacks.can("redo", open)]).toEqual([20, false]);
+    expect([second.id, stacks.can("redo")]).toEqual([20, false]);
 
     stacks.skip("undo", second);
     expect(stacks.reverse("undo", open)?.id).toBe(10);
@@ -38,7 +38,7 @@ test("a rejected redo is tried again, and leaves nothing to undo", () => {
   const { stacks, open } = setUp();
   for (const _ of [1, 2]) end(stacks.reverse("undo", open), "confirmed");
   end(stacks.reverse("redo", open), "rejected");
-  expect(stacks.can("undo", open)).toBe(false);
+  expect(stacks.can("undo")).toBe(false);
   expect(stacks.reverse("redo", open)?.id).toBe(100);
 });
 
@@ -50,9 +50,20 @@ test("undos need not wait for each other, unless the first shows no effect", () 
   expect(stacks.reverse("undo", open)?.id).toBe(10);
 });
 
-test("an undo passes over a rejected edit, but not over one that may have been applied", () => {
+test("an undo passes over rejected edits only when they are skipped, and never over one that may have been applied", () => {
   const { stacks, open } = setUp();
   stacks.record(edit(3, "unknown"));
   stacks.record(edit(4, "rejected"));
+  const last = edit(5, "rejected");
+  stacks.record(last);
+  expect(stacks.reverse("undo", open)).toBeUndefined();
+  stacks.skip("undo", last);
   expect(stacks.reverse("undo", open)?.id).toBe(30);
+});
+
+test("an undo whose outcome is unknown stays on top", () => {
+  const { stacks, open } = setUp();
+  end(stacks.reverse("undo", open), "unknown");
+  expect(stacks.reverse("undo", open)).toBeUndefined();
+  expect(stacks.obstacle("undo", open)?.kind).toBe("unknown");
 });

@@ -25,9 +25,11 @@ interface Props {
   readonly account: Account;
   /** The edits that were still pending when an earlier page was closed. */
   readonly restored: readonly Edit[];
+  /** How many edits this tab's last page had not yet stored. */
+  readonly unstored: number;
 }
 
-export function App({ account, restored }: Props) {
+export function App({ account, restored, unstored }: Props) {
   const { session, needsUser } = useObservable(account);
   const route = useRoute();
   const { servers, unauthorized } = useConnection();
@@ -98,14 +100,20 @@ export function App({ account, restored }: Props) {
       </header>
       <section className="banners" aria-label="Notices">
         <Renewal account={account} />
-        <Restored edits={restored} />
+        <Restored edits={restored} unstored={unstored} />
       </section>
       {onFleet ? (
         <Fleet route={route} session={session} dev={dev} onSearch={() => setSearching(0)} />
       ) : (
         !first && <FirstBoard route={route} />
       )}
-      <Planner route={route} session={session} isAway={onFleet || !first} onSearch={setSearching} />
+      <Planner
+        restored={restored}
+        route={route}
+        session={session}
+        isAway={onFleet || !first}
+        onSearch={setSearching}
+      />
       {searching !== undefined && (
         <BoardSearch
           prompt={searching === 0 ? "Find a board" : "Find a board to open beside this one"}

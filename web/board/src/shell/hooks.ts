@@ -60,16 +60,29 @@ export function useNow(): number {
   return now;
 }
 
+const FIELDS = ":is(input, textarea, select):not(dialog *)";
+
 /** Keys pressed anywhere but in a field or a dialog. The handler says whether it took the key. */
 export function useShortcuts(handle: (event: KeyboardEvent) => boolean): void {
   const latest = useLatest(handle);
   useEffect(() => {
-    const listener = (event: KeyboardEvent) => {
-      const typing = (event.target as Element).closest("input, textarea, select, dialog") !== null;
-      if (!typing && !event.defaultPrevented && latest.current(event)) event.preventDefault();
+    // A field that is removed or disabled drops the focus, while its user types on. So the keys
+    // belong to it until the user points or moves elsewhere.
+    let isInField = false;
+    const onMove = ({ target }: Event) => {
+      isInField = target instanceof Element && target.matches(FIELDS);
     };
-    addEventListener("keydown", listener);
-    return () => removeEventListener("keydown", listener);
+    const onKey = (event: KeyboardEvent) => {
+      if (event.target !== document.body || event.key === "Escape") onMove(event);
+      if (isInField || event.defaultPrevented || document.querySelector("dialog[open]")) return;
+      if (latest.current(event)) event.preventDefault();
+    };
+    const listening = new AbortController();
+    const { signal } = listening;
+    addEventListener("focusin", onMove, { signal });
+    addEventListener("pointerdown", onMove, { signal, capture: true });
+    addEventListener("keydown", onKey, { signal });
+    return () => listening.abort();
   }, [latest]);
 }
 

@@ -1,0 +1,73 @@
+/** Edits that an earlier page made, and that did not go through. Their boards need not be open. */
+
+import type { Client, Edit } from "@tessera/client";
+import { berthPlan, type Call, type PlanOp } from "@tessera/client/berth-plan";
+import { zoneOf } from "../chart/time.ts";
+import { describeEdit, describeUnsaved, namesIn } from "./describe.ts";
+import { type Draft, draftFor, typedInto } from "./draft.ts";
+import { callsNamedBy, type PlanView, wantedBy } from "./moves.ts";
+import { explain } from "./outcomes.ts";
+
+const CHECK_QUAY = "Check the berth and cranes.";
+
+export interface Recovered {
+  /** Says which edit it was, with all of its text, and why it was not saved. */
+  readonly report: string;
+  /** What had been typed into a call's panel for it. */
+  readonly draft: Draft | undefined;
+}
+
+export async function recover(client: Client, edit: Edit): Promise<Recovered | undefined> {
+  const outcome = await edit.outcome;
+  const part = edit.parts.at(-1);
+  if (outcome.status === "confirmed" || part === undefined) return undefined;
+  const board = client.open(part.board, berthPlan);
+  const view = await board.ready().catch(() => undefined);
+  board.close();
+
+  const [plan, ops] = [view?.state, part.ops as readonly PlanOp[]];
+  const own = plan?.calls.get(callsNamedBy(ops)[0] ?? "");
+  const { detail } = describeEdit(ops, [], namesIn(plan), zoneOf(plan));
+  const notice = outcome.status === "rejected" && explain(outcome, plan, own);
+  const why = notice ? `${notice.title}. ${notice.detail}` : outcome.message;
+  return {
+    report: `${describeUnsaved(edit, namesIn(plan))}${detail && ` (${detail})`}. ${why}`,
+    draft: view && edit.parts.length === 1 ? draftOf(part.board, view, ops) : undefined,
+  };
+}
+
+function draftOf(board: string, view: PlanView, ops: readonly PlanOp[]): Draft | undefined {
+  const [op] = ops;
+  const wanted = wantedBy(ops, view.state);
+  if (wanted === undefined) return undefined;
+  const stored = view.state.calls.get(wanted.id);
+  if (stored === undefined) return bookingOf(board, view, wanted);
+  if (op?.op !== "amend") return undefined;
+  // The names of the berth and cranes may since have passed to others.
+  const { berth, cranes, ...set } = op.set;
+  if ((set.vessel ?? set.note ?? set.fields) === undefined) return undefined;
+  const fields = { ...stored.fields, ...set.fields };
+  // The edit does not tell what its planner saw, so any of these values may be a colleague's.
+  const replaced = Object.fromEntries(
+    Object.entries(stored).filter(([name, value]) => name in set && value),
+  );
+  const { detail } = describeEdit([{ ...op, set: replaced }], [], String, zoneOf(view.state));
+  return {
+    ...typedInto(draftFor(board, view, stored), { ...set, fields }),
+    remarks: [
+      `This was not saved before the page closed.${detail && ` Saving it replaces: ${detail}.`}`,
+      ...((berth ?? cranes) ? [CHECK_QUAY] : []),
+    ],
+  };
+}
+
+function bookingOf(board: string, view: PlanView, wanted: Call): Draft {
+  const { berths, cranes } = view.state;
+  const call = {
+    ...wanted,
+    berth: berths.includes(wanted.berth) ? wanted.berth : "",
+    cranes: wanted.cranes.filter((crane) => cranes.includes(crane)),
+  };
+  const blank = { ...call, vessel: "", note: "", fields: {} };
+  return { ...draftFor(board, view, blank, true), call, remarks: [CHECK_QUAY] };
+}
