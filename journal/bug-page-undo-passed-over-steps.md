@@ -6,7 +6,7 @@
 
 **Cause.** The stack searched downwards for the first step that could be taken back.
 
-**Fix.** Only the top step is considered. If its edit was not saved, one of its boards is closed, or an attempt at it is in doubt, a notice says so. Only "Skip this edit" goes further. Dropping a rejected step after one notice was considered, but a double press would then still reach the earlier edit.
+**Fix.** Only the top step is considered. If its edit was not saved, one of its boards is closed, or an attempt at it is in doubt, a notice says so. The planner goes further by "Skip this edit", or by dismissing a lasting notice that names the edit as not saved. Dropping a rejected step after one notice was considered, but a double press would then still reach the earlier edit.
 
 **Cost.** One more click to undo past a rejected edit, or past a run of them.
 

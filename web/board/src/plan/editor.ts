@@ -149,7 +149,8 @@ export function useEditor(
     const refused = refusedReversal(edit, trouble);
     const isInSight = !document.hidden && edit.parts.every(({ board }) => surfaces.has(board));
     if (!isInSight || (outcome.status !== "rejected" && !refused)) {
-      const failure = refused ?? withEdit(trouble, edit, boards);
+      const unsaved = outcome.status === "unknown" ? undefined : edit;
+      const failure = refused ?? { ...withEdit(trouble, edit, boards), unsaved };
       setFailures((earlier) => [...earlier, failure]);
     } else if (refused || !("anchor" in trouble)) {
       setNotice(refused ?? trouble);
@@ -231,7 +232,11 @@ export function useEditor(
     undo: reverser("undo"),
     redo: reverser("redo"),
     dismissRejection: () => setRejection(undefined),
-    dismissNotice: () => (notice ? setNotice(undefined) : setFailures(failures.slice(1))),
+    dismissNotice() {
+      if (notice) return setNotice(undefined);
+      if (failures[0]?.unsaved) stacks.skip("undo", failures[0].unsaved);
+      setFailures(failures.slice(1));
+    },
     goToNow: () => setView(aroundNow(view.pxPerHour)),
     otherThan: (board: PlanBoard) => boards.find((each) => each !== board),
 

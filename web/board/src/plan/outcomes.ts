@@ -14,6 +14,8 @@ export interface Notice {
   readonly detail: string;
   /** Gives up an undo or a redo that is not possible. */
   readonly skip?: () => void;
+  /** The edit that it names as not saved. A planner who dismisses that does not mean to undo it. */
+  readonly unsaved?: Edit | undefined;
 }
 
 interface OnBoard {
