@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.board.machine.BoardMessage;
@@ -20,6 +21,7 @@ import tessera.board.machine.ForgottenEdits;
 import tessera.board.machine.IntervalSet;
 import tessera.board.machine.Timestamps;
 import tessera.group.api.Application;
+import tessera.testing.BrokenPromise;
 
 /** Tests how a board handles edits whose outcomes it has dropped, while its wall clocks jump. */
 class ForgettingTest {
@@ -191,6 +193,19 @@ class ForgettingTest {
     replica.clocks.skewMillis.keySet().retainAll(List.of(ScriptedReplica.A));
 
     assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a board that has forgotten its clients' names cannot tell a new edit from theirs",
+      withExceptions = BrokenPromise.class)
+  void aNewEditIsAppliedWeeksAfterTheClocksWereCorrected() {
+    runAheadForWeeksAndReturnToThatTime();
+
+    Answer answer = replica.ask(replica.edit("new", 1, 0, "1"));
+
+    BrokenPromise.require(
+        answer instanceof Answer.Confirmed, "a connected majority takes edits", answer);
   }
 
   /** Returns the first edit that was made meanwhile. */

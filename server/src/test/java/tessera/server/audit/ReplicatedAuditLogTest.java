@@ -21,6 +21,7 @@ import tessera.api.BackupRequest;
 import tessera.api.Report;
 import tessera.link.TestNetwork;
 import tessera.server.audit.AuditCluster.Server;
+import tessera.testing.BrokenPromise;
 
 @SuppressWarnings("NullAway")
 final class ReplicatedAuditLogTest {
@@ -400,6 +401,31 @@ final class ReplicatedAuditLogTest {
     network.runMillis(60_000);
     a.ask(new AdminAction("maker", "create", "later", "").rationed(), DONE);
     network.runUntil(() -> a.started.contains("later"), 1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rations are kept only in memory",
+      withExceptions = BrokenPromise.class)
+  void aRestartDoesNotRenewARation() {
+    String details = "x".repeat(4_000);
+    for (int i = 0; i < 600; i++) {
+      a.ask(new AdminAction("maker", "create", "b" + i, details).rationed(), NO_BOARD);
+      network.runMillis(i % 100 == 0 ? 500 : 0);
+    }
+    network.runMillis(3_000);
+    assertThat(a.started).hasSizeBetween(400, 520);
+
+    network.kill(a.process);
+    a = cluster.start("a", a.folder);
+    network.runMillis(3_000);
+    for (int i = 0; i < 100; i++) {
+      a.ask(new AdminAction("maker", "create", "c" + i, details).rationed(), NO_BOARD);
+    }
+    network.runMillis(3_000);
+
+    BrokenPromise.require(
+        a.started.size() < 10, "a narrow token's records are rationed", a.started.size() + " more");
   }
 
   @Test

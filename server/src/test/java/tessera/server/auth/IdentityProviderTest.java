@@ -25,8 +25,10 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.server.testing.Await;
 import tessera.server.testing.Provider;
+import tessera.testing.BrokenPromise;
 
 @SuppressWarnings("NullAway.Init") // Each test starts by trusting the provider in its own way.
 final class IdentityProviderTest {
@@ -213,6 +215,27 @@ final class IdentityProviderTest {
     }
 
     assertThat(provider.fetches).hasValue(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a key without the header's thumbprint is never tried",
+      withExceptions = BrokenPromise.class)
+  void aGenuineTokenMayNameACertificateThatItsKeyDoesNot() throws Exception {
+    RSAKey rsa = new RSAKeyGenerator(2048).keyID("rsa").generate();
+    provider.published = List.of(key, rsa);
+    trust("roles", Duration.ZERO);
+    var header =
+        new JWSHeader.Builder(JWSAlgorithm.RS256)
+            .keyID("rsa")
+            .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]));
+    var token = new SignedJWT(header.build(), claims().build());
+    token.sign(new RSASSASigner(rsa));
+    assertThat(verdictOn(sign(rsa, claims()))).isEqualTo("good");
+
+    String verdict = finalVerdictOn(token.serialize());
+
+    BrokenPromise.require(verdict.equals("good"), "a published key's token counts", verdict);
   }
 
   private void start(String rolesClaim, Duration rest) {

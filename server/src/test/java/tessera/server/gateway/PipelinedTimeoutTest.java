@@ -8,9 +8,11 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.gateway.EmbeddedGateway.Client;
+import tessera.testing.BrokenPromise;
 
 /** Tests the timeout of an HTTP request that waits for the answer to the one before it. */
 final class PipelinedTimeoutTest {
@@ -51,6 +53,21 @@ final class PipelinedTimeoutTest {
 
     assertThat(client.heard).containsSubsequence("first", "refused", "too far behind");
     assertThat(gateway.service.requests).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "HTTP answers in order, and the request before it keeps its own timeout",
+      withExceptions = BrokenPromise.class)
+  void itIsAnsweredWithinItsTimeout() {
+    read(1_000);
+
+    pass(10_000);
+
+    BrokenPromise.require(
+        !client.heard.isEmpty(),
+        "every request is answered within its timeout",
+        "nothing was sent");
   }
 
   private void read(long timeoutMillis) {

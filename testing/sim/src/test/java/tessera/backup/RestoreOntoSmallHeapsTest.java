@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
@@ -105,6 +106,17 @@ class RestoreOntoSmallHeapsTest {
     }
     assertThat(small).allMatch(it -> fleet.server(it).metric("board_state_bytes") < heap / 3 * 2);
     setHeap(3 * PAST.bytes(), small);
+    restore(32);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "placement does not know the servers' heaps",
+      withExceptions = BackupException.class)
+  void aClusterThatFitsOnItsLargeServersIsRestoredBesideSmallOnes() {
+    fleet = found(6);
+    setHeap(PAST.bytes() / 4, fleet.serverIds().subList(3, 6));
+
     restore(32);
   }
 

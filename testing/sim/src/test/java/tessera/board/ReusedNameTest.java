@@ -14,10 +14,12 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -136,6 +138,22 @@ final class ReusedNameTest extends MoveScenario {
       recover();
     }
     check.run();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the boards of the first edit know its name",
+      withExceptions = Violation.class)
+  void anEditOfAnotherBoardIsNotAppliedUnderAUsedName() {
+    begin();
+    Submission first = confirm(west.part());
+
+    Submission second = fleet.planner("ines").reuse(nOf(first), north.part());
+    fleet.runUntil(second::isFinal);
+
+    assertKeepsItsOutcome(first);
+    Violation.require(
+        second.outcome().equals(BoardRefusals.REUSED), "a name means one edit", "%s", second);
   }
 
   private Submission assertReused(Submission first, SimulatedBoard.Part... parts) {

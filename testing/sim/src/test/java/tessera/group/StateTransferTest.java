@@ -16,10 +16,12 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupSettings;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.Submission;
 
 /** Tests how slow or empty members catch up, and what that costs the others. */
@@ -100,6 +102,21 @@ final class StateTransferTest extends GroupScenario {
     assertThat(board.on(F).seq()).isLessThan(board.seq() - 1);
     assertThat(edit.isConfirmed()).isTrue();
     recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member that cannot read an edit gives no snapshot from its memory",
+      withExceptions = Violation.class)
+  void twoOfThreeGoOnIfOneLacksAnEditThatTheOtherHasAppliedButCannotRead() {
+    deliverOnlyAtEAndDamageItsRecord();
+    fleet.crash(D);
+    network.heal();
+
+    Submission edit = submitVia(E);
+    fleet.runFor(ofSeconds(60));
+
+    Violation.require(edit.isConfirmed(), "a connected majority takes edits", "%s", edit);
   }
 
   /** F is cut off and lacks the edit. D holds it, but never learns that it is safe. */

@@ -1,0 +1,133 @@
+package tessera.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.api.ServerHeap;
+import tessera.app.StateHash;
+import tessera.server.gateway.EmbeddedGateway.Client;
+import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.http.StaticFiles;
+import tessera.testing.BrokenPromise;
+
+/** A client that keeps reading should keep its connection. */
+final class SteadyReadersTest {
+  private static final String WATCH = "{'type':'watch','ref':1,'board':'north'}";
+
+  /** Leaves 8 MiB for what clients have not read. */
+  private final GatewayResources resources =
+      new GatewayResources(1, false, new ServerHeap(32 << 20));
+
+  @AutoClose
+  private final EmbeddedGateway gateway = new EmbeddedGateway(StaticFiles.NONE, null, resources);
+
+  private final String token = gateway.tokenOf("ines");
+
+  @Test
+  @ExpectedToFail(
+      value = "feeds with holds never merge, so each is charged for the same snapshot",
+      withExceptions = BrokenPromise.class)
+  void aCrowdGetsASnapshotThatListsAPendingMove() {
+    for (int watcher = 0; watcher < 200; watcher++) {
+      watch(WATCH);
+    }
+    var hold = new Event.Held(new EditId("omar", "c", 1), "[]".getBytes(UTF_8));
+
+    publish(new Event.Snapshot("north", 1, StateHash.ZERO, 1, jsonOf(100_000), List.of(hold)));
+
+    requireThatNobodyWasClosed();
+  }
+
+  /** Like a replica that reads its history, the test passes on a page in each turn. */
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells the service how fast a watcher reads",
+      withExceptions = BrokenPromise.class)
+  void aWatchThatResumesFarBackIsNotClosed() {
+    Client watcher = watch("{'type':'watch','ref':1,'board':'north','after':0}");
+    byte[] page = jsonOf(200_000);
+
+    for (int seq = 1; seq <= 200; seq++) {
+      watcher.read(page.length / 10);
+      publish(FakeServer.edit(seq, page));
+    }
+
+    requireThatNobodyWasClosed();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an HTTP answer counts as unread until its last byte has left",
+      withExceptions = BrokenPromise.class)
+  void aSteadyDownloadOfALargeAnswerIsNotCutOff() {
+    gateway.service.answerWith(new Answer.Found(FakeServer.snapshot("1".repeat(6_000_000))));
+    Client reader =
+        gateway.connect().stopReading().request("GET /v1/boards/north?timeoutMs=300000", token, "");
+    gateway.turn();
+    ChannelOutboundBuffer unsent = reader.unsafe().outboundBuffer();
+    assertThat(unsent.totalPendingWriteBytes()).isGreaterThan(6_000_000);
+
+    for (int millis = 0; millis < 10_000; millis += 100) {
+      unsent.removeBytes(50_000); // As a socket does that takes a part of a buffer.
+      pass(reader, 100);
+      BrokenPromise.require(reader.isOpen(), "only a stalled reader is closed", millis + " ms");
+    }
+  }
+
+  /** By default nginx closes a connection after a minute of silence. */
+  @Test
+  @ExpectedToFail(
+      value = "the server sends no pings, and neither does `tessera board watch`",
+      withExceptions = BrokenPromise.class)
+  void theWatchOfAQuietBoardIsNotSilentForAMinute() {
+    Client watcher = watch(WATCH);
+    watcher.heard.setLength(0);
+
+    for (int second = 0; second < 60; second++) {
+      pass(watcher, 1_000);
+    }
+
+    assertThat(watcher.isOpen()).isTrue();
+    BrokenPromise.require(
+        !watcher.heard.isEmpty(), "a watch outlasts a proxy's idle timeout", "nothing was sent");
+  }
+
+  private Client watch(String request) {
+    int before = gateway.service.watchers.size();
+    Client client = gateway.connect().greet(token).text(request);
+    gateway.turn();
+    assertThat(gateway.service.watchers).hasSize(before + 1);
+    return client;
+  }
+
+  private void publish(Event event) {
+    gateway.service.watchers.forEach(watcher -> watcher.accept(event));
+    gateway.turn();
+    gateway.turn();
+  }
+
+  private void pass(Client client, long millis) {
+    gateway.loop.advanceTimeBy(millis, MILLISECONDS);
+    gateway.turn();
+    client.advanceTimeBy(millis, MILLISECONDS);
+    client.runPendingTasks();
+  }
+
+  private void requireThatNobodyWasClosed() {
+    long closed = resources.slowReaders.get();
+    BrokenPromise.require(closed == 0, "a watcher that reads is not too slow", closed + " closed");
+  }
+
+  private static byte[] jsonOf(int bytes) {
+    return ("[\"" + "x".repeat(bytes) + "\"]").getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.control;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.base.ServerId;
+import tessera.sim.check.Violation;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedClient;
+import tessera.sim.fleet.Submission;
+
+/** Tests servers that are cut off from the directory, and are asked about a board that is new. */
+final class MinorityLookupTest extends FleetScenario {
+  @Test
+  @ExpectedToFail(
+      value = "they search for a keeper although they have long reached none",
+      withExceptions = Violation.class)
+  void everyEditIsRefusedWithinASecond() {
+    begin(1, 14, 7);
+    makeBoards(9);
+    fleet.runFor(CALM);
+    List<ServerId> cutOff = fleet.serverIds().subList(3, 14); // Some of them are keepers.
+    fleet.network().partition(cutOff);
+    SimulatedBoard board = fleet.createBoard("north", A, B, C);
+    fleet.runFor(ofSeconds(2));
+    SimulatedClient planner = fleet.planner("omar").withTimeout(ofSeconds(5)).withAttempts(1);
+
+    long longestNanos = 0;
+    for (int round = 0; round < 40; round++) {
+      long sentNanos = fleet.world().nanos();
+      List<Submission> sent = cutOff.stream().map(it -> planner.via(it).submit(board)).toList();
+      fleet.runUntil(() -> sent.stream().allMatch(Submission::isAnswered));
+      assertThat(sent).allMatch(it -> it.lastAnswer() instanceof Answer.Refused);
+      longestNanos = Math.max(longestNanos, fleet.world().nanos() - sentNanos);
+      fleet.runFor(ofMillis(50L * round));
+    }
+
+    Violation.require(
+        longestNanos <= SECONDS.toNanos(1),
+        "a server that is cut off refuses promptly",
+        "it took %s",
+        Duration.ofNanos(longestNanos));
+  }
+}

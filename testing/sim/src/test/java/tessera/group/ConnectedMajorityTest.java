@@ -1,0 +1,123 @@
+package tessera.group;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.sim.check.Violation;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedFolder;
+
+/** A board should go on if a majority is connected and has every confirmed edit. */
+final class ConnectedMajorityTest extends GroupScenario {
+  @Test
+  @ExpectedToFail(
+      value = "a lane that no longer exists never reports, and a total restart needs all reports",
+      withExceptions = Violation.class)
+  void aBoardGoesOnAfterACrashOfAllThoughOneServerReturnsEmptyWithFewerLanes() {
+    begin(THREE.withLanes(2));
+    board =
+        Stream.of(board, fleet.createBoard("south-quay", D, E, F))
+            .filter(it -> it.lanes().contains(F.withLane(1)))
+            .findAny()
+            .orElseThrow();
+    confirmVia(D);
+
+    killWithoutAReboot(D, E, F);
+    fleet.server(F).wipe(1);
+    fleet.restart(D, E, F);
+
+    requireProgress();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "members that have all inherited their proofs make no quorum",
+      withExceptions = Violation.class)
+  void twoOfThreeGoOnAfterTheyRestartTogether() {
+    begin(THREE);
+    fleet.crash(F);
+    fleet.runFor(AGES);
+    confirmVia(D);
+
+    killWithoutAReboot(D, E);
+    fleet.restart(D, E);
+
+    requireProgress();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a supplanted log completes no quorum, although the directory lists its server",
+      withExceptions = Violation.class)
+  void aBoardGoesOnWithADiskFromBeforeAWipeBesideARestart() {
+    begin(THREE);
+    confirmVia(D);
+    SimulatedFolder.Image before = fleet.server(F).image();
+    fleet.wipe(F);
+    recover();
+    confirmVia(F);
+    fleet.runFor(AGES);
+
+    fleet.server(F).restoreDisk(before);
+    fleet.restart(F, D);
+
+    requireProgress();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a newcomer enlarges the majority before the dead member has left",
+      withExceptions = Violation.class)
+  void twoOfThreeGoOnIfTheNewcomerThatTheyHaveJustAdmittedFails() {
+    begin(THREE);
+    confirmVia(D);
+    fleet.crash(F);
+    fleet.runFor(AGES);
+
+    assertThat(fleet.ask(new Command.Drain(F), A)).isInstanceOf(Report.class);
+    fleet.runUntil(() -> board.roster().size() == 4);
+    board.roster().stream().filter(it -> !List.of(D, E, F).contains(it)).forEach(fleet::crash);
+
+    requireProgress();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no member relays, so a sequencer must reach a majority by itself",
+      withExceptions = Violation.class)
+  void sevenMembersGoOnIfEachReachesOnlyItsTwoNeighbours() {
+    begin(FleetLayout.of(10));
+    List<ServerId> chain = board.roster();
+
+    for (int near = 0; near < chain.size(); near++) {
+      for (int far = near + 2; far < chain.size(); far++) {
+        network.cut(chain.get(near), chain.get(far));
+      }
+    }
+
+    requireProgress();
+  }
+
+  private void killWithoutAReboot(ServerId... servers) {
+    Stream.of(servers).forEach(server -> fleet.server(server).stayBooted(true));
+    fleet.crash(servers);
+  }
+
+  private void requireProgress() {
+    Submission edit = submitVia(E);
+    fleet.runFor(ofMinutes(1));
+    Violation.require(edit.isConfirmed(), "a connected majority takes edits", "%s", edit);
+  }
+}
