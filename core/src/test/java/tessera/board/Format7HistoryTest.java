@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -54,7 +55,7 @@ class Format7HistoryTest {
     replica.redeliverAfter(0);
     replica.logged.headMap(replica.position() - EDITS + 4).clear();
 
-    awaitImport();
+    runFor(3);
     assertThat(replica.notes.records).isEmpty();
     replica.logged.clear();
 
@@ -68,7 +69,7 @@ class Format7HistoryTest {
     var oldRecords = new TreeMap<>(replica.notes.records);
     replica.restart();
     replica.redeliverAfter(0);
-    awaitImport();
+    runFor(3);
     byte[] checkpoint = replica.board.snapshot();
 
     // The import's end was not logged, and its messages cannot be read a second time.
@@ -77,16 +78,58 @@ class Format7HistoryTest {
     replica.restart();
     replica.board.restore(checkpoint);
     replica.boards.archive().start();
-    for (int i = 0; i < 5; i++) {
-      awaitImport(); // It follows a survey.
-    }
+    runFor(15);
 
     assertThat(replica.notes.records).isEmpty();
     assertThat(history(0)).isEqualTo(formerHashes());
   }
 
-  private void awaitImport() {
-    for (int i = 0; i < 3; i++) {
+  @Test
+  void anImportReadsAgainWhatItCouldNotRead() {
+    assertImportOutlastsReadErrors(60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an import lets the old log go after ten minutes of read errors",
+      withExceptions = AssertionError.class)
+  void anImportOutlastsAnHourOfReadErrors() {
+    assertImportOutlastsReadErrors(3_600);
+  }
+
+  private void assertImportOutlastsReadErrors(int seconds) {
+    logInFormat7();
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    replica.areMessagesUnreadable = true;
+    runFor(seconds);
+    replica.areMessagesUnreadable = false;
+    runFor(15);
+
+    assertThat(replica.notes.records).isEmpty();
+    assertThat(history(0)).isEqualTo(formerHashes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a peer's snapshot drops the old messages, although no peer may have their edits",
+      withExceptions = AssertionError.class)
+  void aPeersSnapshotDoesNotEndAnImport() {
+    var peer = ScriptedReplica.ofBallast(4L << 30);
+    peer.applyEdits(EDITS + 1, "1");
+    logInFormat7();
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    replica.installSnapshotOf(peer);
+    runFor(15);
+
+    assertThat(replica.metrics.value("archive_edits_total")).isGreaterThanOrEqualTo(EDITS);
+  }
+
+  private void runFor(int seconds) {
+    for (int i = 0; i < seconds; i++) {
       replica.settle();
       replica.pass(Duration.ofSeconds(1));
     }

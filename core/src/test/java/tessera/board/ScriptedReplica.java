@@ -58,6 +58,7 @@ final class ScriptedReplica implements Group {
   private final SplittableRandom random = new SplittableRandom(1);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+  boolean areMessagesUnreadable;
   Metrics metrics;
   BoardTable boards;
   Board board;
@@ -436,6 +437,6 @@ final class ScriptedReplica implements Group {
 
   @Override
   public void readMessage(long at, Consumer<byte @Nullable []> done) {
-    diskReads.add(() -> done.accept(logged.get(at)));
+    diskReads.add(() -> done.accept(areMessagesUnreadable ? null : logged.get(at)));
   }
 }

@@ -207,9 +207,8 @@ public final class EditHistory {
   }
 
   void handOverTo(ArchiveStream heir) {
-    if (upgrade == null) {
-      heir.takeOver(stream);
-    }
+    cancelImport();
+    heir.takeOver(stream);
   }
 
   private void cancelImport() {

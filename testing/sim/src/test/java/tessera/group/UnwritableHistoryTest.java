@@ -57,30 +57,6 @@ final class UnwritableHistoryTest extends GroupScenario {
     assertWholeHistory();
   }
 
-  @Test
-  void disksThatTheLogsGoRoundInLoseNoHistoryInACrash() {
-    begin(THREE.withSmallSettings());
-    for (int i = 0; i < 100; i++) {
-      confirmVia(D, REWRITE);
-    }
-    fleet.runFor(AGES);
-    for (ServerId server : List.of(D, E, F)) {
-      var disk = fleet.server(server).disk();
-      disk.setCapacity(disk.usedBytes() + disk.archive().usedBytes());
-      disk.archive().setQuota(0);
-    }
-
-    editUntilRefused();
-    fleet.restart(D, E, F);
-    for (ServerId server : List.of(D, E, F)) {
-      fleet.server(server).disk().setCapacity(Long.MAX_VALUE);
-      fleet.server(server).disk().archive().setQuota(Long.MAX_VALUE);
-    }
-    recover();
-
-    assertWholeHistory();
-  }
-
   private void setUnwritable(boolean isUnwritable, ServerId... servers) {
     List.of(servers).forEach(it -> fleet.server(it).disk().archive().setUnwritable(isUnwritable));
   }

@@ -150,6 +150,28 @@ final class ArchiveRoomTest {
     quiet.assertHoldsAllFrom(1);
   }
 
+  @Test
+  void entriesThatNeitherAPackNorTheLogHasRoomForAllowNoCheckpoint() {
+    archive.awaitUpkeep();
+    archive.rig.disk.setFull(true);
+    busy.append(100, 1_000);
+
+    assertThat(busy.stream.protect()).isFalse();
+  }
+
+  @Test
+  void aFullDiskFreesNoSegmentThatIsKept() {
+    archive.rig.log.keepSegmentsFrom(0, unused -> {});
+    archive.rig.disk.setCapacity(200_000);
+    for (int index = 1; !archive.rig.log.isDiskFull(); index++) {
+      archive.rig.group(1).checkpoint(index, new byte[1_800], List.of());
+      archive.rig.sync();
+    }
+    archive.awaitUpkeep();
+
+    assertThat(archive.rig.disk.segments()).contains(0L);
+  }
+
   private void interleave() {
     for (int round = 0; round < 50; round++) {
       quiet.append(1, 50);
