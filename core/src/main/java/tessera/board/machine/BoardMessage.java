@@ -31,7 +31,8 @@ public sealed interface BoardMessage {
     REBASE,
     CARRIER,
     RETAIN,
-    FOLLOWING_EDIT;
+    FOLLOWING_EDIT,
+    SET_TIME_BACK;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -121,6 +122,7 @@ public sealed interface BoardMessage {
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
+      case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
       case IMPORT -> Imported.read(in);
       case EDIT, FOLLOWING_EDIT -> Edit.read(Kind.in(head), in);
       case DECIDE -> Decide.read(in);
@@ -168,6 +170,17 @@ public sealed interface BoardMessage {
     @Override
     public void write(Encoder out, int format) {
       Kind.RETAIN.begin(out, format).number(days);
+    }
+  }
+
+  /**
+   * Corrects a time that wrong clocks gave the board. It has no effect unless the board still has
+   * that very time, so a delayed message does no harm.
+   */
+  record SetTimeBack(long fromMillis, long toMillis) implements BoardMessage {
+    @Override
+    public void write(Encoder out, int format) {
+      Kind.SET_TIME_BACK.begin(out, format).number(fromMillis).number(toMillis);
     }
   }
 

@@ -42,6 +42,9 @@ public final class Formats {
   /** A berth plan says "held" instead of "full" if its holds may free the room. */
   public static final int ROOM_OF_HOLDS = 12;
 
+  /** A board's time can be set back. */
+  public static final int TIME_CORRECTIONS = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

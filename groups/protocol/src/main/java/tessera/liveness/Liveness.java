@@ -95,6 +95,11 @@ public interface Liveness {
   /** Estimates the server's wall clock from its last heartbeat, if it is alive. */
   OptionalLong wallMillis(ServerId server);
 
+  /** Does the same for a server that may have failed since. */
+  default OptionalLong lastWallMillis(ServerId server) {
+    return wallMillis(server);
+  }
+
   /**
    * Returns the server's monotonic timestamp from its last received heartbeat, or 0 if there is
    * none. A message that echoes this value lets that server date the message by its own clock.

@@ -3,17 +3,35 @@ package tessera.sim.check;
 import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.base.ServerId;
 
 /** Checks the times of the edits that clients are shown, by any replica and at any moment. */
 final class AgreedTimes implements Observer {
-  private static final String PROMISE = "an edit has one time, and times never decrease";
+  private static final String PROMISE =
+      "an edit has one time, and times decrease only to correct several wrong clocks";
+
+  private static final long LEAST_CORRECTION_MILLIS = 60_000;
 
   private record Place(String board, long seq) {}
 
   private final Map<Place, Long> times = new HashMap<>();
+  private final Set<ServerId> everWrong = new HashSet<>();
+  private long fastestMillis;
+  private long slowestMillis;
+
+  @Override
+  public void onClockSet(ServerId server, long offsetMillis) {
+    if (Math.abs(offsetMillis) > LEAST_CORRECTION_MILLIS / 2) {
+      everWrong.add(server);
+    }
+    fastestMillis = Math.max(fastestMillis, offsetMillis);
+    slowestMillis = Math.min(slowestMillis, offsetMillis);
+  }
 
   @Override
   public void onAnswered(Call call, Answer answer) {
@@ -29,13 +47,18 @@ final class AgreedTimes implements Observer {
     }
   }
 
+  private boolean mayFollow(long earlier, long later) {
+    return earlier <= later
+        || (everWrong.size() > 1 && earlier - later <= fastestMillis - slowestMillis);
+  }
+
   private void check(Object client, Event.Edit edit) {
     long time = edit.timeMillis();
     long first = times.computeIfAbsent(new Place(edit.board(), edit.seq()), unused -> time);
     long before = times.getOrDefault(new Place(edit.board(), edit.seq() - 1), time);
     long after = times.getOrDefault(new Place(edit.board(), edit.seq() + 1), time);
     require(
-        time > 0 && time == first && before <= time && time <= after,
+        time > 0 && time == first && mayFollow(before, time) && mayFollow(time, after),
         PROMISE,
         "%s was shown %s, where others were shown %d, between %d and %d",
         client,
