@@ -16,6 +16,7 @@ import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.multiboard.StepSender;
 import tessera.discovery.BoardResolver;
+import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 
 /** The entry point for clients' edits and reads that involve several boards. */
@@ -80,7 +81,7 @@ final class MultiBoardRequestHandler {
       resolver.recheck(no.board());
     }
     if (mayHideOutcome(given.answer()) && format.number() >= Formats.OUTCOME_LOOKUP) {
-      lookUp(edit, given, deadlineNanos, reply);
+      new OutcomeLookup(given, reply).begin(edit, deadlineNanos);
     } else {
       reply.accept(given);
     }
@@ -93,19 +94,41 @@ final class MultiBoardRequestHandler {
             || invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD);
   }
 
-  private void lookUp(Request.Edit edit, Reply invalid, long deadlineNanos, Consumer<Reply> reply) {
-    String decider = edit.parts().get(0).board();
-    var id = new EditId(edit.subject(), edit.client(), edit.n());
-    resolver.submit(
-        decider,
-        new MultiBoardStep.LookUp(decider, id, edit.fingerprint()),
-        deadlineNanos,
-        found -> {
-          boolean hasNone =
-              found.answer().equals(Answer.Verdict.RELEASE)
-                  || BoardRefusals.saysDeleted(found.answer(), decider);
-          reply.accept(hasNone ? invalid : found);
-        });
+  /** Asks the decider for an outcome. It has its own timer, as a step may outlast its deadline. */
+  private final class OutcomeLookup {
+    private final Reply invalid;
+    private final Consumer<Reply> reply;
+    private boolean isAnswered;
+
+    OutcomeLookup(Reply invalid, Consumer<Reply> reply) {
+      this.invalid = invalid;
+      this.reply = reply;
+    }
+
+    void begin(Request.Edit edit, long deadlineNanos) {
+      String decider = edit.parts().get(0).board();
+      var id = new EditId(edit.subject(), edit.client(), edit.n());
+      Answer silent = RoutingRefusals.noMajority("board " + decider + " did not answer in time");
+      var timeout = deadlines.at(deadlineNanos, () -> finish(new Reply(silent, null)));
+      resolver.submit(
+          decider,
+          new MultiBoardStep.LookUp(decider, id, edit.fingerprint()),
+          deadlineNanos,
+          found -> {
+            timeout.cancel();
+            boolean hasNone =
+                found.answer().equals(Answer.Verdict.RELEASE)
+                    || BoardRefusals.saysDeleted(found.answer(), decider);
+            finish(hasNone ? invalid : found);
+          });
+    }
+
+    private void finish(Reply last) {
+      if (!isAnswered) {
+        isAnswered = true;
+        reply.accept(last);
+      }
+    }
   }
 
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
