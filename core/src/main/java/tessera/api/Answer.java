@@ -171,12 +171,7 @@ public sealed interface Answer
   }
 
   /** The answer to a barrier: no edit beyond {@code seq} was confirmed before the request. */
-  record Reached(long seq) implements Answer {
-    @Override
-    public Answer forClients() {
-      return notForClients();
-    }
-  }
+  record Reached(long seq) implements Answer {}
 
   /** Consecutive edits from a board's history. */
   record Edits(List<Event.Edit> events) implements Answer {}

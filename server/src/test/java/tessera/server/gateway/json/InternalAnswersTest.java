@@ -14,7 +14,6 @@ final class InternalAnswersTest {
             Answer.Verdict.WAIT,
             Answer.Verdict.RELEASE,
             new Answer.Voted(1),
-            new Answer.Reached(1),
             new Answer.Batch(List.of()),
             new Answer.Lacking(1, false));
 
