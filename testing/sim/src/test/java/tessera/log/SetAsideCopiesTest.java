@@ -236,6 +236,23 @@ final class SetAsideCopiesTest {
     assertThatThrownBy(() -> salvage(onlyCopy())).isInstanceOf(UnreadableLogException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOutlivesDamageToItsDescription(boolean isDivided) {
+    writeReplica(1);
+    setAside(1);
+    if (isDivided) {
+      goRound();
+    }
+    writeHistory();
+    rig.runFor(SECONDS.toNanos(1));
+
+    rig.corrupt("north");
+    restart();
+
+    assertThat(salvage(onlyCopy())).containsAll(edits);
+  }
+
   @Test
   void thePartsGoWithTheirCopy() {
     writeReplica(1);

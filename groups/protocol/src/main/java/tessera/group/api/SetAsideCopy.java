@@ -78,6 +78,12 @@ public record SetAsideCopy(
     return new SetAsideCopy(0, group, name, Cause.DECLARED_LOST, 0, 0, bytes, false, 0, true, 0);
   }
 
+  /** Describes a copy of which nothing else is known, not even its group. */
+  public static SetAsideCopy unknown(int number, long wallMillis) {
+    var none = new GroupId(Integer.MAX_VALUE);
+    return new SetAsideCopy(number, none, "", Cause.DECLARED_LOST, wallMillis, 0, 0, false, 0, false, 0);
+  }
+
   public boolean isInPlace() {
     return number == 0;
   }

@@ -88,6 +88,9 @@ public final class SetAsideCopies {
         this::lostCopies);
     byte[] state = hours.state();
     hour = state == null ? 0 : new Decoder(state).number();
+    for (SetAsideCopy copy : parts.copiesWithoutDescription()) {
+      SetAsideCopy.ledgerOf(copy.number(), log).putState(describe(copy));
+    }
     List<SetAsideCopy> copies = SetAsideCopy.allIn(log);
     copies.stream().sorted(Comparator.comparingLong(SetAsideCopy::hour)).forEach(this::track);
     parts.keepOnlyThoseOf(copies);
@@ -172,6 +175,8 @@ public final class SetAsideCopies {
             0,
             isIntact,
             0);
+    // Only this record leads to the frames, so it is written twice.
+    SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
     SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
     track(copy);
     added.increment();

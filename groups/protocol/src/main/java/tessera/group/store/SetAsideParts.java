@@ -1,5 +1,7 @@
 package tessera.group.store;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -63,6 +65,20 @@ public final class SetAsideParts {
 
   public Ledger ledgerOf(Part part) {
     return log.ledger(Log.Namespace.SERVER, part.ledgerNumber());
+  }
+
+  /** Describes anew each copy whose own ledger is lost to damage. Nothing says that it may expire. */
+  List<SetAsideCopy> copiesWithoutDescription() {
+    var copies = new ArrayList<SetAsideCopy>();
+    parts.forEach(
+        (owner, own) -> {
+          Ledger ledger = SetAsideCopy.ledgerOf(owner.number(), log);
+          if (ledger.state() == null && ledger.wasDamaged()) {
+            int count = Collections.max(own.keySet()) + 1;
+            copies.add(SetAsideCopy.unknown(owner.number(), owner.wallMillis()).dividedInto(count));
+          }
+        });
+    return copies;
   }
 
   /** Takes charge of these copies' parts, and erases what a crash or damage has left of others. */
