@@ -14,7 +14,7 @@ The gateway shows it as `refused` until the board is deleted (`Answer.forClients
 
 ## Test
 
-`WrittenOffBoardTest`.
+`WrittenOffBoardTest`. An older reproduction, of a decider that could not be deleted, expected the 404 while it set up its case. It now expects 503 there, and passes.
 
 ## Cost
 

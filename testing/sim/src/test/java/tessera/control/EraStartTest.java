@@ -1,5 +1,8 @@
 package tessera.control;
 
+import java.util.stream.Stream;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.sim.check.Violation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -286,6 +289,25 @@ class EraStartTest extends NorthScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
     assertThat(keptStatesOf("north", A)).anyMatch(state -> state.contains("east"));
+  }
+
+  @Test
+ @ExpectedToFail(value = "nothing ranks two sides of one era", withExceptions = Violation.class)
+void oneOfTwoSidesThatAProgramGivesOneEraStopsOnceTheyMeet() {
+    beginWithNorthOn(6, D, E, F);
+    List.of(D, E, F).forEach(server -> fleet.network().partition(List.of(server)));
+    force(D, D);
+    force(E, E);
+    confirmAddition("west", D);
+    confirmAddition("east", E);
+
+    fleet.network().repair(D, E);
+    Group west = groupOn(D);
+    fleet.server(D).inNextTurn(() -> west.intend(west.roster(), west.roster().with(E)));
+    fleet.runFor(AGES);
+
+    boolean goOnAlone = Stream.of(D, E).map(this::groupOn).allMatch(it -> it.status() == Group.Status.MEMBER && it.roster().size() == 1);
+    Violation.require(!goOnAlone, "a group has one order", "%s and %s both go on", D, E);
   }
 
   @Test

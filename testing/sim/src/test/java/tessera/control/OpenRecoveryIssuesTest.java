@@ -1,5 +1,10 @@
 package tessera.control;
 
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import tessera.api.Event;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -19,7 +24,7 @@ import tessera.directory.FleetPosition;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
-/** Shows the known issues of recovering a directory. Only each test's last check may fail. */
+/** Shows the known issues of recovering from a loss. Only each test's last check may fail. */
 final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   @Test
   @ExpectedToFail(value = "two sides take seconds to meet", withExceptions = Violation.class)
@@ -81,5 +86,88 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
 
     FleetPosition drained = Objects.requireNonNull(fleet.server(C).directory().position(F));
     Violation.require(!drained.isActive(), "a drain lasts until it is undone", "%s", drained);
+  }
+
+@Test
+ @ExpectedToFail(value = "the last era goes on even if nobody has edited it", withExceptions = Violation.class)
+void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
+    beginWithNorth();
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    confirm("majority", D);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    String state = stateVia(A);
+    Violation.require(state.contains("majority"), "a confirmed edit stays", "%s", state);
+  }
+
+@Test
+ @ExpectedToFail(value = "only the process that was chosen may begin an era", withExceptions = Violation.class)
+void aRestartDuringAnAcceptedLossNeedsNoSecondCommand() {
+    beginWithNorth();
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+    beginAsking(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runUntil(() -> Stream.of(A, B, C).flatMap(id -> fleet.server(id).directory().boards().stream()).anyMatch(board -> board.roster().isDecreed()));
+
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    Answer edit = add("after", F);
+    Violation.require(edit instanceof Answer.Confirmed, "a restart costs only time", "%s", edit);
+  }
+
+@Test
+ @ExpectedToFail(value = "a directory cannot wait for servers that nobody has named", withExceptions = Violation.class)
+void aBoardOnServersThatTheSurvivorNeverKnewIsNotDenied() {
+    beginUnchecked(FleetLayout.of(3));
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    Stream.generate(fleet::addServer).limit(3).toList().forEach(server -> await(server::isReady));
+    fleet.createBoard("north", D, E, F);
+    fleet.crash(D, E, F);
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+
+    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
+    fleet.runFor(AGES);
+
+    Answer read = ask(new Request.Read("north", OptionalLong.empty()), C);
+    Violation.require(!(read instanceof Answer.Invalid), "no board is denied", "%s", read);
+  }
+
+@Test
+ @ExpectedToFail(value = "the board goes on below the seq that the watcher has seen", withExceptions = Violation.class)
+void aWatchOfAnEraThatIsSetAsideGoesOn() {
+    beginUnchecked(FleetLayout.of(4));
+    fleet.createBoard("north", A, B, C);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C));
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(C), C);
+    var events = new ArrayList<Event>();
+    var stray = fleet.server(C);
+    stray.inNextTurn(() -> stray.service().watch("north", OptionalLong.empty(), false, unused -> {}, events::add));
+    fleet.runUntil(() -> !events.isEmpty());
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    adopt(List.of(C), A);
+    confirm("reunited", C);
+    fleet.runFor(AGES);
+
+    Event last = events.get(events.size() - 1);
+    Violation.require(!(last instanceof Event.Stalled), "a watch goes on or ends", "%s", last);
+  }
+
+  private void beginWithNorth() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    confirm("before", D);
+    fleet.runFor(NOTICED);
   }
 }

@@ -1,5 +1,7 @@
 package tessera.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.sim.check.Violation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -485,6 +487,20 @@ final class WhichClusterTest {
 
     assertStopped(1, 2, 3);
     assertThat(machines.get(4).read("north")).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+ @ExpectedToFail(value = "an empty disk that is not pinned does not know of its cluster", withExceptions = Violation.class)
+void initOnWipedSeedsThatAreCutOffDeniesNoBoard() {
+    foundSix();
+    machines.cutOff(1, 2, 3);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+
+    machines.get(1).init();
+    machines.runSeconds(20);
+
+    Answer read = machines.get(1).read("north");
+    Violation.require(!(read instanceof Answer.Invalid), "no board is denied", "%s", read);
   }
 
   @Test
