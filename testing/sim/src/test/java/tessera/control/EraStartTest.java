@@ -1,8 +1,5 @@
 package tessera.control;
 
-import java.util.stream.Stream;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import tessera.sim.check.Violation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,9 +14,11 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -27,6 +26,7 @@ import tessera.group.api.Decree;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
+import tessera.sim.check.Violation;
 import tessera.sim.world.SimulatedFolder;
 
 /** Tests how an issued era begins, and what is left to go on from if it does not. */
@@ -292,8 +292,8 @@ class EraStartTest extends NorthScenario {
   }
 
   @Test
- @ExpectedToFail(value = "nothing ranks two sides of one era", withExceptions = Violation.class)
-void oneOfTwoSidesThatAProgramGivesOneEraStopsOnceTheyMeet() {
+  @ExpectedToFail(value = "nothing ranks two sides of one era", withExceptions = Violation.class)
+  void oneOfTwoSidesThatAProgramGivesOneEraStopsOnceTheyMeet() {
     beginWithNorthOn(6, D, E, F);
     List.of(D, E, F).forEach(server -> fleet.network().partition(List.of(server)));
     force(D, D);
@@ -306,7 +306,10 @@ void oneOfTwoSidesThatAProgramGivesOneEraStopsOnceTheyMeet() {
     fleet.server(D).inNextTurn(() -> west.intend(west.roster(), west.roster().with(E)));
     fleet.runFor(AGES);
 
-    boolean goOnAlone = Stream.of(D, E).map(this::groupOn).allMatch(it -> it.status() == Group.Status.MEMBER && it.roster().size() == 1);
+    boolean goOnAlone =
+        Stream.of(D, E)
+            .map(this::groupOn)
+            .allMatch(it -> it.status() == Group.Status.MEMBER && it.roster().size() == 1);
     Violation.require(!goOnAlone, "a group has one order", "%s and %s both go on", D, E);
   }
 

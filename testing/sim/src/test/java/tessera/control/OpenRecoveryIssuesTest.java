@@ -1,23 +1,23 @@
 package tessera.control;
 
-import static tessera.sim.fleet.SimulatedFleet.E;
-import static tessera.sim.fleet.SimulatedFleet.D;
-import tessera.api.Event;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Event;
 import tessera.api.Request;
 import tessera.directory.DirectoryApp;
 import tessera.directory.FleetPosition;
@@ -88,9 +88,11 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
     Violation.require(!drained.isActive(), "a drain lasts until it is undone", "%s", drained);
   }
 
-@Test
- @ExpectedToFail(value = "the last era goes on even if nobody has edited it", withExceptions = Violation.class)
-void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
+  @Test
+  @ExpectedToFail(
+      value = "the last era goes on even if nobody has edited it",
+      withExceptions = Violation.class)
+  void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
     beginWithNorth();
     fleet.network().partition(List.of(D, E));
     fleet.runFor(NOTICED);
@@ -104,14 +106,20 @@ void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
     Violation.require(state.contains("majority"), "a confirmed edit stays", "%s", state);
   }
 
-@Test
- @ExpectedToFail(value = "only the process that was chosen may begin an era", withExceptions = Violation.class)
-void aRestartDuringAnAcceptedLossNeedsNoSecondCommand() {
+  @Test
+  @ExpectedToFail(
+      value = "only the process that was chosen may begin an era",
+      withExceptions = Violation.class)
+  void aRestartDuringAnAcceptedLossNeedsNoSecondCommand() {
     beginWithNorth();
     fleet.crash(D, E);
     fleet.runFor(NOTICED);
     beginAsking(new Command.AcceptLoss(List.of(D, E), "north", true), A);
-    fleet.runUntil(() -> Stream.of(A, B, C).flatMap(id -> fleet.server(id).directory().boards().stream()).anyMatch(board -> board.roster().isDecreed()));
+    fleet.runUntil(
+        () ->
+            Stream.of(A, B, C)
+                .flatMap(id -> fleet.server(id).directory().boards().stream())
+                .anyMatch(board -> board.roster().isDecreed()));
 
     fleet.restart(F);
     fleet.runFor(AGES);
@@ -120,9 +128,11 @@ void aRestartDuringAnAcceptedLossNeedsNoSecondCommand() {
     Violation.require(edit instanceof Answer.Confirmed, "a restart costs only time", "%s", edit);
   }
 
-@Test
- @ExpectedToFail(value = "a directory cannot wait for servers that nobody has named", withExceptions = Violation.class)
-void aBoardOnServersThatTheSurvivorNeverKnewIsNotDenied() {
+  @Test
+  @ExpectedToFail(
+      value = "a directory cannot wait for servers that nobody has named",
+      withExceptions = Violation.class)
+  void aBoardOnServersThatTheSurvivorNeverKnewIsNotDenied() {
     beginUnchecked(FleetLayout.of(3));
     fleet.runFor(NOTICED);
     fleet.crash(C);
@@ -140,9 +150,11 @@ void aBoardOnServersThatTheSurvivorNeverKnewIsNotDenied() {
     Violation.require(!(read instanceof Answer.Invalid), "no board is denied", "%s", read);
   }
 
-@Test
- @ExpectedToFail(value = "the board goes on below the seq that the watcher has seen", withExceptions = Violation.class)
-void aWatchOfAnEraThatIsSetAsideGoesOn() {
+  @Test
+  @ExpectedToFail(
+      value = "the board goes on below the seq that the watcher has seen",
+      withExceptions = Violation.class)
+  void aWatchOfAnEraThatIsSetAsideGoesOn() {
     beginUnchecked(FleetLayout.of(4));
     fleet.createBoard("north", A, B, C);
     fleet.runFor(NOTICED);
@@ -151,7 +163,9 @@ void aWatchOfAnEraThatIsSetAsideGoesOn() {
     goOnWithout(allBut(C), C);
     var events = new ArrayList<Event>();
     var stray = fleet.server(C);
-    stray.inNextTurn(() -> stray.service().watch("north", OptionalLong.empty(), false, unused -> {}, events::add));
+    stray.inNextTurn(
+        () ->
+            stray.service().watch("north", OptionalLong.empty(), false, unused -> {}, events::add));
     fleet.runUntil(() -> !events.isEmpty());
     fleet.network().heal();
     fleet.runFor(AGES);

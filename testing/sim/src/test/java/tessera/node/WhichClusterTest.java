@@ -1,7 +1,5 @@
 package tessera.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import tessera.sim.check.Violation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
@@ -30,6 +29,7 @@ import tessera.backup.BackupManifest;
 import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
@@ -490,8 +490,10 @@ final class WhichClusterTest {
   }
 
   @Test
- @ExpectedToFail(value = "an empty disk that is not pinned does not know of its cluster", withExceptions = Violation.class)
-void initOnWipedSeedsThatAreCutOffDeniesNoBoard() {
+  @ExpectedToFail(
+      value = "an empty disk that is not pinned does not know of its cluster",
+      withExceptions = Violation.class)
+  void initOnWipedSeedsThatAreCutOffDeniesNoBoard() {
     foundSix();
     machines.cutOff(1, 2, 3);
     machines.startEmpty(SEEDS, 1, 2, 3);

@@ -81,7 +81,8 @@ public record SetAsideCopy(
   /** Describes a copy of which nothing else is known, not even its group. */
   public static SetAsideCopy unknown(int number, long wallMillis) {
     var none = new GroupId(Integer.MAX_VALUE);
-    return new SetAsideCopy(number, none, "", Cause.DECLARED_LOST, wallMillis, 0, 0, false, 0, false, 0);
+    return new SetAsideCopy(
+        number, none, "", Cause.DECLARED_LOST, wallMillis, 0, 0, false, 0, false, 0);
   }
 
   public boolean isInPlace() {

@@ -1,9 +1,9 @@
 package tessera.group.store;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,9 @@ public final class SetAsideParts {
     return log.ledger(Log.Namespace.SERVER, part.ledgerNumber());
   }
 
-  /** Describes anew each copy whose own ledger is lost to damage. Nothing says that it may expire. */
+  /**
+   * Describes anew each copy whose own ledger is lost to damage. Nothing says that it may expire.
+   */
   List<SetAsideCopy> copiesWithoutDescription() {
     var copies = new ArrayList<SetAsideCopy>();
     parts.forEach(
