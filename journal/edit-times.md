@@ -1,6 +1,6 @@
 # The time of an edit
 
-**Decision:** The replica that multicasts a message stamps it with the time that a majority of the roster's clocks have reached. A board keeps the latest such time, and that is the time of each edit that it applies. **Status:** holds.
+**Decision:** The replica that multicasts a message stamps it with the time that a majority of the roster's clocks have reached. A board keeps the latest such time, and that is the time of each edit that it applies. **Status:** amended. A time that is far ahead is [set back](bug-time-stays-ahead.md), and a [failed member's clock counts](bug-slow-clock-dates-edits.md).
 
 An edit's time must be the same on all replicas and never decrease. So it is replicated state, and one value that is too high would stay for good.
 
