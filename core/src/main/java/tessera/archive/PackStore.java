@@ -127,11 +127,6 @@ final class PackStore {
     return damagedPacks;
   }
 
-  /** Counts the packs that may have entries which cannot be read now. */
-  long unreadablePacks() throws IOException {
-    return packs().stream().filter(Pack::isPartlyUnreadable).count();
-  }
-
   /**
    * Returns a number that moves whenever a block fails or recovers. Call it at each look, since it
    * is also what tries the unreadable blocks again.

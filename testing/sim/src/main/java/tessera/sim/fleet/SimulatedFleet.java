@@ -358,6 +358,7 @@ public final class SimulatedFleet {
       for (SimulatedDisk disk : server.folder().disks()) {
         disk.setFull(false);
         disk.slowDown(0);
+        disk.failReads(false);
       }
       server.resume();
       server.start();

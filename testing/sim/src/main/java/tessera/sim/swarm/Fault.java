@@ -57,6 +57,7 @@ enum Fault {
   DISTANT_SERVERS(SlowFaults::separateServers),
   NARROW_LINK(SlowFaults::narrowLink),
   SLOW_DISK(SlowFaults::slowDisk),
+  READ_ERRORS(SlowFaults::failReads),
   HALF_INSTALLED_ROSTER(HalfInstalledRosterFault::inject),
   REPLACEMENT(Replacements::replace),
   WAKING(Replacements::wake),
@@ -97,8 +98,8 @@ enum Fault {
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 
-  /** The faults that are added to a seed to make its transfers and syncs take long. */
-  static final List<Fault> SLOW = List.of(DISTANT_SERVERS, NARROW_LINK, SLOW_DISK);
+  /** The faults that are added to a seed to make its transfers, syncs and reads take long. */
+  static final List<Fault> SLOW = List.of(DISTANT_SERVERS, NARROW_LINK, SLOW_DISK, READ_ERRORS);
 
   /** The faults that are added to a seed whose servers have several lanes. */
   static final List<Fault> OF_LANES = List.of(MORE_LANES, RESIZED_MACHINE, WIPED_LANE, OLD_LANE);

@@ -2,7 +2,9 @@ package tessera.sim.swarm;
 
 import static tessera.sim.world.EventQueue.MILLIS;
 
+import java.util.List;
 import tessera.base.ServerId;
+import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /** Faults that break nothing but make work slow, and that last while several others come and go. */
@@ -27,6 +29,19 @@ final class SlowFaults {
       context.later(
           OUTAGES * context.outage(), () -> context.network().repairOneWay(other, victim.id()));
     }
+  }
+
+  /** Shared storage fails on all servers together, and they may have to start meanwhile. */
+  static void failReads(FaultContext context, SimulatedServer victim) {
+    List<SimulatedDisk> disks =
+        context.fleet.servers().stream()
+            .flatMap(server -> server.folder().disks().stream())
+            .toList();
+    disks.forEach(disk -> disk.failReads(true));
+    if (context.random.oneIn(2)) {
+      ServerFaults.crashEverything(context, victim);
+    }
+    context.later(OUTAGES * context.outage(), () -> disks.forEach(disk -> disk.failReads(false)));
   }
 
   static void slowDisk(FaultContext context, SimulatedServer victim) {

@@ -326,6 +326,14 @@ public final class SimulatedDisk implements Disk {
     writes.start();
   }
 
+  /** Sets whether reads fail. The archive gets the errors, and a running log's reads wait. */
+  public void failReads(boolean fail) {
+    archive.setReadErrors(
+        fail ? SimulatedArchive.ReadErrors.ALL : SimulatedArchive.ReadErrors.NONE);
+    reads.isStalled = fail;
+    reads.start();
+  }
+
   /** Stalls only the creation and deletion of segments. Writes and reads go on. */
   public void stallDirectory(boolean stalled) {
     directory.isStalled = stalled;
