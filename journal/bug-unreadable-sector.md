@@ -1,6 +1,6 @@
 # One unreadable sector kept a server from starting
 
-The marks have since [moved into the segments](one-sync.md).
+The marks have since [moved into the segments](one-sync.md), and a failed read [no longer suffices](failed-reads.md) to call a sector bad.
 
 ## How it showed
 

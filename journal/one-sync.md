@@ -1,7 +1,7 @@
 # One sync for each batch
 
 **Decision:** A batch's mark lies in a trailer of its own segment, so one sync covers both. The check after a sync reads the file, and no longer asks for its attributes.
-**Commits:** `3786c898` and `9d834f95`. **Status:** still holds.
+**Commits:** `3786c898` and `9d834f95`. **Status:** the second sync [is back](bug-lost-end-of-a-segment-unseen.md). The rest holds.
 
 ## The problem
 

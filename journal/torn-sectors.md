@@ -69,7 +69,7 @@ Over 3,000 random seeds, whose loads are light, batches took 1.2 GB and padding 
 ## Limits
 
 - A device or kernel that writes in units above 4 KiB can still tear synced data.
-- On a file system without direct reads, a start writes the newest segment again in place, and warns that it does.
+- On a file system without direct reads, a start [copies the newest segment](bug-start-rewrites-synced-bytes.md). If it cannot, it writes it again in place, and warns that it does.
 - The simulator's logs with tiny segments have 32 sectors to a segment, which is 512 bytes for most. Its other logs have 4 KiB.
 - The simulator flips only bits that were written. Otherwise most flips would fall in padding and test nothing.
 
