@@ -12,7 +12,7 @@ A failing archive was exempt from the check of its backlog. The compression libr
 
 ## Fix
 
-A failing archive holds back the log once a pack's worth of edits waits, and the refusal names the history. The library is loaded at the start, if need be from the folder of the server's code. A server that cannot load it, or may not write its `archive` folder, does not start.
+A failing archive holds back the log once a pack's worth of edits waits, and the refusal names the history. `tessera_log_disk_full` is 1 then, so that the alert for a full disk fires. The library is loaded at the start, if need be from the folder of the server's code. A server that cannot load it, or may not write its `archive` folder, does not start.
 
 ## Cost
 

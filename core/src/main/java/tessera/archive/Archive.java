@@ -96,7 +96,7 @@ public final class Archive {
   public void start() {
     hasStarted = true;
     upkeep.start();
-    log.holdBack(isBehind());
+    holdBackLog();
     if (backlogBytes() > 0) {
       flushTimer.setWithin(settings.flushNanos());
     }
@@ -185,7 +185,7 @@ public final class Archive {
     }
     buffer.add(stream, ordinal, millis, bytes, offset, length);
     added.increment();
-    log.holdBack(isBehind());
+    holdBackLog();
     if (buffer.bytes() >= settings.bufferBytes() && !isFailing) {
       flush();
     }
@@ -250,6 +250,10 @@ public final class Archive {
     return open.buffer().bytes() + sealed.buffer().bytes();
   }
 
+  private void holdBackLog() {
+    log.holdBack(isBehind(), isStuck());
+  }
+
   private void flush() {
     isOpenDue = !open.buffer().isEmpty();
     writeIfDue();
@@ -291,7 +295,7 @@ public final class Archive {
       isFailing = false;
     }
     sealed.onWritten();
-    log.holdBack(isBehind());
+    holdBackLog();
     isWriting = false;
     writeIfDue();
     tellRoomWaiters();
@@ -309,6 +313,7 @@ public final class Archive {
           cause.getMessage());
     }
     isWriting = false;
+    holdBackLog();
     upkeep.onWriteFailed();
     flushTimer.setAfter(settings.upkeepNanos() / 4);
   }

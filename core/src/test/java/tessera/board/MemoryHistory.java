@@ -142,7 +142,7 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public void holdBack(boolean isHeldBack) {}
+  public void holdBack(boolean isHeldBack, boolean isStuck) {}
 
   @Override
   public void makeRoom(long bytes) {}

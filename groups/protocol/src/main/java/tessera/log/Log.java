@@ -76,8 +76,10 @@ public interface Log {
   /**
    * Sets whether the log counts as {@linkplain #isExhausted exhausted}, because something else that
    * its messages must be stored in is.
+   *
+   * @param isStuck whether that cannot be written at all, which the metrics show as a full disk
    */
-  void holdBack(boolean isHeldBack);
+  void holdBack(boolean isHeldBack, boolean isStuck);
 
   /** Frees about so many bytes for another of the server's files, if it has that many to spare. */
   void makeRoom(long bytes);

@@ -40,6 +40,7 @@ public final class SegmentedLog implements Log {
   private LongConsumer batchListener = batch -> {};
   private IntSupplier format;
   private boolean isHeldBack;
+  private boolean isStuck;
 
   private SegmentedLog(
       Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
@@ -75,7 +76,7 @@ public final class SegmentedLog implements Log {
         "log_disk_full",
         "1 while the disk is full.",
         Metrics.Merge.MAX,
-        () -> isDiskFull() ? 1 : 0);
+        () -> isDiskFull() || isStuck ? 1 : 0);
   }
 
   /**
@@ -216,8 +217,9 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void holdBack(boolean isHeldBack) {
+  public void holdBack(boolean isHeldBack, boolean isStuck) {
     this.isHeldBack = isHeldBack;
+    this.isStuck = isStuck;
   }
 
   @Override

@@ -27,6 +27,7 @@ final class UnwritableHistoryTest extends GroupScenario {
     setUnwritable(true, D, E, F);
 
     Answer refusal = editUntilRefused();
+    assertThat(fleet.server(D).metric("log_disk_full")).isOne();
     fleet.restart(D, E, F);
     fleet.runFor(AGES);
     setUnwritable(false, D, E, F);
