@@ -1,4 +1,5 @@
 package tessera.sim.swarm;
+import java.util.function.Consumer;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -145,6 +146,7 @@ final class DiskAssumption implements Observer {
   private final Set<ServerId> soundSeeds;
   private final List<ServerId> seeds;
   private final Predicate<GroupId> matters;
+  private Consumer<ServerId> listener = server -> {};
 
   /** The predicate {@code matters} is false for a group whose founding was abandoned. */
   DiskAssumption(List<ServerId> seeds, Predicate<GroupId> matters) {
@@ -220,6 +222,17 @@ final class DiskAssumption implements Observer {
       disk.epoch = Math.max(disk.epoch, epoch);
       history.dropWhatIsOver();
     }
+  }
+
+  /** The listener is told of each disk that goes bad. */
+  void setListener(Consumer<ServerId> listener) {
+    this.listener = listener;
+  }
+
+  /** Whether the server's process has started since its disk last went bad. */
+  boolean hasRestarted(ServerId server) {
+    return !held.contains(server)
+        && incarnations.getOrDefault(server, 1) > spoiledInIncarnation.getOrDefault(server, 0);
   }
 
   /** If the disk may be emptied now, counts it as lost and returns true. */
@@ -362,6 +375,7 @@ final class DiskAssumption implements Observer {
   }
 
   private void spoil(ServerId victim, Predicate<DiskState> isOld) {
+    listener.accept(victim);
     soundSeeds.remove(victim);
     spoiledInIncarnation.put(victim, incarnations.getOrDefault(victim, 1));
     for (RosterHistory history : histories.values()) {

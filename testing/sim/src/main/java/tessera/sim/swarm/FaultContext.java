@@ -28,6 +28,7 @@ final class FaultContext {
   final RandomChoices random;
   final Workload workload;
   final DiskAssumption disks;
+  final WholeHistoryCheck history;
   final Deletions deletions;
   final Replacements replacements = new Replacements(this);
 
@@ -59,6 +60,8 @@ final class FaultContext {
     this.workload = workload;
     this.random = new RandomChoices(fleet.world().newRandom());
     this.disks = new DiskAssumption(fleet.directory().roster(), this::matters);
+    this.history = new WholeHistoryCheck(fleet, disks::hasRestarted, tamperedBoards);
+    disks.setListener(history::onDiskSpoiled);
     this.wildClock = random.pick(fleet.serverIds());
     this.lookout = new FaultTrigger(fleet);
     this.deletions = new Deletions(fleet);

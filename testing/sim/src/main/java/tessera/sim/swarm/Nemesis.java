@@ -53,6 +53,10 @@ final class Nemesis {
     finishRecoveries(supplanted);
   }
 
+  void checkHistories() {
+    context.history.run();
+  }
+
   private void finishRecoveries(SupplantedLogs supplanted) {
     if (context.hasHadCatastrophe || context.lossesUnderWay > 0) {
       new RecoveringOperator(fleet)
@@ -121,6 +125,7 @@ final class Nemesis {
   }
 
   private void inject(ServerId victim) {
+    context.history.noteReadyServers();
     if (!context.isInTruce()) {
       random.pick(swarm.faults()).inject(context, fleet.server(victim));
     }

@@ -157,6 +157,7 @@ final class ServerFaults {
   static void damageArchive(FaultContext context, SimulatedServer victim) {
     SimulatedArchive folder = victim.disk().archive();
     for (String name : context.random.some(Math.min(2, folder.names().size()), folder.names())) {
+      context.history.onArchiveDamaged(victim.id());
       folder.damage(name, context.fleet.world().newRandom());
       context.fleet.world().fault("damage " + name + " on " + victim.id());
     }

@@ -1,48 +1,89 @@
 package tessera.sim.swarm;
 
 import static tessera.sim.check.Violation.require;
-
-import java.util.Collection;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
-/** Reads every board's history from its first edit on, once the fleet has recovered. */
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import tessera.base.ServerId;
+
+/**
+ * Reads every board's history from its first edit on, once the fleet has recovered.
+ *
+ * <p>A board is excused only if a loss of it was accepted, or if faults may have destroyed the last
+ * copy of an edit. The faults do not wait for a bad disk's server to be ready, as an operator must.
+ * So a disk counts as bad here until a later process on it has been ready.
+ */
 final class WholeHistoryCheck {
-  /**
-   * These destroy no data. Others may take an edit's last copy before any replica has fetched it,
-   * or make it seem a week old.
-   */
-  private static final Set<Fault> HARMLESS =
-      Stream.of(
-              EnumSet.range(Fault.ISOLATE, Fault.CLOCK_JUMP),
-              EnumSet.range(Fault.BUSY_HANDOVER, Fault.RESIZE),
-              Fault.SLOW,
-              List.of(Fault.STALLED_DISK, Fault.DELETION))
-          .flatMap(Collection::stream)
-          .collect(Collectors.toUnmodifiableSet());
+  /** A majority of the smallest roster, which has the whole history even while a board moves. */
+  private static final int FEWEST_COPIES = 2;
 
-  private WholeHistoryCheck() {}
+  private final SimulatedFleet fleet;
+  private final Predicate<ServerId> hasRestarted;
+  private final Set<String> tamperedBoards;
+  private final Set<ServerId> spoiled = new HashSet<>();
 
-  static void run(SimulatedFleet fleet, Swarm swarm) {
-    if (!HARMLESS.containsAll(swarm.faults())) {
-      return;
-    }
+  /** A server need not notice damage to its archive within a run. */
+  private final Set<ServerId> damaged = new HashSet<>();
+
+  private final Set<String> excused = new HashSet<>();
+
+  /** The predicate tells whether a server has started since its disk went bad. */
+  WholeHistoryCheck(SimulatedFleet fleet, Predicate<ServerId> hasRestarted, Set<String> tamperedBoards) {
+    this.fleet = fleet;
+    this.hasRestarted = hasRestarted;
+    this.tamperedBoards = tamperedBoards;
+  }
+
+  /** The more often this is called, the fewer boards are excused. */
+  void noteReadyServers() {
+    spoiled.removeIf(server -> hasRestarted.test(server) && fleet.server(server).isUp() && fleet.server(server).isReady());
+  }
+
+  void onDiskSpoiled(ServerId server) {
+    onFault(spoiled, server);
+  }
+
+  void onArchiveDamaged(ServerId server) {
+    onFault(damaged, server);
+  }
+
+  private void onFault(Set<ServerId> victims, ServerId server) {
+    noteReadyServers();
+    victims.add(server);
+    var bad = new HashSet<>(spoiled);
+    bad.addAll(damaged);
     for (SimulatedBoard board : fleet.boards()) {
-      // A loss makes the numbers jump.
-      long last = board.seq() == board.appliedEdits().size() ? board.seq() : 0;
-      for (long after = 0; after < last; ) {
-        Submission page = fleet.planner("inspector").history(board, after, 1_000);
-        fleet.runUntil(page::isFinal);
-        require(page.lastAnswer() instanceof Answer.Edits, "a board keeps its history", "%s", page);
-        after += ((Answer.Edits) page.lastAnswer()).events().size();
+      boolean hasAllCopies =
+          !tamperedBoards.contains(board.name())
+              && !board.replicas().isEmpty()
+              && board.replicas().stream().allMatch(it -> it.group().roster().epoch() == 0);
+      if (hasAllCopies ? bad.containsAll(board.roster()) : bad.size() >= FEWEST_COPIES) {
+        excused.add(board.name());
       }
     }
+  }
+
+  void run() {
+    for (SimulatedBoard board : fleet.boards()) {
+      long last = excused.contains(board.name()) ? 0 : board.seq();
+      for (long after = 0; after < last && !hasHadLoss(board); ) {
+        Submission page = fleet.planner("inspector").history(board, after, 1_000);
+        fleet.runUntil(page::isFinal);
+        if (page.lastAnswer() instanceof Answer.Edits edits) {
+          after += edits.events().size();
+        } else {
+          require(hasHadLoss(board), "a board keeps its history", "%s: %s", board.name(), page);
+        }
+      }
+    }
+  }
+
+  private static boolean hasHadLoss(SimulatedBoard board) {
+    return board.replicas().stream().anyMatch(it -> it.group().roster().era() > 0);
   }
 }
