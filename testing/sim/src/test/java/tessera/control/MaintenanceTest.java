@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -50,6 +51,18 @@ final class MaintenanceTest extends FleetScenario {
     fleet.heal();
     fleet.runUntil(() -> north.isCaughtUp() && hears(E, F) && hears(F, E));
     assertThat(boardsThatNeed(D)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "an answer reserves nothing", withExceptions = AssertionError.class)
+  void twoCallersAreNotBothAllowedToStopAMajority() {
+    begin(6, 6);
+    fleet.createBoard("north", D, E, F);
+
+    boolean mayStopD = boardsThatNeed(D).isEmpty();
+    boolean mayStopE = boardsThatNeed(E).isEmpty();
+
+    assertThat(mayStopD && mayStopE).as("both may stop").isFalse();
   }
 
   private boolean hears(ServerId server, ServerId other) {

@@ -85,6 +85,7 @@ final class AllClearTest extends HistoryScenario {
         .forEach(server -> network.narrow(server, NARROW_BYTES_PER_SECOND));
 
     fleet.server(F).wipe(1);
+    ask(new Command.Drain(F)); // Or its other lane would take the board.
     fleet.restart(F);
     for (int polls = 0; polls < 3_000 && !fleet.server(F).isReady(); polls++) {
       fleet.runFor(ofMillis(100));

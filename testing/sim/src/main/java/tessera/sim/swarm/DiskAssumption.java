@@ -1,5 +1,4 @@
 package tessera.sim.swarm;
-import java.util.function.Consumer;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.base.ServerId;

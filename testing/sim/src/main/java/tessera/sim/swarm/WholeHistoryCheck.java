@@ -1,15 +1,15 @@
 package tessera.sim.swarm;
 
 import static tessera.sim.check.Violation.require;
-import tessera.api.Answer;
-import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.fleet.SimulatedFleet;
-import tessera.sim.fleet.Submission;
 
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
 
 /**
  * Reads every board's history from its first edit on, once the fleet has recovered.
@@ -33,7 +33,8 @@ final class WholeHistoryCheck {
   private final Set<String> excused = new HashSet<>();
 
   /** The predicate tells whether a server has started since its disk went bad. */
-  WholeHistoryCheck(SimulatedFleet fleet, Predicate<ServerId> hasRestarted, Set<String> tamperedBoards) {
+  WholeHistoryCheck(
+      SimulatedFleet fleet, Predicate<ServerId> hasRestarted, Set<String> tamperedBoards) {
     this.fleet = fleet;
     this.hasRestarted = hasRestarted;
     this.tamperedBoards = tamperedBoards;
@@ -41,7 +42,11 @@ final class WholeHistoryCheck {
 
   /** The more often this is called, the fewer boards are excused. */
   void noteReadyServers() {
-    spoiled.removeIf(server -> hasRestarted.test(server) && fleet.server(server).isUp() && fleet.server(server).isReady());
+    spoiled.removeIf(
+        server ->
+            hasRestarted.test(server)
+                && fleet.server(server).isUp()
+                && fleet.server(server).isReady());
   }
 
   void onDiskSpoiled(ServerId server) {

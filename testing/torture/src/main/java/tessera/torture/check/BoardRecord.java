@@ -188,6 +188,13 @@ final class BoardRecord {
 
   private void onHistory(Entry.History page) {
     var exchange = page.exchange();
+    // No run is long or large enough for an edit to expire or to be cut.
+    findings.require(
+        HISTORY,
+        exchange.http() != 410,
+        "the edit after %s has left the history: %s",
+        page.after(),
+        exchange);
     if (exchange.http() == 410 || !answers.onQuery(exchange, List.of(id))) {
       return;
     }

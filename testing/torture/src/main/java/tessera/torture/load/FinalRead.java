@@ -74,6 +74,7 @@ final class FinalRead {
         after,
         PAGE,
         answer -> {
+          // The checker fails a 410. The pages after it show how much is lost.
           long covered = answer.http() == 410 ? PAGE : answer.answer().path("events").size();
           if (covered > 0) {
             awaited.remove(task);

@@ -159,6 +159,13 @@ class DoctoredReplicasTest extends DoctoredRecordFixture {
   }
 
   @Test
+  void historyThatIsGone() {
+    deliver();
+    north.gone(0);
+    caught(HISTORY, "has left the history");
+  }
+
+  @Test
   void historyWithAHole() {
     deliver();
     deliver();

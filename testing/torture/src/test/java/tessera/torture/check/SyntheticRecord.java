@@ -125,6 +125,10 @@ final class SyntheticRecord {
       entries.add(new Entry.History(after, limit, exchange("s4", 200, answer)));
     }
 
+    void gone(int after) {
+      entries.add(new Entry.History(after, 1, exchange("s4", 410, Json.object())));
+    }
+
     ObjectNode report(String server) {
       var report = shown(seq()).put("status", "member").put("pending", 0);
       report.set("members", Json.array(ROSTER));
