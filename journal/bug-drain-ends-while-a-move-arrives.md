@@ -26,11 +26,12 @@ A drain may last until a cancelled move's learner has been erased, which takes a
 
 ## What is left
 
-The count is of one moment. Members that are cut off from the directory may begin a cancelled move later, if the server is left running. It is reported and emptied again once they reach the directory.
-`DrainTest.membersThatAreCutOffFromTheDirectoryAdmitNoServerThatWasShownAsEmpty` shows that.
+Nothing that is known. Two more cases were fixed later:
 
-The count also misses a new member if the server that gathers the status lags behind that member's copy of the directory for the whole survey.
-`DrainTest.aMemberIsNotShownAsEmptyByAServerWhoseCopyOfTheDirectoryLags` shows that. Both tests are expected to fail, and no fix has been tried.
+- Members that were cut off from the directory could begin a cancelled move after the count. A server that knows that it is drained now declines to join a roster, and it is cleared only once it says so.
+  The test is `DrainTest.membersThatAreCutOffFromTheDirectoryAdmitNoServerThatWasShownAsEmpty`.
+- The count missed a new member if the server that gathered the status lagged behind that member's copy of the directory. A server that is being emptied now lists all its replicas.
+  The test is `DrainTest.aMemberIsNotShownAsEmptyByAServerWhoseCopyOfTheDirectoryLags`.
 
 ## The attempt to break it
 
