@@ -30,7 +30,7 @@ Nothing that is known. Two more cases were fixed later:
 
 - Members that were cut off from the directory could begin a cancelled move after the count. A server that knows that it is drained now declines to join a roster, and it is cleared only once it says so.
   The test is `DrainTest.membersThatAreCutOffFromTheDirectoryAdmitNoServerThatWasShownAsEmpty`.
-- The count missed a new member if the server that gathered the status lagged behind that member's copy of the directory. A server that is being emptied now lists all its replicas.
+- The count missed a new member if the server that gathered the status lagged behind that member's copy of the directory. A server that is being emptied now lists at least one replica, if it has any.
   The test is `DrainTest.aMemberIsNotShownAsEmptyByAServerWhoseCopyOfTheDirectoryLags`.
 
 ## The attempt to break it

@@ -16,8 +16,8 @@ The status names the servers that are `cleared`, on their own fresh word, and on
 
 ## Cost
 
-A script that drains a server with kept copies, or a dead one, now sees a failure.
+A script that drains a server with kept copies, or a dead one, now sees a failure. Both commands ask a silent server eight times.
 
 ## Test
 
-`AllClearTest.theRemovalOfADeadServerIsUnderWayUntilItsHistoryIsRebuilt`, and `KeptCopyTest` for the exit code.
+`AllClearTest.theRemovalOfADeadServerIsUnderWayUntilItsHistoryIsRebuilt`, `DepartureReportTest`, and `KeptCopyTest` for the exit code.

@@ -10,7 +10,11 @@ import tools.jackson.databind.node.MissingNode;
  * status's list of cleared servers gives the all-clear, never a server's absence from a list.
  */
 final class DepartureReport {
+  /** A server that runs may miss a survey or two. */
+  private static final int SILENT_SURVEYS = 8;
+
   private final String name;
+  private int silentSurveys;
   private JsonNode server = MissingNode.getInstance();
   private JsonNode cleared = MissingNode.getInstance();
 
@@ -39,6 +43,9 @@ final class DepartureReport {
     int copies = status.path("copying").size();
     if (copies > 0) {
       return Optional.of("the history of " + copies + " boards is still being copied");
+    }
+    if (isSilent() && ++silentSurveys < SILENT_SURVEYS) {
+      return Optional.of("waiting for " + name + " to answer");
     }
     return isCleared() || isSilent() || keptCopies() > 0
         ? Optional.empty()

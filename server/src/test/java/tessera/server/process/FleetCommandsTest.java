@@ -88,6 +88,10 @@ class FleetCommandsTest {
         .contains("1 of 3 servers answer")
         .containsPattern("east +no_majority +\\S+ +s[23],s[23]");
 
+    LaunchedProcess verify = start("verify");
+    assertThat(verify.exitCode()).isEqualTo(3);
+    assertThat(verify.out()).contains("There may be more boards");
+
     LaunchedProcess warned = start("board accept-loss --lost s2,s3");
     assertThat(warned.exitCode()).isOne();
     assertThat(warned.out()).contains("WARNING", ".directory, east", "Nothing was done");

@@ -10,6 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 
@@ -56,6 +57,25 @@ final class AllClearTest extends HistoryScenario {
     assertThat(status().cleared()).as("a silent server may have kept copies").isEmpty();
     assertThat(fleet.server(G).isReady()).isTrue();
     assertThat(editsOn(G)).isEqualTo(EDITS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody records which boards a server has held",
+      withExceptions = AssertionError.class)
+  void aServerThatReturnsEmptyAfterItWasReplacedWaitsForItsReplacement() {
+    beginWithALongHistory();
+    fleet.wipe(D);
+    fleet.runFor(ofSeconds(20));
+    moveSlowly(new Command.Drain(D));
+    fleet.runUntil(() -> !board.roster().contains(D));
+
+    fleet.restart(D);
+    fleet.runFor(AGES);
+
+    assertThat(fleet.server(D).isReady() && wholeCopies() < 3)
+        .as("it is ready while the history is a copy short")
+        .isFalse();
   }
 
   @Test

@@ -68,8 +68,9 @@ final class HistoryHandoverTest extends HistoryScenario {
         .singleElement()
         .satisfies(
             gap -> {
+              assertThat(read(E, gap.lastSeq() - 1)).isInstanceOf(Answer.Invalid.class);
+              assertThat(read(E, gap.lastSeq())).isInstanceOf(Answer.Edits.class);
               assertThat(gap.firstSeq()).isEqualTo(editsOn(E) + 1);
-              assertThat(gap.lastSeq()).isEqualTo(EDITS);
             });
   }
 

@@ -1,0 +1,37 @@
+package tessera.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+final class DepartureReportTest {
+  private final DepartureReport report = new DepartureReport("s4");
+
+  @Test
+  void aServerThatTheStatusDoesNotMentionIsNotCleared() {
+    String status = "{'servers': [], 'cleared': []}";
+
+    assertThat(awaitedIn(status)).isPresent();
+    assertThat(Stream.generate(() -> awaitedIn(status)).limit(20)).contains(Optional.empty());
+
+    assertThat(report.isCleared()).isFalse();
+    assertThat(report.conclusion()).contains("did not answer").doesNotContain("may be stopped");
+  }
+
+  @Test
+  void aCopyOfAHistoryIsAwaitedForAsLongAsItTakes() {
+    String status = "{'servers': [], 'cleared': [], 'copying': [{'board': 'north'}]}";
+
+    assertThat(Stream.generate(() -> awaitedIn(status)).limit(20)).allMatch(Optional::isPresent);
+
+    assertThat(awaitedIn("{'servers': [], 'cleared': ['s4']}")).isEmpty();
+    assertThat(report.conclusion()).endsWith("may be stopped");
+  }
+
+  private Optional<String> awaitedIn(String status) {
+    return report.awaitedIn(JsonMapper.shared().readTree(status.replace('\'', '"')));
+  }
+}
