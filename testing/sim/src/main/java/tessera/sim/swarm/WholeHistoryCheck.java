@@ -63,11 +63,13 @@ final class WholeHistoryCheck {
     var bad = new HashSet<>(spoiled);
     bad.addAll(damaged);
     for (SimulatedBoard board : fleet.boards()) {
-      boolean hasAllCopies =
+      boolean isOnFirstRoster =
           !tamperedBoards.contains(board.name())
               && !board.replicas().isEmpty()
               && board.replicas().stream().allMatch(it -> it.group().roster().epoch() == 0);
-      if (hasAllCopies ? bad.containsAll(board.roster()) : bad.size() >= FEWEST_COPIES) {
+      // A new edit is only on a majority, and the others may skip it with a snapshot.
+      long badMembers = board.roster().stream().filter(bad::contains).count();
+      if (isOnFirstRoster ? 2 * badMembers > board.roster().size() : bad.size() >= FEWEST_COPIES) {
         excused.add(board.name());
       }
     }
