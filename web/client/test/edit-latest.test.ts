@@ -152,6 +152,13 @@ test("a step that was sent behind a rejected one is not replaced, and no edit ov
   expect(truth.snapshot().state).toMatchObject({ calls: { b: { note: "second" } } });
 });
 
+test("members of an object are independent, though their names are numbers", async () => {
+  const { latest } = await openBehindMove("notes", json);
+  const edits = [1, 2].flatMap((n) => ["7", "8"].map((key) => latest(key, set(`/${key}`, n))));
+
+  expect(await resultsOf(...edits)).toBe("replaced,replaced,confirmed,confirmed");
+});
+
 test("one write to the store exchanges an edit for the one that replaces it", async () => {
   const { latest } = await openBehindMove("notes", json);
   const former = latest("x", set("/x", 1));

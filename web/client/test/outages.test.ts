@@ -204,6 +204,21 @@ describe("behind a load balancer", () => {
     expect(notes.current()).toMatchObject({ status: { kind: "live" }, server: { name: "s2" } });
   });
 
+  test.each([1_600, 2_500, 4_000])("a client gets used to a round trip of %d ms", async (ms) => {
+    const notes = await openBalanced();
+    cluster.uplinkMillis = ms;
+    cluster.dialMillis = 3 * ms;
+    await world.run(6 * ms);
+
+    const edits = [];
+    for (let n = 0; n < 20; n++) {
+      edits.push(notes.edit(APPEND));
+      await world.run(2 * ms);
+    }
+
+    expect(edits.map((edit) => edit.state.status)).toEqual(Array(20).fill("confirmed"));
+  });
+
   test("a client returns to it without trying every server's own address", async () => {
     cluster.isFirewalled = true;
     const client = await world.connect("ines", { servers: ["http://balancer"], discover: true });

@@ -67,6 +67,32 @@ describe("the edit of a closed client", () => {
     expect(applied()).toEqual(["old", "new"]);
   });
 
+  test("goes before the first edit of a client that has another seed", async () => {
+    await leave(await browser.connect("ines", browser.tab(), { servers: ["http://s1"] }), "old");
+    world.cluster.dialMillis = 300;
+
+    append(await browser.connect("ines", browser.tab(), { servers: ["http://s2"] }), "new");
+    await browser.run(1_000);
+
+    expect(applied()).toEqual(["old", "new"]);
+  });
+
+  test("goes before an edit that is made offline, although a third tab opens then", async () => {
+    const other = await browser.connect("ines");
+    await leave(await browser.connect("ines"), "old");
+    setNetwork(false);
+    append(other, "new");
+    await browser.run(200);
+    await browser.connect("ines");
+
+    world.cluster.fate = ({ boards }) =>
+      JSON.stringify(boards).includes("old") && world.now < 5_000 ? "refused" : "served";
+    setNetwork(true);
+    await browser.run(10_000);
+
+    expect(applied()).toEqual(["old", "new"]);
+  });
+
   test("is kept whatever the browser's clock says", async () => {
     await leave(await browser.connect("ines"), "old");
     wallMillis += 400 * 86_400_000;
@@ -150,6 +176,67 @@ test.each([false, true])(
     expect(applied()).toEqual(["old", "new"]);
   },
 );
+
+test("a tab that has lost an adopted edit to another can adopt it again", async () => {
+  const adopter = await browser.connect("ines");
+  await browser.run(200);
+  setNetwork(false);
+  await leave(await browser.connect("ines"), "old");
+  append(adopter, "new");
+  await browser.run(200);
+  (await browser.connect("ines", browser.tab({ blind: true }))).close();
+
+  setNetwork(true);
+  await browser.run(20_000);
+
+  expect(applied()).toEqual(["old", "new"]);
+});
+
+test("an edit that a tab adopts goes after those that it has loaded", async () => {
+  world.cluster.create("other", json, []);
+  const maker = await browser.connect("ines");
+  setNetwork(false);
+  append(maker, "old");
+  await browser.run(200);
+  const taker = await browser.connect("ines", browser.tab({ blind: true }));
+  append(maker, "new");
+  await browser.run(200);
+  maker.close();
+
+  taker.edit({ board: "other", ops: [] });
+  world.cluster.fate = ({ boards }) =>
+    JSON.stringify(boards).includes("old") ? "refused" : "served";
+  setNetwork(true);
+  await browser.run(2_000);
+  world.cluster.fate = () => "served";
+  await browser.run(5_000);
+
+  expect(applied()).toEqual(["old", "new"]);
+});
+
+// The taker gives the edit a name of its own, by which the first tab does not know it.
+test.fails("a tab shows an edit once, although another has taken it over and sent it", async () => {
+  const first = await browser.connect("ines");
+  const notes = first.open("notes", json);
+  world.cluster.create("other", json, []);
+  await browser.run(200);
+  let longest = 0;
+  notes.subscribe(() => {
+    longest = Math.max(longest, (notes.current().state as unknown[]).length);
+  });
+  world.cluster.fate = () => "held";
+  world.cluster.tamper = (it) => (it.reason === "held" ? { ...it, retryAfterMs: 3_000 } : it);
+  first.edit(notes.part(), { board: "other", ops: [] });
+  append(first, "taken");
+  await browser.run(200);
+
+  world.cluster.fate = () => "served";
+  world.cluster.tamper = (it) => it;
+  await browser.connect("ines", browser.tab({ blind: true }));
+  await browser.run(2_000);
+
+  expect(longest).toBeLessThan(2);
+});
 
 test("a loop of edits is stored in one transaction", async () => {
   setNetwork(false);

@@ -46,6 +46,8 @@ export interface FleetSettings {
 interface Known {
   server: Server;
   link?: Link;
+  /** A silent link that has been replaced. It stays open, since it may only be slow. */
+  former?: Link;
   avoidedUntil: number;
   /** Whether the cluster gives this URL for exactly one server. Any other may be a load balancer. */
   isDirect?: boolean;
@@ -60,6 +62,8 @@ export class Fleet implements LinkOwner, Home {
   cluster: string | undefined;
   /** Whether a server has answered a request for its cluster. An earlier release tells no id. */
   hasAskedForCluster = false;
+  /** Resolves once the latest connection has told its cluster, or has failed to. */
+  discovery: Promise<void> | undefined;
   onClusterKnown = () => {};
   closed = false;
 
@@ -263,7 +267,7 @@ export class Fleet implements LinkOwner, Home {
     this.closed = true;
     this.#credentials.close();
     this.#budget.close();
-    const links = [...this.#known().map((it) => it.link), ...this.#leaving];
+    const links = [...this.#known().flatMap((it) => [it.link, it.former]), ...this.#leaving];
     for (const link of links) link?.close(CLOSED.reason, CLOSED.message);
   }
 
@@ -272,7 +276,7 @@ export class Fleet implements LinkOwner, Home {
       this.#reconnects = new Backoff(this.environment);
       this.#nextDialAt = Number.NEGATIVE_INFINITY;
       this.#credentials.onAccepted(token, this.time() ?? 0);
-      void this.#discover(link);
+      this.discovery = this.#discover(link);
     } else if (answer.reason === "unauthorized") {
       this.#credentials.onTurnedDown(token, answer.message);
     }
@@ -310,6 +314,7 @@ export class Fleet implements LinkOwner, Home {
     if (link.health === "leaving") this.#leaving.add(link);
     if (link.health === "closed") this.#leaving.delete(link);
     const known = this.#byUrl.get(link.server.url);
+    if (known?.former === link) this.#onFormerHealth(known, link);
     if (known?.link !== link) return;
     known.avoidedUntil = this.environment.now() + (link.health === "ready" ? 0 : AVOID_MILLIS);
     if (link.health === "closed" || link.health === "leaving") known.link = undefined;
@@ -317,6 +322,23 @@ export class Fleet implements LinkOwner, Home {
       this.#nextDialAt = this.environment.now() + this.#reconnects.onFailure();
     if (known.isDirect) this.#dialBalancer();
     this.connection.invalidate();
+  }
+
+  /**
+   * A link that is heard again has learnt to wait longer, which a new one never would. It therefore
+   * gets its place back, unless its successor works.
+   */
+  #onFormerHealth(known: Known, former: Link): void {
+    const successor = known.link;
+    known.former = undefined;
+    if (former.health === "ready" && successor?.health !== "ready") {
+      known.link = former;
+      successor?.close();
+      former.renew(this.#credentials.token);
+      void this.#discover(former);
+    } else {
+      former.close();
+    }
   }
 
   /**
@@ -396,8 +418,10 @@ export class Fleet implements LinkOwner, Home {
    */
   #linkTo(known: Known): Link {
     const { link } = known;
-    if (link?.hasFallenSilent() && this.environment.now() - link.dialledAt >= REDIAL_GAP_MILLIS)
-      link.close();
+    if (link?.hasFallenSilent() && this.environment.now() - link.dialledAt >= REDIAL_GAP_MILLIS) {
+      if (known.former) link.close();
+      else [known.former, known.link] = [link, undefined];
+    }
     const { token } = this.#credentials;
     known.link ??= new Link(this.environment, this, known.server, token, this.settings.silenceMs);
     return known.link;

@@ -8,6 +8,8 @@ export interface LeftoversOwner {
   nextId(): number;
   onOutcome(edit: Edit, outcome: Outcome): void;
   correct: OutboxOwner["correct"];
+  /** The edits that the client loaded at its start. They may be earlier ones of the same makers. */
+  predecessorsOn: OutboxOwner["predecessorsOn"];
 }
 
 /**
@@ -18,6 +20,7 @@ export interface LeftoversOwner {
  * The boards show them when they are applied, like a colleague's.
  */
 export class Leftovers {
+  readonly #fleet: Fleet;
   readonly #store: Store;
   readonly #owner: LeftoversOwner;
   readonly #newOutbox: () => Outbox;
@@ -26,6 +29,7 @@ export class Leftovers {
   #isClosed = false;
 
   constructor(fleet: Fleet, store: Store, credentials: Credentials, owner: LeftoversOwner) {
+    this.#fleet = fleet;
     this.#store = store;
     this.#owner = owner;
     this.#newOutbox = () =>
@@ -38,11 +42,19 @@ export class Leftovers {
         showsGuessBesides: () => true,
         correct: owner.correct,
         olderEdits: () => void this.send([]),
+        predecessorsOn: owner.predecessorsOn,
       });
   }
 
   /** Looks for such edits, and resolves once those of these boards have their outcomes. */
   send(boards: readonly string[]): Promise<unknown> | undefined {
+    const { hasAskedForCluster, discovery } = this.#fleet;
+    // Those of a client that had other URLs are found only by the cluster's id.
+    const isEarly = this.#store.adopt && !hasAskedForCluster && discovery;
+    return isEarly ? discovery.then(() => this.#send(boards)) : this.#send(boards);
+  }
+
+  #send(boards: readonly string[]): Promise<unknown> | undefined {
     this.#search ??= this.#store
       .adopt?.(() => this.#owner.nextId())
       .catch(() => []) // If the store stays out of order, each failed write starts a new search.

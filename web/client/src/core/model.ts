@@ -28,8 +28,14 @@ export interface Model<State, Op> {
   /**
    * How an edit depends on an earlier one, which `editLatest` would like to drop. Without this,
    * every later edit of a board counts as building on it.
+   *
+   * @param shown gives the state with all other pending edits, if that is known
    */
-  relianceOf?(later: readonly Op[], earlier: readonly Op[]): Reliance;
+  relianceOf?(
+    later: readonly Op[],
+    earlier: readonly Op[],
+    shown: () => State | undefined,
+  ): Reliance;
 
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;

@@ -29,6 +29,8 @@ export interface OutboxOwner {
   correct(undo: LocalEdit): Promise<Outcome | undefined>;
   /** Resolves once the edits that other clients have left for these boards have their outcomes. */
   olderEdits(boards: readonly string[]): Promise<unknown> | undefined;
+  /** The edits of another outbox that go before all of this one's on the board. */
+  predecessorsOn(board: string): readonly Edit[];
 }
 
 /** How a new edit relates to earlier ones. */
@@ -183,6 +185,14 @@ export class Outbox implements Names {
     return [...this.#open.values()].filter((edit) => edit.boards.includes(board));
   }
 
+  restoredOn(board: string): LocalEdit[] {
+    return this.openOn(board).filter((edit) => edit.id <= this.#lastRestoredId);
+  }
+
+  olderThan(edit: LocalEdit): Promise<unknown> | undefined {
+    return edit.id > this.#lastRestoredId ? this.#owner.olderEdits(edit.boards) : undefined;
+  }
+
   /** The highest `seq` of the board that this client has confirmed or shown. */
   seen(board: string): number {
     return this.#seen.get(board) ?? 0;
@@ -310,9 +320,10 @@ export class Outbox implements Names {
     const { stage } = edit;
     if (stage !== "queued" && stage !== "following") return;
     edit.advance("leading");
-    const isNew = stage === "queued" && edit.id > this.#lastRestoredId;
-    const older = isNew ? this.#owner.olderEdits(edit.boards) : undefined;
-    void Promise.resolve(older).then(() => this.#lead(edit));
+    // Older edits are adopted now, before a third tab takes and sends them beside this edit.
+    if (stage === "queued") void this.olderThan(edit);
+    const predecessors = edit.boards.flatMap((board) => this.#owner.predecessorsOn(board));
+    void Promise.all(predecessors.map((it) => it.outcome)).then(() => this.#lead(edit));
   }
 
   async #lead(edit: LocalEdit): Promise<void> {

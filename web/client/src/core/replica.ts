@@ -97,10 +97,12 @@ export class Replica<State, Op> {
   /** Whether one of the later edits builds on this one, which is withdrawn. */
   isNeeded(edit: LocalEdit, later: readonly LocalEdit[]): boolean {
     const opsOf = (it: LocalEdit) => it.opsOn(this.#board) as readonly Op[];
+    const isKnown = () => this.seq >= 0 && this.showsEveryEdit();
+    const shown = () => (isKnown() ? this.rebased().shown.state() : undefined);
     const needRoom = new Set<Edit>();
     try {
       for (const each of later) {
-        const reliance = this.#model.relianceOf?.(opsOf(each), opsOf(edit)) ?? "meaning";
+        const reliance = this.#model.relianceOf?.(opsOf(each), opsOf(edit), shown) ?? "meaning";
         if (reliance === "meaning") return true;
         if (reliance === "room") needRoom.add(each);
       }
@@ -109,7 +111,7 @@ export class Replica<State, Op> {
       return true;
     }
     if (needRoom.size === 0) return false;
-    if (this.seq < 0 || !this.showsEveryEdit()) return true;
+    if (!isKnown()) return true;
     return this.rebased().pending.some((it) => it.conflict && needRoom.has(it.edit));
   }
 

@@ -65,8 +65,7 @@ export class Session implements Client {
       throw error;
     }
     // More edits may have been left by a client that knew this cluster by other URLs.
-    const restored = Promise.all(session.unanswered.current().map((edit) => edit.outcome));
-    fleet.onClusterKnown = () => void restored.then(() => session.#leftovers.send([]));
+    fleet.onClusterKnown = () => void session.#leftovers.send([]);
     if (fleet.cluster !== undefined) fleet.onClusterKnown();
     return session;
   }
@@ -78,8 +77,12 @@ export class Session implements Client {
     const onOutcome = (edit: Edit, outcome: Outcome) =>
       tellEach(fleet.environment, this.#listeners, edit, outcome);
     const correct = (undo: LocalEdit) => this.#correct(undo);
-    const nextId = () => this.#outbox.nextId();
-    this.#leftovers = new Leftovers(fleet, store, credentials, { nextId, onOutcome, correct });
+    this.#leftovers = new Leftovers(fleet, store, credentials, {
+      nextId: () => this.#outbox.nextId(),
+      onOutcome,
+      correct,
+      predecessorsOn: (board) => this.#outbox.restoredOn(board),
+    });
     this.#outbox = new Outbox(fleet, store, credentials, {
       explain: (outcome) => this.#explain(outcome),
       onChange: (edit) => {
@@ -92,6 +95,7 @@ export class Session implements Client {
         this.#live(board)?.replica.showsGuessBesides(edit) ?? true,
       correct,
       olderEdits: (boards) => this.#leftovers.send(boards),
+      predecessorsOn: () => [],
     });
     this.connection = fleet.connection;
     this.unanswered = this.#outbox.unanswered;

@@ -21,6 +21,8 @@ export interface Names {
   rename(edit: LocalEdit, at: number): Name;
   /** Returns this client's unanswered edit that the event reports, if there is one. */
   find(event: Applied<unknown>): LocalEdit | undefined;
+  /** Resolves once the edits that other clients have left to go before this one have ended. */
+  olderThan(edit: LocalEdit): Promise<unknown> | undefined;
   /** Returns the parts with which the edit can be sent before its turn, if it can. */
   earlyPartsOf(edit: LocalEdit): readonly Part[] | undefined;
   /** Returns the `settled` value to send with a request under this name. */
@@ -93,6 +95,7 @@ export async function submit(
   const search = (sent: Name, answer: Denial) =>
     searchHistory(fleet, names, edit, sent, answer, successors()?.clearSeqs);
   let name = edit.name;
+  let mayOvertake = name === undefined;
 
   while (edit.stage === "leading") {
     if (name === undefined) {
@@ -102,6 +105,15 @@ export async function submit(
         if (answer.status === "ok") continue;
         if (!isRetryable(answer) || !hasPatience(answer)) return ended("failed", answer);
         await retries.pause();
+        continue;
+      }
+      // Which edits were left for this cluster is known only once a server has answered.
+      const older = mayOvertake && names.olderThan(edit);
+      mayOvertake = false;
+      if (older) {
+        const since = environment.now();
+        await older;
+        deadline += environment.now() - since;
         continue;
       }
       name = names.rename(edit, at);

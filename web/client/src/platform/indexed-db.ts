@@ -190,8 +190,13 @@ class Shelf implements Store {
     const keys = due.length > 0 ? await rows.getAllKeys(rangeOf(this.#id, due[0], due.at(-1))) : [];
     const present = new Set(keys.map(([, id]) => id));
     const missing = due.filter((id) => !present.has(id));
-    const origins = new Set(missing.length > 0 ? (await rows.getAll()).map((it) => it.origin) : []);
-    const isKept = (id: number) => origins.has(this.#shelved.get(id)?.origin);
+    const all = missing.length > 0 ? await rows.getAll() : [];
+    const holders = new Map(all.map((row) => [row.origin, row.shelf]));
+    const isKept = (id: number) => {
+      const { origin, takenBy } = this.#shelved.get(id) ?? {};
+      // If this client has taken an edit over twice, its second copy is waiting for the first to end.
+      return holders.has(origin) && holders.get(origin) !== takenBy;
+    };
     return new Map(missing.map((id) => [id, isKept(id) ? "elsewhere" : "nowhere"] as const));
   }
 

@@ -79,6 +79,8 @@ export class ModelCluster {
   watchLagMillis = 1;
   /** How long a connection takes to open. */
   dialMillis = 1;
+  /** How long a request is on its way. */
+  uplinkMillis = 1;
   /** How fast a client's uplink is, which all of its connections share. */
   uplinkBytesPerMilli = Number.POSITIVE_INFINITY;
   /** How long a message that holds a board's state keeps its connection busy. */
@@ -181,7 +183,7 @@ export class ModelCluster {
           Math.max(now, this.#uplinkFreeAt) + text.length / this.uplinkBytesPerMilli;
         const arrive = () =>
           this.#onRequest(connection, { ...JSON.parse(inbox.shift() ?? ""), server });
-        this.#whenRunning(connection, arrive, 1 + (this.#uplinkFreeAt - now));
+        this.#whenRunning(connection, arrive, this.uplinkMillis + (this.#uplinkFreeAt - now));
       },
       close: () => this.#break(connection),
     };

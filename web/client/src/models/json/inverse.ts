@@ -50,7 +50,7 @@ function arrayAround(path: string): string | undefined {
   return /^(.*)\/(\d+|-)$/s.exec(path)?.[1];
 }
 
-function valueAt(root: Json | undefined, steps: readonly string[]): Json | undefined {
+export function valueAt(root: Json | undefined, steps: readonly string[]): Json | undefined {
   return steps.reduce(childOf, root);
 }
 

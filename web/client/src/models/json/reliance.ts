@@ -1,23 +1,33 @@
 import type { Reliance } from "../../core/model.ts";
-import type { PatchOp } from "./patch.ts";
+import { valueAt } from "./inverse.ts";
+import { isArray, type Json, type PatchOp, stepsOf } from "./patch.ts";
 
 /** A patch builds on an earlier one if it uses a place that this one writes, or one around or in it. */
-export function relianceOf(later: readonly PatchOp[], earlier: readonly PatchOp[]): Reliance {
-  const written = earlier.flatMap(writtenBy);
+export function relianceOf(
+  later: readonly PatchOp[],
+  earlier: readonly PatchOp[],
+  shown: () => Json | undefined,
+): Reliance {
+  const written = earlier.flatMap((op) => writtenBy(op, shown));
   const isWritten = (path: string) => written.some((it) => isIn(path, it) || isIn(it, path));
   const usesOne = (op: PatchOp) =>
     isWritten(op.path) || ((op.op === "move" || op.op === "copy") && isWritten(op.from));
   // Within one patch, an index that an earlier operation has shifted may name a written element.
-  const shiftsOne = (op: PatchOp) => writtenBy(op).some(isWritten);
+  const shiftsOne = (op: PatchOp) => writtenBy(op, shown).some(isWritten);
   return later.some((op) => usesOne(op) || shiftsOne(op)) ? "meaning" : "none";
 }
 
-function writtenBy(op: PatchOp): string[] {
+function writtenBy(op: PatchOp, shown: () => Json | undefined): string[] {
   if (op.op === "test") return [];
   if (op.op === "replace") return [op.path];
   // An element that comes or goes gives the others new indexes, and so writes the whole array.
   const paths = op.op === "move" ? [op.from, op.path] : [op.path];
-  return paths.map((path) => path.replace(/\/(\d+|-)$/, ""));
+  return paths.map((path) => {
+    const parent = path.replace(/\/(\d+|-)$/, "");
+    if (parent === path) return path;
+    const container = valueAt(shown(), stepsOf(parent));
+    return container === undefined || isArray(container) ? parent : path;
+  });
 }
 
 function isIn(path: string, container: string): boolean {
