@@ -85,6 +85,7 @@ system as it is now, and explains its terms.
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md). Seed 80823, and why `accept-loss`
   asks every server twice.
 - [Setting erased replicas aside](setting-aside.md). A replica that may be the last copy is kept for a week.
+- [Who has the whole history](who-has-the-history.md).
 
 ### Failures under load
 
@@ -119,6 +120,7 @@ system as it is now, and explains its terms.
 - [An idle log that stayed one segment over its budget](late-spare-segment.md). A missing wake-up of the code that
   reclaims space.
 - [Pausing between the syncs of a busy log](resting-log.md). Tail latency that came from disk interrupts.
+- [A failed read is not data](failed-reads.md).
 
 ### Boards and applications
 
@@ -148,6 +150,7 @@ system as it is now, and explains its terms.
   never mixing two versions of an application.
 - [A state is proven by a SHA-256 that is computed when asked](sha256-of-a-state.md). What proves a state, when the running hash can be forged.
 - [A user's state checks itself, and what no check can see](users-states-check-themselves.md). Finding a flipped bit in a large state.
+- [The archive keeps every edit, and holds back when it cannot](history-is-never-dropped.md).
 
 ### Edits on several boards
 
@@ -209,6 +212,8 @@ system as it is now, and explains its terms.
 - [Recovering the directory, checked on real servers](directory-recovery-on-real-servers.md). The stories that were run under load, and three bugs that they found.
 - [A sole seed skips group numbers](sole-seed-skips-group-numbers.md). The boards of its old disk become orphans, and so kept copies.
 - [Which known issues are assumptions, and why](assumptions.md). The argument for each, and two cases where it did not hold.
+- [A deletion ends one era](a-deletion-ends-one-era.md).
+- [Rejections that an accepted loss takes](outcomes-that-a-loss-takes.md).
 
 ### Operation and security
 
@@ -275,6 +280,8 @@ system as it is now, and explains its terms.
   connect, and how it reloads.
 - [Guarding the names that an edit uses](guarding-names.md). Why a renumbering no longer moves a ship.
 - [Typing belongs to the page, and follows the board](unsaved-typing.md). How a form follows a colleague's changes.
+- [Who sends an edit that is in the browser's store](edits-in-shared-tabs.md).
+- [An edit of the TypeScript client has one stage](stages-of-an-edit.md).
 
 ### Testing and benchmarks
 
@@ -314,17 +321,18 @@ system as it is now, and explains its terms.
 - [Accepted losses on real servers](losses-on-real-servers.md). The promises of recovery, checked from what clients saw under load.
 - [Independent reviews of changed tests and protocols](independent-reviews.md). Their verdicts, and the six defects that they and two torture runs found.
 - [The checks of the promises up to `b7cd8d86`](earlier-checks.md). The runs, and what each found.
+- [Checks that do not depend on chance](checks-without-chance.md).
+- [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md).
 
 ## Bugs
 
-A review of `c04ea8f6` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
+Reviews of `c04ea8f6` and `4ee577bd` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
 which test shows it, and what the fix cost.
 
 ### Fixed, except for a known issue
 
 Each leaves a case that is among [the known issues](../docs/known-issues.md#known-issues).
 
-- [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
 - [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
@@ -338,9 +346,9 @@ Each leaves a case that is among [the known issues](../docs/known-issues.md#know
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 
-### Closed, within an assumption or a limit
+### Fixed in part
 
-What each leaves is now [a stated assumption](assumptions.md), or a limit by design. The expected failures that these entries name have been replaced by passing tests.
+What each leaves is [a known issue or an assumption](../docs/known-issues.md), and that page names its present test.
 
 - [The boards of a move chose different sides after a mistaken `accept-loss`](bug-boards-of-a-move-choose-different-sides.md)
 - [After wrong clocks, a board called new edits `expired`](bug-expired-after-wrong-clocks.md)
@@ -363,20 +371,30 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 
 ### Fixed
 
+A few of these leave a narrower case, which their entry and the known issues describe.
+
 - [A board was 404 in the first moment of a restore](bug-404-as-a-restore-begins.md)
+- [A copy gave up while the only holder rebooted](bug-a-copy-passes-over-a-silent-holder.md)
 - [A kept copy without a name](bug-a-kept-copy-without-a-name.md)
+- [A leaver erased its history before anybody had copied it](bug-a-leaver-goes-before-the-copy.md)
 - [A redundant copy could become the last one](bug-a-redundant-copy-was-the-last.md)
+- [A peer's snapshot erased edits that no peer had](bug-a-snapshot-erases-history.md)
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
-- [`accept-loss` and `ok-to-stop` ignored what the failure detectors knew](bug-surveys-ignore-the-detector.md)
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
+- [An adopted edit passed an earlier one of the same tab](bug-adopted-edit-passes-a-loaded-one.md)
+- [Adopted servers deleted a working board](bug-adoption-deletes-a-working-board.md)
+- [An adoption hid a board that was being made at the cut](bug-adoption-hides-an-abandoned-founding.md)
+- [A board's affinity forged rows in the list of boards](bug-affinity-forges-rows.md)
 - [A user's app that kept the array it was given lost its board](bug-app-shares-its-arrays.md)
 - [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
+- [One bad bit spread to every copy of the audit log](bug-audit-damage-spreads.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
 - [The backup before an upgrade could not roll it back](bug-backup-cannot-roll-back.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
 - [No backup could be made while a listed address refused the token](bug-backup-ends-at-a-stranger.md)
+- [A backup left out the only copy of confirmed edits](bug-backup-leaves-out-kept-copies.md)
 - [A backup replaced the link or the pipe that it was given](bug-backup-misses-its-destination.md)
 - [A backup believed a server of another cluster, and saved no board](bug-backup-of-another-cluster.md)
 - [Backups and restores used up the gateway's budget for good](bug-backup-requests-leak-the-gateways-budget.md)
@@ -389,26 +407,36 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [Copies of a ledger that was carried forward piled up](bug-carried-logs-pile-up.md)
 - [A server that caught up on a small disk stayed full for good](bug-catching-up-fills-the-disk.md)
 - [After slow syncs the log outgrew four times its boards](bug-checkpoint-falls-behind-its-pace.md)
+- [A crash on full disks lost the newest history](bug-checkpoint-passes-unwritten-history.md)
 - [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
+- [Clients took the descriptors that the log needed](bug-clients-take-the-descriptors.md)
 - [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
+- [Commands ignored `--token`, or printed it](bug-commands-mishandle-tokens.md)
+- [A comment or quotes became part of a setting](bug-comment-becomes-part-of-a-setting.md)
 - [A flood of connections took the descriptors that were kept for the log](bug-connections-take-descriptors.md)
 - [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
 - [Damage that a full disk had copied was not counted at a restart](bug-copied-damage-is-not-counted.md)
 - [A checkpoint with a flipped bit was shown to readers after a restart](bug-corrupt-checkpoint-is-served.md)
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
 - [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
+- [A token that may make boards changed an existing board's retention](bug-create-token-changes-retention.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
-- [A member that the majority needed fetched for ever](bug-needed-member-fetches-for-ever.md)
-- [A roster of three shrank to two](bug-roster-shrinks-to-a-short-target.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
+- [A deletion ended edits that nobody had seen](bug-deletion-ends-unseen-edits.md)
 - [A closed dialog took the focus back, and browser tests failed by chance](bug-dialog-takes-the-focus-back.md)
 - [A different edit under a used name was confirmed, and not applied](bug-different-edit-under-a-used-name.md)
+- [A board that had lost its name was read with other rights](bug-displaced-board-is-read-with-other-rights.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
+- [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
+- [A tab that adopted an edit twice sent nothing more](bug-edit-adopted-twice.md)
+- [`editLatest` dropped an edit that a later one built on](bug-edit-latest-drops-a-needed-edit.md)
+- [After `editLatest`, two edits led one pipeline](bug-edit-latest-lets-edits-overtake.md)
+- [`editLatest` took an object for an array](bug-edit-latest-takes-an-object-for-an-array.md)
 - [Servers confirmed edits into files that a clean-up job had emptied](bug-emptied-log-files.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
 - [A restore that had ended came back with a survivor of the directory](bug-ended-restore-comes-back.md)
@@ -421,6 +449,7 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [The watcher of a failed application was told `live`](bug-failed-app-told-live.md)
 - [A server went on after a failed sync of its audit log](bug-failed-audit-sync-is-ignored.md)
 - [A server stopped for a namesake that did not exist](bug-false-namesake-on-another-side.md)
+- [A fenced side took over without a command](bug-fenced-side-takes-over.md)
 - [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
 - [A flipped bit in the cached JSON of a board was shown for as long as the board was idle](bug-flipped-bit-in-cached-json.md)
 - [A board waited for ever for a flush that did not fit a member's disk](bug-flush-that-does-not-fit-the-disk.md)
@@ -428,27 +457,37 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
 - [Foreign pages got past the origin check](bug-foreign-pages.md)
 - [Forgetting many clients froze every replica](bug-forgetting-many-clients.md)
+- [The client said that a confirmed edit was not applied](bug-forgotten-version-taken-for-failed.md)
 - [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [Founders that listed each other in different orders took half a minute to begin](bug-founders-in-another-order.md)
+- [A full copy-on-write disk stopped its server](bug-full-copy-on-write-disk.md)
 - [A board with one full disk stalled although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
 - [Drains and new boards waited for ever on a server with a full heap](bug-full-heaps-are-chosen.md)
+- [A board was full of a ship that had moved away](bug-full-of-a-ship-that-has-left.md)
 - [The gateway's other buffers](bug-gateway-buffers.md)
 - [A library member that sent again what was given up stayed stuck long after a cut](bug-given-up-for-ever.md)
 - [The side that was chosen last lost its edits to an old status](bug-grown-survivor-overruled.md)
 - [The guide's upgrade did not work between builds with different formats](bug-guide-promises-a-rolling-upgrade.md)
 - [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
+- [The resend of a half-applied move got 200](bug-half-move-gets-200.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
 - [Held `json` patches crashed servers at every restart](bug-held-json-patches.md)
 - [A move that was held while its board was refilled never entered the history](bug-held-move-missing-from-history.md)
 - [A server that changed its advertised address caused a storm of hellos](bug-hello-storm-at-a-former-address.md)
+- [The history's alerts were silent on servers with several lanes](bug-history-alerts-silent-with-lanes.md)
 - [A server that was cut off called history gone that its peers still kept](bug-history-called-gone-behind-a-partition.md)
 - [A copy of history could chase a busy board for ever](bug-history-copy-chases-new-edits.md)
 - [A copy of the history outran its disk](bug-history-copy-outruns-its-disk.md)
 - [A copy of the history skipped the edits between two gaps](bug-history-copy-skips-edits-between-gaps.md)
+- [A small lack of room erased most of a history](bug-history-cut-by-average-size.md)
+- [A stall of the disks left confirmed edits out of every history](bug-history-dropped-under-load.md)
+- [Servers that could write no history went on confirming edits](bug-history-dropped-while-unwritable.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
+- [The history's and the audit log's files were guarded less than the log's](bug-history-files-not-put-back.md)
 - [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
+- [Under a quota the history never gave way](bug-history-outgrows-a-quota.md)
 - [The page's history left out edits](bug-history-panel-has-gaps.md)
 - [One reader of history stopped other subjects' edits at its server](bug-history-readers-crowd-out-edits.md)
 - [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
@@ -457,22 +496,28 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
 - [A new server that listed its seeds by host names could not join](bug-host-names-keep-a-server-out.md)
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
+- [An upgrade on a small disk erased old history](bug-import-on-a-small-disk-erases-history.md)
 - [`init` founded a second cluster although a running one claimed its seeds](bug-init-passes-a-seeds-objection.md)
 - [`init` through a server with other seeds recorded a wrong roster for the directory](bug-init-records-a-wrong-directory.md)
 - [The TypeScript client resent an invalid edit for ever](bug-invalid-edit-resent.md)
 - [The Java client took another user's edit for its own](bug-java-another-users-edit.md)
 - [In the Java client an edit from a callback overtook earlier ones](bug-java-callback-overtakes.md)
+- [One server's wrong clock failed a Java session's reads and moves](bug-java-client-believes-one-refusal-of-a-token.md)
 - [The Java client changed two unusual JSON values](bug-java-client-changes-unusual-values.md)
 - [The Java client hung if servers advertised names with an underscore](bug-java-client-hangs-on-underscores.md)
+- [The Java client logged a token that ended in a newline](bug-java-client-logs-a-token.md)
 - [The Java client never loaded a large board on a slow link](bug-java-client-on-a-slow-link.md)
+- [A resumed watch set the Java client's clock back](bug-java-client-takes-an-edits-time-for-the-clock.md)
 - [The Java client kept to a board's former roster](bug-java-former-roster.md)
 - [One exception from the supplier of tokens killed a Java session](bug-java-token-supplier-throws.md)
 - [The oracle of a JSON Patch test threw on a lawful move](bug-json-patch-oracle.md)
 - [A large `json` undo was sent without its guards](bug-json-undo-drops-its-guards.md)
 - [A `json` undo erased a colleague's edit](bug-json-undo-hits-another-element.md)
 - [A board of a user's app that got only multi-board edits could stay refused](bug-kept-edits-refuse-moves-for-good.md)
+- [The history of a kept copy gave way to other boards](bug-kept-history-gives-way.md)
 - [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
 - [A path that dropped only large datagrams hung a healthy member's edits](bug-large-datagrams-are-dropped.md)
+- [A large edit on a slow uplink never ended](bug-large-edit-on-a-slow-uplink.md)
 - [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
 - [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
@@ -491,11 +536,14 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [`accept-loss` misjudged the server that a board was moving to](bug-loss-during-a-move.md)
 - [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
+- [A segment could lose its last writes unseen](bug-lost-end-of-a-segment-unseen.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
+- [A malformed edit in doubt held up later edits for 30 s](bug-malformed-edit-in-doubt.md)
 - [A member of a working side gave way because it heard the survivor before its own peers](bug-member-yields-before-it-hears-its-peers.md)
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [A batch of membership messages could be too large for a link](bug-membership-batch-outgrows-a-link.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
+- [A move to a deleted board was aborted for ever](bug-move-to-a-deleted-board.md)
 - [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
 - [A move that was under way at a mistaken `accept-loss` cost the working side](bug-move-under-way-counts-as-an-edit.md)
 - [The heap that a refusal named could be too small](bug-named-heap-too-small.md)
@@ -503,18 +551,26 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A roomy server could fill another member's heap with tombstones](bug-names-fill-a-smaller-heap.md)
 - [After a restore, a name that the backup lacked could mean a second board](bug-names-that-a-backup-lacks.md)
 - [Two processes of one name took a peer's session from each other for ever](bug-namesakes-flap.md)
+- [A member that the majority needed fetched for ever](bug-needed-member-fetches-for-ever.md)
 - [A Java session never returned to its load balancer](bug-never-back-to-the-load-balancer.md)
 - [A genuine token with a new key got 401](bug-new-key-gets-401.md)
 - [One lost disk stalled a growing board whose newcomer had failed too](bug-newcomer-counts-as-a-lost-disk.md)
 - [A flood of connections could take the descriptors that the log needs](bug-no-descriptor-for-the-log.md)
 - [Under a faked clock, the log's first segment was never created](bug-no-segment-under-a-faked-clock.md)
+- [`ok-to-stop` counted on a server that was stopping](bug-ok-to-stop-counts-a-stopping-server.md)
+- [An old backup command wrote a file that could not be restored](bug-old-backup-command-writes-a-bad-file.md)
 - [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
 - [A sole seed's old disk gave out group numbers again](bug-old-seed-gives-out-group-numbers-again.md)
+- [One bad bit hid a whole copy that was set aside](bug-one-bad-bit-hides-a-copy.md)
+- [One board that was down stopped a feed to a healthy one](bug-one-board-holds-back-settled.md)
 - [One board of a user's app made a whole backup useless](bug-one-board-spoils-a-backup.md)
 - [One DNS lookup that hung delayed all others](bug-one-lookup-delays-all.md)
 - [One name for all seeds founded several clusters](bug-one-name-for-all-seeds.md)
 - [One server that turned a token down ended a Java watch](bug-one-server-ends-a-watch.md)
+- [`open` denied a board that had been made since](bug-open-denies-a-new-board.md)
 - [An undo, or the quay's form, erased a colleague's order of cranes](bug-order-of-cranes-is-overwritten.md)
+- [An applied ordered edit was called reused after a loss](bug-ordered-edit-is-reused-after-a-loss.md)
+- [Other programs' files erased the history, once for each lane](bug-other-files-erase-history.md)
 - [After an outage, one server that turned a token down still ended a Java watch](bug-outage-uses-up-a-second-opinion.md)
 - [One writer's outcomes filled every replica's heap](bug-outcomes-fill-the-heap.md)
 - [Another use of the former seeds' machines stopped a healthy fleet](bug-outdated-seeds-stop-a-healthy-fleet.md)
@@ -524,14 +580,30 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A replica that had overruled a survivor in vain stayed out for good](bug-overruling-in-vain.md)
 - [The TypeScript client hid its own confirmed edit](bug-own-confirmed-edit-hidden.md)
 - [Padded tokens ran a server out of memory](bug-padded-tokens.md)
+- [A vessel that was found stayed out of sight, beside the wrong history](bug-page-found-vessel-out-of-sight.md)
 - [After `accept-loss`, the page's history lacked the edits from before the loss](bug-page-history-ends-at-a-jump.md)
+- [The page's history left out parts of an edit](bug-page-history-left-out-changes.md)
+- [An impossible date was saved as another date](bug-page-impossible-date.md)
+- [Keys that were meant for a field acted on the chart](bug-page-keys-left-their-field.md)
+- [A long name got the server's raw message, which stayed](bug-page-long-name-message.md)
+- [The form of berths and cranes closed as if it had saved](bug-page-quay-form-sent-nothing.md)
+- [A reload dropped edits under a green "Saved"](bug-page-reload-dropped-unstored-edits.md)
+- [Text that was rejected after a reload was lost](bug-page-text-lost-after-reload.md)
+- [Undo took back an earlier edit than the last](bug-page-undo-passed-over-steps.md)
 - [Interrupted snapshots from many donors could fill the heap](bug-partial-snapshots-fill-the-heap.md)
+- [A patch with `"from": null` made the client diverge](bug-patch-with-an-unused-from.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
+- [A piped backup succeeded, and could not be restored](bug-piped-backup-has-other-output.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
 - [A power loss during the founding of a library's group stopped it for good](bug-power-loss-during-a-founding.md)
+- [A passing read error erased the history, and a lasting one stopped it](bug-read-errors-erase-the-history.md)
+- [Passing read errors made servers erase their sound logs](bug-read-errors-erase-the-log.md)
 - [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
+- [A wiped server was ready before its own disk was](bug-ready-before-the-sync.md)
+- [A server without its history files was ready at once](bug-ready-without-history-files.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
+- [`server remove` gave the all-clear for a server that never answered](bug-remove-clears-a-silent-server.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
@@ -539,38 +611,55 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
+- [Replacing servers one at a time erased the history](bug-replacing-servers-erases-history.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
 - [A resend was confirmed for a move of which a board had lost its share](bug-resend-confirms-a-lost-share.md)
+- [A resend without `follows` was called reused](bug-resend-without-follows.md)
+- [The Java client resent into a server's backlog](bug-resends-into-a-backlog.md)
+- [The resend of a confirmed move was invalid](bug-resent-move-is-invalid.md)
+- [A resize kept a dead replica, and erased live ones](bug-resize-keeps-a-dead-replica.md)
+- [A restart during the import of an old log erased history](bug-restart-during-import-erases-history.md)
 - [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
+- [A restore forgot how long history is kept](bug-restore-forgets-retention.md)
 - [A restore left a cluster whose boards were all deleted unable to make any](bug-restore-into-an-emptied-cluster.md)
+- [A restore on a slow clock used numbers again](bug-restore-on-a-slow-clock.md)
 - [A restore that did not fit killed the new servers](bug-restore-outgrows-the-heap.md)
 - [A restore over a slow link never finished](bug-restore-over-a-slow-link.md)
 - [`restore` told running clients that their boards did not exist](bug-restore-says-boards-are-gone.md)
 - [A test of the restore failed on a starved machine](bug-restore-test-trusts-init.md)
+- [A folder that was restored with its boot mark passed for current](bug-restored-boot-mark.md)
 - [A restore reserved no room for the boards' recent clients](bug-restored-clients-are-not-reserved.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
 - [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
 - [A server with a full disk kept a retired secret valid](bug-retired-secret-on-a-full-disk.md)
 - [A server that had lost its keepers refused again every ten seconds](bug-retried-keepers-interrupt-lookups.md)
 - [A server that came back to a roster did not discount its first process](bug-returning-learner-is-not-admitted.md)
+- [Returning servers erased the only copies of a history](bug-returning-servers-erase-a-history.md)
 - [Two sides of a cluster went on for good on a whole network](bug-rival-sides-never-meet.md)
+- [A roster of three shrank to two](bug-roster-shrinks-to-a-short-target.md)
 - [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
 - [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
+- [An expired edit ended `unknown` on any board over a week old](bug-search-begins-in-expired-history.md)
 - [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
 - [Repeating a rejected undo took back another edit](bug-second-undo-undoes-another-edit.md)
 - [An empty seed followed a wrong seed into the cluster that was being founded there](bug-seed-follows-a-wrong-founding.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
+- [A short cut gave a deletion a final 409](bug-short-cut-fails-a-deletion.md)
 - [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
 - [Two sides of a board did not meet while both of their directories were down](bug-sides-without-a-directory-never-meet.md)
 - [SIGTERM aborted moves that the stopping server was working on](bug-sigterm-aborts-a-move.md)
+- [Behind a load balancer, the clients stayed with a silent server](bug-silent-server-behind-a-balancer.md)
 - [A watch heard nothing while the survivors of a loss could not meet](bug-silent-watch-before-the-first-view.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
 - [A member whose application was slow kept its whole backlog in memory](bug-slow-application-fills-the-heap.md)
+- [One slow clock dated edits too early](bug-slow-clock-dates-edits.md)
+- [The TypeScript client kept replacing a slow connection](bug-slow-link-is-dialled-again-and-again.md)
 - [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
 - [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
+- [A snapshot hid pending edits of a live board](bug-snapshot-hides-pending-edits.md)
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
@@ -580,19 +669,29 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [A subject's stalled boards delayed its healthy ones](bug-stalled-boards-delay-their-subject.md)
 - [A newcomer's stalled disk stopped a board that had one member down](bug-stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](bug-stalled-on-a-board-in-doubt.md)
+- [A start rewrote synced bytes in place](bug-start-rewrites-synced-bytes.md)
 - [A repeated `accept-loss` gave up a keeper that nobody had named](bug-starter-taken-for-left-behind.md)
 - [`status` did not report the lost copies of a removed server](bug-status-omits-removed-servers.md)
 - [The systemd unit restarted survivors that had stopped for a restore](bug-stopped-survivors-are-restarted.md)
+- [The client sent nothing once the browser had closed its database](bug-store-failure-taken-for-an-outcome.md)
+- [The store was seconds behind a loop of edits](bug-store-lags-behind-a-loop.md)
+- [A store that was used twice hung, or mixed two users' edits](bug-store-used-for-two-sign-ins.md)
+- [A stored edit was overtaken after a change of seed](bug-stored-edit-overtaken-after-a-change-of-seed.md)
+- [A stored edit was sent to another cluster](bug-stored-edit-sent-to-another-cluster.md)
+- [Stored edits came back over newer ones](bug-stored-edits-come-after-newer-ones.md)
 - [A client behind a load balancer stayed with a server that was cut off](bug-stuck-behind-a-load-balancer.md)
 - [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
 - [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
 - [`status` called live servers silent, and `accept-loss` believed it](bug-surveys-give-up-on-late-servers.md)
+- [`accept-loss` and `ok-to-stop` ignored what the failure detectors knew](bug-surveys-ignore-the-detector.md)
 - [A survivor applied its share of a move that the lost servers had aborted](bug-survivor-applies-an-aborted-move.md)
 - [A survivor that had never received its board did not give way](bug-survivor-without-a-board-insists.md)
 - [Survivors missed a restore although the network was whole](bug-survivors-miss-a-restore.md)
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
+- [A full disk erased the history of quiet boards](bug-sweep-drops-wanted-history.md)
 - [A React text field saved garbled text](bug-text-field-is-garbled.md)
 - [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)
+- [One edit under wrong clocks misdated all later edits](bug-time-stays-ahead.md)
 - [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
 - [A link with a token replaced the signed-in planner](bug-token-in-a-link.md)
 - [A board stalled when its sequencer died just after it had changed the roster](bug-token-passed-in-an-unheard-view.md)
@@ -613,16 +712,25 @@ What each leaves is now [a stated assumption](assumptions.md), or a limit by des
 - [One unreadable journal of the audit log refused every later action](bug-unreadable-audit-journal.md)
 - [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
 - [The upgrade to disk format 9 erased the history of `json` boards with arrays](bug-upgrade-erases-history.md)
+- [`useBoard` gave the former user's board](bug-use-board-gives-the-former-users-board.md)
 - [`verify` and `audit` believed a server of another cluster](bug-verify-and-audit-believe-a-stranger.md)
 - [`verify` took one member's answer for another's](bug-verify-believes-another-member.md)
+- [`verify` through a cut-off server skipped boards](bug-verify-skips-boards.md)
 - [After an accepted loss, a version from a lost edit matched an edit that the survivor had logged](bug-version-means-two-things.md)
 - [Both clients dropped `view` events after a restore](bug-views-dropped-after-a-restore.md)
 - [After an accepted loss, half of a new, rejected edit was applied](bug-vote-reused-after-a-loss.md)
+- [A true `vouch` let a replaced server fork its board](bug-vouch-excuses-a-later-admission.md)
+- [Without `/dev/shm`, a copy of a disk could be vouched for anywhere](bug-vouch-without-shared-memory.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
 - [A Java watch went on past an event that its listener had failed on](bug-watch-outlives-its-listener.md)
+- [A client that only watched learned no new servers](bug-watcher-learns-no-new-servers.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 - [Tied boards gave up their working sides although nobody had edited a survivor](bug-working-side-given-up-on-a-guess.md)
+- [A written-off board was 404 while it confirmed edits](bug-written-off-board-is-denied.md)
+- [A written-off board stayed away although its server was back](bug-written-off-board-stays-away.md)
+- [Presence said that the wrong client had left](bug-wrong-client-leaves.md)
+- [Wrong clocks expired a history that was a minute old](bug-wrong-clocks-expire-history.md)
 - [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
 - [The reclaiming of seeds stopped the wrong cluster](bug-wrong-cluster-reclaims-the-seeds.md)
 - [The wrong side sometimes went on when the sides of a mistaken `accept-loss` met](bug-wrong-side-after-a-heal.md)

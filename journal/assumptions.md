@@ -2,6 +2,8 @@
 
 **Decision:** a case becomes [a stated assumption](../docs/known-issues.md#assumptions) only if no rule can prevent it, and a passing test shows how far its harm goes. Every other case stays a known issue, with its expected failure.
 
+**Revised:** an independent review found that six of the arguments below prove less than was claimed, since the harm can be avoided or reported. The sole member's old disk, the unpinned server, the era that is given twice, the directory's recovery, wrong clocks and pipelined requests are known issues again, and so is the unedited survivor.
+
 ## The problem
 
 The README listed 39 known issues at `b7cd8d86`. Some were bugs, and some asked for the impossible. Their expected failures looked alike, so a reader could not tell which might ever be fixed.

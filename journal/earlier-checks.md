@@ -99,3 +99,17 @@ How often the 100,000 seeds reached the rare paths, at `6e051e1`:
 | Data folders written by `6a7a74d`, `c04ea8f6` and `b7cd8d86` | `e734c1b6` | Each opened with all its edits. |
 
 Two later runs of seeds were stopped before their end. One from 90000001, at `7e172718`, found [removed seeds that could not join](bug-replaced-seeds-wait-for-each-other.md). [promises.md](../docs/promises.md#the-latest-check) has the other.
+
+## The last check before `4ee577bd`
+
+None of these runs was of that commit itself. The list then counted 14 promises as broken, which was too few.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `./tessera simulate --seeds 92000001..92020000` | `2274b5ef` | All passed. |
+| The same from 94000001, stopped after over 54,000 seeds | `6b5ec223` | **Two failed.** A `local` watch got [an outdated error](one-server-of-many-lanes.md#a-board-that-changes-lanes-under-a-waiting-watch), and the other was a fault of the simulator. Each passes with its fix. |
+| R, an outside checker that is not part of the project. It runs nine real servers for 150 s under random load and faults. | `028441b9` | Every check was kept. The machine was saturated, so the run says nothing about time. A run at `e3175252` broke one check, because R had asked to watch from a `seq` that the board never reached. |
+| S, another, which stages doubt, limits, rights, slow watchers and many boards on seven real servers | `028441b9` | Every check was kept. |
+| Three runs of a third outside checker, with pipelined edits through both clients | `028441b9` or later | No edit was lost, doubled or out of order. Two runs showed that [a malformed edit can delay others](bug-malformed-edit-in-doubt.md). |
+| The torture, with times judged | `028441b9` | **REFUSAL_TIME was [missed twice](../docs/known-issues.md#delays).** Its other 36 tested checks were kept. |
+| Data folders written by `6a7a74d`, `c04ea8f6` and `b7cd8d86` | `028441b9` | Each opened with all its edits. One attempt with `c04ea8f6` failed in its set-up, before this code ran. |
