@@ -22,8 +22,8 @@ The flag had no date, so it also excused admissions that came afterwards.
 
 `Standing.vouchedThrough` replaces the flag, and `ProofHandover.passedNumber` computes it. A `vouch` does nothing to a process that has been flushed since it started. The library's `Group.vouch` takes the same path.
 
-The number was at first sent only after `upgrade finalize`. Seeds 420, 1123 and 1786 then showed groups in format 11 that no `vouch` could restart, and a stalled directory cannot be finalized.
-So it is always sent, in the flag's place. It is never stored, and `4ee577bd` reads any number but 0 there as true, so the two releases work together. A server of that release still judges a `vouch` by the old rule.
+The number is sent only in format 12. At first a `vouch` in format 11 excused nothing. Seeds 420, 1123 and 1786 then showed groups that no `vouch` could restart, and a stalled directory cannot be finalized.
+Sending the number regardless worked, because `4ee577bd` reads any number but 0 as true, but it went round the version gate. So until `upgrade finalize` the flag keeps its old meaning, and the bug remains for a server that restarted before its `vouch`.
 
 ## Tests
 

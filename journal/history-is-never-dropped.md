@@ -24,5 +24,5 @@ A stream has one floor, and whatever it lacks above that is missing. Each survey
 
 ## The format
 
-A stream's state has two more fields at its end: the ranges that nobody could supply, and the marks of age. The running time is in a ledger of its own. The previous release ignores the fields and erases the ledger.
-So they are written before an upgrade is finalized, and protect the history from the first start. A rollback only makes edits expire later.
+A stream's state has two more fields at its end: the ranges that nobody could supply, and the marks of age. The running time is in a ledger of its own. All three are written only in format 12.
+Until the upgrade is finalized they live in memory, so a restart makes edits expire later, and asks for lost ranges again.

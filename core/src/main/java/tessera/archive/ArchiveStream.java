@@ -422,8 +422,11 @@ public final class ArchiveStream {
     var out = new Encoder().fixed64(id);
     Ranges.of(0, floor).write(out);
     declared.write(out);
-    lost.write(out.number(lineage));
-    ages.write(out);
+    out.number(lineage);
+    if (archive.runningTime().isStorable()) {
+      lost.write(out);
+      ages.write(out);
+    }
     return out.toBytes();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.log.Ledger;
 import tessera.log.Log;
 import tessera.runtime.Clock;
@@ -46,13 +47,20 @@ final class RunningTime {
     return startMillis + NANOSECONDS.toMillis(nanos - startNanos);
   }
 
-  /** Stores the time, if that has not been done for a while, and returns whether it has now. */
+  /** In an earlier format every restart begins the count again, so entries only last longer. */
+  boolean isStorable() {
+    return log.format() >= Formats.HISTORY_AGES;
+  }
+
+  /** Returns whether the time is due to be stored, and stores it if the format allows. */
   boolean store() {
     if (millis() < storedMillis + STORE_MILLIS || log.isDiskFull()) {
       return false;
     }
     storedMillis = millis();
-    ledger.putState(new Encoder().number(storedMillis).toBytes());
+    if (isStorable()) {
+      ledger.putState(new Encoder().number(storedMillis).toBytes());
+    }
     return true;
   }
 }

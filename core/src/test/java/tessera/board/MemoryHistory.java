@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Formats;
 import tessera.log.Extent;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -155,6 +156,11 @@ final class MemoryHistory implements Log, Ledger {
   @Override
   public long costOfBases() {
     return 0;
+  }
+
+  @Override
+  public int format() {
+    return Formats.DISK.newest();
   }
 
   @Override

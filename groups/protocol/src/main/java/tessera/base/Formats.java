@@ -45,6 +45,12 @@ public final class Formats {
   /** A board's time can be set back. */
   public static final int TIME_CORRECTIONS = 12;
 
+  /** A vouch names the last admission that it excuses. */
+  public static final int DATED_VOUCH = 12;
+
+  /** A lane stores its running time, and a history its lost ranges and its marks of age. */
+  public static final int HISTORY_AGES = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

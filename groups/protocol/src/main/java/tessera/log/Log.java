@@ -95,4 +95,7 @@ public interface Log {
    * waiting keeps its place and runs only once.
    */
   void afterRoom(Runnable action);
+
+  /** Returns the format that new batches name. At first it is that of the last batch found. */
+  int format();
 }

@@ -125,7 +125,7 @@ public final class SegmentedLog implements Log {
     reclaimer.wake();
   }
 
-  /** Returns the format that new batches name. At first it is that of the last batch found. */
+  @Override
   public int format() {
     return format.getAsInt();
   }

@@ -2,10 +2,12 @@ package tessera.group.membership;
 
 import java.util.Comparator;
 import java.util.List;
+import tessera.base.Formats;
 import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ProofMessage;
 import tessera.group.message.ProofMessage.Step;
+import tessera.group.message.Standing;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.GroupResources;
@@ -89,7 +91,8 @@ public final class ProofHandover {
     if (isKeeperOutOfReach() || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
-    hardState.vouch(passedNumber());
+    boolean isDated = resources.log().format() >= Formats.DATED_VOUCH;
+    hardState.vouch(isDated ? passedNumber() : Standing.UNDATED);
     resources.counters().vouched.increment();
     return true;
   }

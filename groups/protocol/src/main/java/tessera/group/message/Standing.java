@@ -16,16 +16,25 @@ import tessera.base.Encoder;
  */
 public record Standing(long copy, long flushedView, long flushedEpoch, long vouchedThrough) {
   public static final long NOT_VOUCHED = -1;
+
+  /** Format 11 has room only for a flag, so its vouches excuse every admission. */
+  public static final long UNDATED = Long.MAX_VALUE;
+
   public static final long UNKNOWN_COPY = 0;
   public static final Standing UNKNOWN = new Standing(UNKNOWN_COPY, 0, 0, NOT_VOUCHED);
 
   static Standing read(Decoder in) {
-    return new Standing(in.fixed64(), in.number(), in.number(), in.number() - 1);
+    return new Standing(in.fixed64(), in.number(), in.number(), vouchIn(in.number()));
   }
 
-  /** The last field is a flag to an earlier release, which takes any number but 0 for true. */
+  /** The field is 0 or 1 as a flag, and otherwise the number plus 2. */
+  private static long vouchIn(long field) {
+    return field <= 0 ? NOT_VOUCHED : field == 1 ? UNDATED : field - 2;
+  }
+
   void write(Encoder out) {
-    out.fixed64(copy).number(flushedView).number(flushedEpoch).number(vouchedThrough + 1);
+    long vouch = !isVouched() ? 0 : vouchedThrough == UNDATED ? 1 : vouchedThrough + 2;
+    out.fixed64(copy).number(flushedView).number(flushedEpoch).number(vouch);
   }
 
   boolean isVouched() {
