@@ -7,13 +7,20 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import tessera.runtime.Disk;
 
 /** Reads a file from its device, past the page cache. Each read must begin with a sector. */
 final class DirectFile implements SectorReader.Source, Closeable {
   /** The buffer must be aligned to the file system's block size, and this is a multiple of any. */
   private static final int CHUNK_BYTES = 1 << 20;
+
+  /** What the system or the JDK says if a file system has no direct reads of one sector. */
+  private static final Pattern NO_DIRECT_READS =
+      Pattern.compile(
+          "(?i)invalid argument|not supported|unsupported|not implemented|DirectIO|block size");
 
   private final ByteBuffer chunk =
       ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
@@ -37,9 +44,9 @@ final class DirectFile implements SectorReader.Source, Closeable {
     }
   }
 
-  /** Tells EIO from the errors of a file system that has no direct reads. */
+  /** A direct read passes on whatever error the device has, so only a few show something else. */
   static boolean isErrorOfDevice(IOException e) {
-    return String.valueOf(e.getMessage()).matches("(?s).*(Input/output|I/O) error.*");
+    return !(e instanceof NoSuchFileException) && !NO_DIRECT_READS.matcher(e.toString()).find();
   }
 
   @Override

@@ -215,7 +215,7 @@ public final class GuardedFolder {
   private void copy(String name, long bytes) throws IOException {
     if (!LockedFolder.areInPlaceAround(folder)) {
       throw new IOException("the data folder is not in its place");
-    } else if (2 * bytes > above().toFile().getUsableSpace()) {
+    } else if (2 * bytes > freeBytes()) {
       throw new IOException("the disk has too little room for " + name);
     }
     var copy = new Draft(name, HALF_PUT_BACK);
@@ -228,6 +228,11 @@ public final class GuardedFolder {
     } finally {
       copy.abandon();
     }
+  }
+
+  /** The folder may be a mount point, or may have been deleted. */
+  private long freeBytes() throws IOException {
+    return (CarefulFiles.exists(folder) ? folder : above()).toFile().getUsableSpace();
   }
 
   private synchronized void setAsideStrangers() throws IOException {

@@ -65,7 +65,10 @@ final class SegmentFile implements Closeable {
     this.identity = identity;
     this.size = size;
     this.reader = new SectorReader(identity.path(), source, size);
-    this.first = sampleBefore(Math.min(SAMPLE_BYTES, size));
+    int sampled = Math.min(SAMPLE_BYTES, size);
+    // A new file is not read, so that the log can grow while reads fail.
+    this.first =
+        blankFrom == 0 ? new Sample(0, ByteBuffer.allocate(sampled)) : sampleBefore(sampled);
     int end = endOfData(Math.min(blankFrom, size - TRAILER_BYTES));
     this.latest = end == 0 ? first : sampleBefore(end);
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a sound segment fail. It has two writes, with a 1 and a 2. */
 final class FailedReadsTest {
@@ -54,6 +55,27 @@ final class FailedReadsTest {
 
     content[2 * SECTOR_BYTES] = 3;
     assertWholeAfterMending();
+  }
+
+  @Test
+  void aSegmentIsCreatedWhileReadsFail() throws IOException {
+    device.failAll();
+
+    assertThat(files.create(2, SIZE, new byte[0])).isTrue();
+
+    device.recover();
+    assertThat(files.areSound()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "over 1 MiB of bad sectors counts as an outage, which a running log waits out for ever",
+      withExceptions = UnreadableFileException.class)
+  void aLargeAreaThatStaysBadOnAWorkingDeviceIsGivenUp() throws IOException {
+    device.fail(SECTOR_BYTES, SIZE / 2);
+
+    assertThat(files.read(1, SECTOR_BYTES, 1)).containsExactly(0);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,6 +64,23 @@ final class GuardedFolderTest {
     files.change("1.pack", file -> file.write(UTF_8.encode("er"), 3));
 
     assertThat(own).hasContent("owner");
+  }
+
+  /** This path crosses from /proc, which has no room, as that of a mounted volume may. */
+  @Test
+  void theRoomThatCountsIsThatOfTheFoldersOwnFileSystem() throws IOException {
+    Process inFolder = new ProcessBuilder("cat").directory(folder.toFile()).start();
+    try {
+      Path volume = Path.of("/proc/" + inFolder.pid() + "/cwd");
+      assumeTrue(Files.isDirectory(volume), "there is no /proc");
+      files = new GuardedFolder(volume, name -> name.endsWith(".pack"));
+      Files.delete(own);
+
+      assertThat(files.putBack()).isTrue();
+      assertThat(own).hasContent("own");
+    } finally {
+      inFolder.destroy();
+    }
   }
 
   @Test
