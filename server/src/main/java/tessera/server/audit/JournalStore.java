@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ final class JournalStore {
 
   private Map<Long, Long> damage = Map.of();
   private LongConsumer damageListener = journal -> {};
+
+  /** Owned by the files' thread. */
+  private final Set<Long> reportedUnreadable = new HashSet<>();
 
   /** How many operations have failed, and have not succeeded since. */
   private int failing;
@@ -102,8 +107,24 @@ final class JournalStore {
         });
   }
 
-  void read(long journal, long offset, int maxBytes, Consumer<byte[]> done) {
-    run(() -> files.read(journal, offset, maxBytes), false, done);
+  /** Is tried only once, since a peer gets nothing else while it waits for this. */
+  void read(long journal, long offset, int maxBytes, Consumer<byte[]> done, Runnable failed) {
+    run(
+        () -> tryToRead(journal, offset, maxBytes),
+        false,
+        bytes -> bytes.ifPresentOrElse(done, failed));
+  }
+
+  private Optional<byte[]> tryToRead(long journal, long offset, int maxBytes) {
+    try {
+      return Optional.of(files.read(journal, offset, maxBytes));
+    } catch (IOException e) {
+      if (reportedUnreadable.add(journal)) {
+        LoggerFactory.getLogger("Audit")
+            .error("A file of the audit log is not copied until it can be read: {}", e.toString());
+      }
+      return Optional.empty();
+    }
   }
 
   void page(Cursor from, Consumer<Page> done) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -103,14 +104,19 @@ public final class ReplicatedAuditLog implements AuditLog {
       proceed.accept(reply);
     }
 
+    void refuse() {
+      waiters.remove(this);
+      timer.cancel();
+      reply.accept(cannotWrite());
+    }
+
     private void onTimeout() {
       if (minimum == Minimum.ONE_DISK && entry.endOffset <= oneDiskOffset) {
         start();
       } else if (clock.nanos() < refusalNanos) {
         timer.setAfter(refusalNanos - clock.nanos());
       } else {
-        waiters.remove(this);
-        reply.accept(cannotWrite());
+        refuse();
       }
     }
   }
@@ -140,7 +146,9 @@ public final class ReplicatedAuditLog implements AuditLog {
     this.rations = new RecordRations(clock);
     // The timer lets the entries of one turn share a message.
     this.copyTimer = clock.timer(this::copyOwnJournal);
-    this.journals = new LocalJournals(self.incarnation(), store, () -> copyTimer.setWithin(0));
+    this.journals =
+        new LocalJournals(
+            self.incarnation(), store, () -> copyTimer.setWithin(0), this::onNewJournal);
     this.replicator = new JournalReplicator(journals, store, fleet, links, clock, this::onCopied);
   }
 
@@ -295,6 +303,14 @@ public final class ReplicatedAuditLog implements AuditLog {
 
   private void copyOwnJournal() {
     replicator.onOwnJournalChanged();
+  }
+
+  /** Forgets all offsets. An attempt that was waiting gets a new entry when it is repeated. */
+  private void onNewJournal() {
+    durableOffset = 0;
+    oneDiskOffset = 0;
+    shared.clear();
+    List.copyOf(waiters).forEach(Waiter::refuse);
   }
 
   private void onCopied(long durableBytes, long bytesOnOneDisk) {

@@ -1,6 +1,7 @@
 package tessera.server.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ final class AuditCluster {
     final TestServer process;
     final Path folder;
     final AuditLog log;
+    private final JournalFiles files;
 
     /** The targets of the actions that the audit log has let start. */
     final List<String> started = new ArrayList<>();
@@ -52,7 +54,7 @@ final class AuditCluster {
       this.process = network.start(name);
       this.folder = folder;
       Executor later = task -> process.clock.timer(task).setAfter(MILLISECONDS.toNanos(1));
-      var files = new JournalFiles(folder, reserve(), new FileSync(this::force, stops::add));
+      this.files = new JournalFiles(folder, reserve(), new FileSync(this::force, stops::add));
       var store = new JournalStore(files, later, later, process.clock);
       var fleet = new JournalReplicator.Fleet(() -> placementFor(name), server -> false);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
@@ -76,6 +78,17 @@ final class AuditCluster {
     void failDisk() throws IOException {
       Files.delete(folder);
       Files.delete(reserve());
+    }
+
+    /** Makes all reads of an author's journal fail here, since an interrupt closes its file. */
+    void failReadsOf(Server author) {
+      Thread.currentThread().interrupt();
+      try {
+        assertThatIOException()
+            .isThrownBy(() -> files.read(author.process.member.incarnation(), 0, 1));
+      } finally {
+        boolean unused = Thread.interrupted();
+      }
     }
 
     void delete(String board, Answer answer) {

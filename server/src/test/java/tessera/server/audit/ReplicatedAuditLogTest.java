@@ -142,6 +142,38 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
+  void aLineThatIsDamagedEverywhereStopsNoLaterAction() throws IOException {
+    recordTwoDeletions();
+    for (Server server : List.of(a, b, c)) {
+      damageFirstLine(server);
+    }
+    assertThat(cluster.holdersOf("north")).isEmpty();
+    network.runMillis(2_000);
+
+    a.delete("east", DONE);
+    network.runMillis(5_000);
+
+    assertThat(a.started).contains("east");
+    assertThat(cluster.holdersOf("east")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void anUnreadableJournalHoldsUpNoOther() {
+    b.delete("north", DONE);
+    network.runMillis(2_000);
+    a.failReadsOf(b);
+    cluster.startEmpty("b");
+    cluster.startEmpty("c");
+    network.runMillis(5_000);
+
+    a.delete("south", DONE);
+    network.runMillis(5_000);
+
+    assertThat(cluster.servers.get("b").requestedTargets()).containsExactly("south");
+    assertThat(cluster.servers.get("c").requestedTargets()).containsExactly("south");
+  }
+
+  @Test
   void aLineThatIsDamagedEverywhereHidesNoLaterOne() throws IOException {
     recordTwoDeletions();
     for (String name : List.of("a", "b", "c")) {
