@@ -174,6 +174,21 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a page waits for ever for a file that has become unreadable",
+      withExceptions = AssertionError.class)
+  void theLogIsReadDespiteAnUnreadableFile() {
+    recordTwoDeletions();
+    b.failReadsOf(a);
+
+    var pages = new ArrayList<AuditLog.Page>();
+    b.log.read(AuditLog.Cursor.START, pages::add);
+    network.runMillis(60_000);
+
+    assertThat(pages).isNotEmpty();
+  }
+
+  @Test
   void aLineThatIsDamagedEverywhereHidesNoLaterOne() throws IOException {
     recordTwoDeletions();
     for (String name : List.of("a", "b", "c")) {
