@@ -34,10 +34,12 @@ final class UnreadablePacksTest {
       archive.restart();
     }
     var outcomes = new ArrayList<String>();
-    owner.stream.read(
-        new EntryPage(0, 1, 1), () -> outcomes.add("page"), () -> outcomes.add("failure"));
-    archive.awaitUpkeep();
-    assertThat(outcomes).containsExactly("failure");
+    for (int surveys = 0; surveys < 2; surveys++) {
+      owner.stream.read(
+          new EntryPage(0, 1, 1), () -> outcomes.add("page"), () -> outcomes.add("failure"));
+      archive.awaitUpkeep();
+    }
+    assertThat(outcomes).containsExactly("failure", "failure");
 
     archive.folder.setReadErrors(ReadErrors.NONE);
     archive.awaitUpkeep();
