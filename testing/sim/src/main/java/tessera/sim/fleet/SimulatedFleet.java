@@ -56,6 +56,7 @@ public final class SimulatedFleet {
   private final Map<ServerId, SimulatedServer> servers = new TreeMap<>();
   private final Map<String, SimulatedClient> planners = new HashMap<>();
   private final List<SimulatedBoard> boards = new ArrayList<>();
+  private final List<SimulatedBoard> orderedDeleted = new ArrayList<>();
 
   private final SimulatedBoard directory;
   private @Nullable Submission init;
@@ -281,6 +282,7 @@ public final class SimulatedFleet {
    * {@link #boards}.
    */
   public Submission requestDeletion(SimulatedBoard board, ServerId via) {
+    orderedDeleted.add(board);
     return order(new Command.Delete(board.name()), via, Integer.MAX_VALUE)
         .whenOver(
             order -> {
@@ -289,8 +291,15 @@ public final class SimulatedFleet {
                 boards.remove(board);
 
                 world.tell(observer -> observer.onDeleted(board.name()));
+              } else {
+                orderedDeleted.remove(board);
               }
             });
+  }
+
+  /** Whether the board's {@linkplain #requestDeletion deletion} is under way or done. */
+  public boolean isOrderedDeleted(SimulatedBoard board) {
+    return orderedDeleted.contains(board);
   }
 
   // Faults. The network and each server have more.

@@ -11,6 +11,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
+import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
@@ -23,12 +24,14 @@ final class AdoptionCheck {
   private final Report.Adoption dryRun;
   private final List<String> working;
   private final List<String> copies;
+  private final List<SimulatedBoard> undeleted;
 
   /** Takes note of the fleet just before the adoption. */
   AdoptionCheck(SimulatedFleet fleet, ServerId via, Report.Adoption dryRun) {
     this.fleet = fleet;
     this.via = via;
     this.dryRun = dryRun;
+    this.undeleted = List.copyOf(fleet.boards());
     List<String> listed =
         fleet.server(via).directory().boards().stream()
             .filter(board -> !board.isDirectory())
@@ -42,7 +45,7 @@ final class AdoptionCheck {
     for (String board : working) {
       Answer answer = read(board);
       require(
-          !(answer instanceof Answer.Invalid) || names(board),
+          !(answer instanceof Answer.Invalid) || names(board) || isDeletedMeanwhile(board),
           PROMISE,
           "%s worked, and is now %s after %s",
           board,
@@ -61,6 +64,11 @@ final class AdoptionCheck {
   private boolean names(String board) {
     return dryRun.effects().stream()
         .anyMatch(it -> it.board().equals(board) || it.board().isEmpty() || board.isEmpty());
+  }
+
+  /** An operator's own deletion may overlap the adoption. One that was over before is no excuse. */
+  private boolean isDeletedMeanwhile(String board) {
+    return undeleted.stream().anyMatch(it -> it.name().equals(board) && fleet.isOrderedDeleted(it));
   }
 
   private Answer read(String board) {
