@@ -10,7 +10,7 @@ The outcome's fingerprint covered the predecessor's former `seq`, which no clien
 
 ## Fix
 
-From format 12 on, such an outcome's fingerprint is split: 40 bits cover all but the versions, and 24 cover the whole text. The 24 are ignored after a loss, or if the resend's relative version can no longer be resolved.
+From format 12 on, such an outcome's fingerprint is split: 40 bits cover all but the versions, and 24 cover the whole text. The 24 are ignored after a loss, or if the resend's relative version names a settled edit.
 A second fingerprint would have enlarged every outcome, and would not have matched a resend with the new `seq`. Erasing the fingerprint would have let any edit take that outcome.
 
 ## Test

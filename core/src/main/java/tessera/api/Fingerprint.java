@@ -1,5 +1,7 @@
 package tessera.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -29,20 +31,37 @@ public final class Fingerprint {
   /** The base in which digits are summed. It is odd, so that no digit is ever shifted out. */
   private static final long DIGIT_FACTOR = 0x9e3779b97f4a7c15L;
 
+  private static final long VERSION_FIELD =
+      new Fingerprint("\"ifVersion\"".getBytes(US_ASCII), false).value(0, 0);
+
+  /** An operation is an object within one array. */
+  private static final int DEPTH_OF_OPERATIONS = 1;
+
   private final byte[] json;
+  private final boolean skipsVersions;
   private int at;
 
-  private Fingerprint(byte[] json) {
+  private Fingerprint(byte[] json, boolean skipsVersions) {
     this.json = json;
+    this.skipsVersions = skipsVersions;
   }
 
   /** Hashes one board's part in one pass. Bytes that are not JSON get some hash too. */
   public static long ofPart(String board, byte[] opsJson) {
+    return new Fingerprint(opsJson, false).part(board);
+  }
+
+  /** Does the same as if every operation's {@code ifVersion} had one and the same value. */
+  public static long ofPartWithoutVersions(String board, byte[] opsJson) {
+    return new Fingerprint(opsJson, true).part(board);
+  }
+
+  private long part(String board) {
     long hash = 0;
     for (int i = 0; i < board.length(); i++) {
       hash = mix(hash, board.charAt(i));
     }
-    return new Fingerprint(opsJson).value(hash, 0);
+    return value(hash, 0);
   }
 
   /** Returns whether both are known, and so prove that their edits are different. */
@@ -68,7 +87,10 @@ public final class Fingerprint {
     } else if (first == '{' && depth < MAX_DEPTH) {
       long fields = 0;
       while (hasMore('}')) {
-        fields += value(value(0, depth + 1), depth + 1);
+        long name = value(0, depth + 1);
+        long field = value(name, depth + 1);
+        boolean isSkipped = skipsVersions && depth == DEPTH_OF_OPERATIONS && name == VERSION_FIELD;
+        fields += isSkipped ? name : field;
       }
       return mix(mix(hash, '{'), fields);
     }

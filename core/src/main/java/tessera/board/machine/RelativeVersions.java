@@ -1,7 +1,6 @@
 package tessera.board.machine;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelativeVersions {
   /** The gateway has removed all white space. */
-  private static final byte[] FIELD = "\"ifVersion\":".getBytes(US_ASCII);
+  private static final byte[] FIELD = "\"ifVersion\":-".getBytes(US_ASCII);
 
   /** An operation's own fields lie within one array and one object. */
   private static final int DEPTH_OF_FIELDS = 2;
@@ -44,16 +43,7 @@ final class RelativeVersions {
    * @param seqOfN gives 0 for an edit that is not known to be applied
    */
   static byte @Nullable [] resolve(byte[] json, LongUnaryOperator seqOfN) {
-    return replace(json, /* relativeOnly= */ true, seqOfN);
-  }
 
-  /** Returns the operations with one and the same number for every version, relative or not. */
-  static byte[] blank(byte[] json) {
-    return requireNonNull(replace(json, /* relativeOnly= */ false, unused -> 1));
-  }
-
-  private static byte @Nullable [] replace(
-      byte[] json, boolean relativeOnly, LongUnaryOperator seqOfN) {
     ByteArrayOutputStream resolved = null;
     int copied = 0;
     int depth = 0;
@@ -63,20 +53,15 @@ final class RelativeVersions {
       } else if (json[at] == ']' || json[at] == '}') {
         depth--;
       } else if (json[at] == '"') {
-        int value = at + FIELD.length;
-        boolean isVersion =
-            depth == DEPTH_OF_FIELDS
-                && value < json.length
-                && Arrays.equals(json, at, value, FIELD, 0, FIELD.length);
-        int first = isVersion && json[value] == '-' ? value + 1 : value;
-        int digits = isVersion && (first > value || !relativeOnly) ? digitsAt(json, first) : 0;
+        int digits = depth == DEPTH_OF_FIELDS ? digitsOfRelativeVersion(json, at) : 0;
         if (digits > 0) {
+          int first = at + FIELD.length;
           long seq = seqOfN.applyAsLong(Long.parseLong(new String(json, first, digits, US_ASCII)));
           if (seq == 0) {
             return null;
           }
           resolved = resolved != null ? resolved : new ByteArrayOutputStream(json.length);
-          resolved.write(json, copied, value - copied);
+          resolved.write(json, copied, first - 1 - copied);
           resolved.writeBytes(Long.toString(seq).getBytes(US_ASCII));
           copied = first + digits;
         }
@@ -90,8 +75,12 @@ final class RelativeVersions {
     return resolved.toByteArray();
   }
 
-  /** Returns 0 unless the rest of the value is a whole number. */
-  private static int digitsAt(byte[] json, int first) {
+  /** Returns 0 unless the field begins here, and has a negative whole number as its value. */
+  private static int digitsOfRelativeVersion(byte[] json, int at) {
+    int first = at + FIELD.length;
+    if (first > json.length || !Arrays.equals(json, at, first, FIELD, 0, FIELD.length)) {
+      return 0;
+    }
     int end = first;
     while (end < json.length && json[end] >= '0' && json[end] <= '9') {
       end++;

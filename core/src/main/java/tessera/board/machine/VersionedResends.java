@@ -1,5 +1,6 @@
 package tessera.board.machine;
 
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Fingerprint;
@@ -50,7 +51,7 @@ final class VersionedResends {
     }
     byte[] ops = resolve(attempt);
     long difference = outcome.fingerprint() ^ split(ops == null ? attempt.opsJson() : ops);
-    long ignored = ops == null || hasHadLoss ? LOW_BITS : 0;
+    long ignored = hasHadLoss || (ops == null && lacksOnlySettledEdits(attempt)) ? LOW_BITS : 0;
     if ((difference & ~ignored) == 0
         || !outcome.isOfOtherEdit(attempt.fingerprint())
         || (ops != null && !outcome.isOfOtherEdit(Fingerprint.ofPart(board, ops)))) {
@@ -63,8 +64,16 @@ final class VersionedResends {
     return RelativeVersions.resolve(attempt.opsJson(), n -> dedupTable.seqOf(attempt.id(), n));
   }
 
+  /** A version that names a rejected edit, or one never made, cannot have been the first's. */
+  private boolean lacksOnlySettledEdits(BoardMessage.Edit attempt) {
+    ClientName client = ClientName.of(attempt.id());
+    LongUnaryOperator someSeq =
+        n -> dedupTable.isSettled(client, n) ? 1 : dedupTable.seqOf(attempt.id(), n);
+    return RelativeVersions.resolve(attempt.opsJson(), someSeq) != null;
+  }
+
   private long split(byte[] ops) {
-    return (Fingerprint.ofPart(board, RelativeVersions.blank(ops)) & ~LOW_BITS)
+    return (Fingerprint.ofPartWithoutVersions(board, ops) & ~LOW_BITS)
         | (Fingerprint.ofPart(board, ops) & LOW_BITS);
   }
 }

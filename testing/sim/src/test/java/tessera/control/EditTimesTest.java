@@ -2,6 +2,7 @@ package tessera.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static tessera.sim.check.Violation.require;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
@@ -10,9 +11,11 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -50,6 +53,34 @@ final class EditTimesTest extends FleetScenario {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a majority that falls behind looks like one that was corrected",
+      withExceptions = Violation.class)
+  void aRightTimeIsNotSetBackByClocksThatFallBehind() {
+    long rightMillis = timeOfNextEdit(D);
+
+    setClocks(Duration.ofSeconds(-200), D, E, F);
+
+    long laterMillis = timeOf(fleet.planner("omar").via(D).unstamped().submit(north), D);
+    require(laterMillis >= rightMillis, "times never decrease", "it is dated %d", laterMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stopped member's clock counts as last heard",
+      withExceptions = Violation.class)
+  void theFastClockOfAStoppedMemberLetsNoOtherMoveTheTimeAhead() {
+    setClocks(Duration.ofSeconds(200), F);
+    fleet.crash(F);
+    fleet.runFor(CALM);
+
+    setClocks(Duration.ofSeconds(200), E);
+
+    long leadMillis = timeOfNextEdit(D) - fleet.server(A).wallMillis();
+    require(leadMillis < 2_000, "one fast clock moves no time", "it is %d ms ahead", leadMillis);
+  }
+
   private void setClocks(Duration error, ServerId... servers) {
     for (ServerId server : servers) {
       fleet.server(server).setClock(error.toMillis());
@@ -58,10 +89,16 @@ final class EditTimesTest extends FleetScenario {
   }
 
   private void assertNextEditIsDatedNow(ServerId via) {
-    Submission edit = fleet.planner("ines").via(via).submit(north);
+    assertThat(timeOfNextEdit(via)).isCloseTo(fleet.server(A).wallMillis(), within(2_000L));
+  }
+
+  private long timeOfNextEdit(ServerId via) {
+    return timeOf(fleet.planner("ines").via(via).submit(north), via);
+  }
+
+  private long timeOf(Submission edit, ServerId via) {
     fleet.runUntil(edit::isConfirmed);
-    long nowMillis = fleet.server(A).wallMillis();
     var page = (Answer.Edits) ask(new Request.History("north", edit.seq() - 1, 1), via);
-    assertThat(page.events().get(0).timeMillis()).isCloseTo(nowMillis, within(2_000L));
+    return page.events().get(0).timeMillis();
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.MALFORMED;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
+import static tessera.sim.check.Violation.require;
 import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.ifVersion;
@@ -19,10 +20,12 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
 import tessera.board.machine.BoardRefusals;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
 /** Tests that final answers are true and stay so, and that hopeless requests get one. */
@@ -85,6 +88,47 @@ final class TrueAnswersTest extends NorthScenario {
           .allSatisfy(resend -> assertThat(ask(resend, A)).isEqualTo(first));
       assertThat(ask(amendment(0, seq + 1), A)).isEqualTo(BoardRefusals.REUSED);
     }
+  }
+
+  @Test
+  void theSpellingOfAVersionDoesNotCountInAResend() {
+    beginWithNorthOn(3, A, B, C);
+    ask(edit(9, 0, 0, book("petrel", "B1", 2000, 3000)), A);
+    long seq = seqOf(ask(edit(1, 0, 0, BOOKING), A));
+    Answer first = ask(amendment(1, -1), A);
+    assertThat(seqOf(first)).isEqualTo(seq + 1);
+    String op = ifVersion(-1, annotate("aurora", 1));
+
+    for (String spelling : List.of("Version\":%d.0", "Version\":%d0e-1", "\\u0056ersion\":%d")) {
+      String respelled = op.replace("Version\":-1", spelling.formatted(seq));
+      assertThat(respelled).isNotEqualTo(op);
+      assertThat(ask(edit(2, 0, 0, respelled), A)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only plain digits count as a relative version",
+      withExceptions = Violation.class)
+  void theSpellingOfARelativeVersionDoesNotCountInAResend() {
+    beginWithNorthOn(3, A, B, C);
+    long seq = seqOf(ask(edit(1, 0, 0, BOOKING), A));
+    Answer first = ask(amendment(1, -1), A);
+    assertThat(seqOf(first)).isEqualTo(seq + 1);
+    String respelled = ifVersion(-1, annotate("aurora", 1)).replace(":-1", ":-1.0");
+
+    Answer again = ask(edit(2, 1, 0, respelled), A);
+
+    require(again.equals(first), "a resend gets the first outcome", "it got %s", again);
+  }
+
+  @Test
+  void aReusedNameWithTheVersionOfAnEditNeverMadeGetsNoOutcome() {
+    beginWithNorthOn(3, A, B, C);
+    long seq = seqOf(ask(edit(1, 0, 0, BOOKING), A));
+    assertThat(seqOf(ask(amendment(1, -1), A))).isEqualTo(seq + 1);
+
+    assertThat(ask(amendment(1, -99), A)).isInstanceOf(Answer.Refused.class);
   }
 
   @Test
