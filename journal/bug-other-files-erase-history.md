@@ -12,7 +12,7 @@ The room shrank with the free space, and each lane made up the whole lack.
 
 ## Fix
 
-The lanes have one `SharedRoom`, which depends only on the disk's size. All their boards get one limit, from sizes that were measured during the present shortage.
+The lanes have one `SharedRoom`, which other files [can keep from growing](bug-history-fills-a-shared-disk.md) but cannot shrink. All their boards get one limit, from sizes that were measured during the present shortage.
 
 ## Cost
 

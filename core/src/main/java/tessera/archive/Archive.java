@@ -40,6 +40,7 @@ public final class Archive {
   private final Log log;
   private final RandomGenerator random;
   private final PackStore store;
+  private final SharedRoom room;
   private final RunningTime runningTime;
   private final Upkeep upkeep;
   private final Clock.Timer flushTimer;
@@ -52,6 +53,7 @@ public final class Archive {
   private Batch sealed;
 
   private long openBatch;
+  private int imports;
   private boolean hasStarted;
   private boolean isWriting;
   private boolean isFailing;
@@ -69,6 +71,7 @@ public final class Archive {
     this.settings = settings;
     this.log = log;
     this.random = random;
+    this.room = room;
     this.store = new PackStore(folder, settings.blockBytes());
     this.open = new Batch(log, LEDGERS.get(0), this::onInTheWay);
     this.sealed = new Batch(log, LEDGERS.get(1), this::onInTheWay);
@@ -142,6 +145,15 @@ public final class Archive {
     if (!isFailing) {
       flushTimer.setWithin(settings.flushNanos() / HURRY_FACTOR);
     }
+  }
+
+  /** Lets the archive fill its share however little is free, until {@link #endImport}. */
+  public void beginImport() {
+    room.setImporting(++imports > 0);
+  }
+
+  public void endImport() {
+    room.setImporting(--imports > 0);
   }
 
   /** Looks for expired and missing entries soon. */

@@ -6,7 +6,8 @@ import tessera.runtime.Clock;
 /**
  * Finds out whether writes fail because of a quota, which a disk's figures do not show. The disk
  * must keep saying that it has no room for the bytes of a trial file, while it reports ample free
- * space. No other error counts, nor does a file that cannot be made, as for lack of inodes.
+ * space. No other error counts, nor does a file that cannot be made, as for lack of inodes. Nor do
+ * refusals that go on after room for the trial has been freed, since a quota would allow it.
  */
 final class QuotaProbe {
   private static final int UPKEEPS_TO_BE_SURE = 3;
@@ -16,6 +17,9 @@ final class QuotaProbe {
   private final SharedRoom room;
   private final ArchiveSettings settings;
   private long refusedSinceNanos = Clock.NEVER;
+
+  /** The least that the disk has reported as free since the refusals began. */
+  private long leastFreeBytes = Long.MAX_VALUE;
 
   QuotaProbe(ArchiveFolder folder, SharedRoom room, ArchiveSettings settings) {
     this.folder = folder;
@@ -28,12 +32,16 @@ final class QuotaProbe {
     if (!hasWriteFailed && refusedSinceNanos == Clock.NEVER) {
       return;
     }
+    long freeBytes = folder.space().free();
+    leastFreeBytes = Math.min(leastFreeBytes, freeBytes);
     if (!seemsFree() || !isRefused()) {
       refusedSinceNanos = Clock.NEVER;
-    } else if (refusedSinceNanos == Clock.NEVER) {
+      leastFreeBytes = Long.MAX_VALUE;
+    } else if (refusedSinceNanos == Clock.NEVER
+        || freeBytes - leastFreeBytes > settings.workingBytes()) {
       refusedSinceNanos = nowNanos;
     } else if (nowNanos - refusedSinceNanos >= UPKEEPS_TO_BE_SURE * settings.upkeepNanos()) {
-      refusedSinceNanos = Clock.NEVER;
+      refusedSinceNanos = nowNanos;
       room.onQuotaReached(folder.space());
     }
   }

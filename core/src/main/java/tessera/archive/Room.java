@@ -4,10 +4,11 @@ package tessera.archive;
  * How much of their room the archives of a server take.
  *
  * @param usedBytes their size, without the entries that never give way
+ * @param secureBytes the size below which they are not cut, even if other files lower the limit
  */
-record Room(long usedBytes, long limitBytes, ArchiveFolder.Space space) {
+record Room(long usedBytes, long limitBytes, long secureBytes, ArchiveFolder.Space space) {
   /** What is assumed until the disk has been asked. */
-  static final Room UNKNOWN = new Room(0, 0, new ArchiveFolder.Space(0, 0, 0));
+  static final Room UNKNOWN = new Room(0, 0, 0, new ArchiveFolder.Space(0, 0, 0));
 
   private static final long MAX_HEADROOM_BYTES = 2L << 30;
 
@@ -23,17 +24,19 @@ record Room(long usedBytes, long limitBytes, ArchiveFolder.Space space) {
 
   /** Returns whether entries have to give way. */
   boolean isShort() {
-    return usedBytes > limitBytes - mergeBytes();
+    long growthBytes = Math.min(mergeBytes(), headroomOf(space) / 4);
+    return usedBytes > Math.max(limitBytes - mergeBytes(), secureBytes + growthBytes);
   }
 
   /** Returns the size to which the archives are then cut, which lasts for a while. */
   long targetBytes() {
-    return limitBytes - 2 * mergeBytes();
+    return Math.max(limitBytes - 2 * mergeBytes(), secureBytes);
   }
 
   /** Says how near the archives are to their limit or to a full disk, whichever comes first. */
   long fullPercent() {
-    return 100 * usedBytes / Math.max(1, Math.min(limitBytes, usedBytes + space.free()));
+    long mostBytes = Math.min(Math.max(limitBytes, secureBytes), usedBytes + space.free());
+    return 100 * usedBytes / Math.max(1, mostBytes);
   }
 
   /** Returns whether a second copy of so many bytes leaves the log enough of the disk. */

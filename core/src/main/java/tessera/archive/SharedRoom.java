@@ -6,14 +6,19 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * An archive's part in the one room that the archives on a disk share. That depends on the disk's
- * size alone, so other files never shrink it. Any thread may use this.
+ * An archive's part in the one room that the archives on a disk share. Other files can stop the
+ * archives from growing, so that they do not fill the disk, but never make them smaller. Any thread
+ * may use this.
  *
  * <p>When the room is short, the streams of all archives get the same limit on their size, which is
  * as high as the room allows. So the largest lose their oldest entries, and the others lose none.
  */
 public final class SharedRoom {
   private static final long[] NO_SIZES = {};
+  private static final long ALL = Long.MAX_VALUE;
+
+  /** The archives may grow to an eighth of their share, up to this, however little is free. */
+  private static final long MAX_GRANTED_BYTES = 256 << 20;
 
   /** Has this part too. */
   private final List<SharedRoom> parts;
@@ -21,12 +26,17 @@ public final class SharedRoom {
   private volatile long bytes;
 
   /** All bytes are exempt until a survey has shown which are. */
-  private volatile long exemptBytes = Long.MAX_VALUE;
+  private volatile long exemptBytes = ALL;
 
   /** The sizes of the streams, if they have been measured since the room became short. */
   private volatile long[] sizes = NO_SIZES;
 
   private volatile long limitUnderQuota = Long.MAX_VALUE;
+
+  /** The size that this archive has seen all archives reach while the disk had room for it. */
+  private volatile long secureBytes = ALL;
+
+  private volatile boolean isImporting;
 
   /** Makes the room of an archive that is alone on its disk. */
   public SharedRoom() {
@@ -44,12 +54,28 @@ public final class SharedRoom {
     return Stream.generate(() -> new SharedRoom(parts)).limit(archives).toList();
   }
 
+  /** Says whether entries are moving here from other files, which will then free their room. */
+  void setImporting(boolean isImporting) {
+    this.isImporting = isImporting;
+  }
+
   /** Reports this archive's size. */
   Room measure(long ownBytes, ArchiveFolder.Space space) {
     bytes = ownBytes;
     long share = Math.min(space.allowed(), space.total() - Room.headroomOf(space));
-    long limit = parts.stream().mapToLong(part -> part.limitUnderQuota).reduce(share, Math::min);
-    var room = new Room(usedBytes(), limit, space);
+    long most = parts.stream().mapToLong(part -> part.limitUnderQuota).reduce(share, Math::min);
+    boolean isSizeKnown = parts.stream().allMatch(it -> it.exemptBytes != ALL && !it.isImporting);
+    long used = usedBytes();
+    long granted = Math.min(share / 8, MAX_GRANTED_BYTES);
+    long besideOthers = Math.max(granted, used + space.free() - Room.headroomOf(space));
+    secureBytes = isSizeKnown ? Math.min(used, Math.max(secureBytes, besideOthers / 8 * 7)) : ALL;
+    long secure = parts.stream().mapToLong(part -> part.secureBytes).max().orElseThrow();
+    var room =
+        new Room(
+            used,
+            Math.min(most, besideOthers),
+            Math.min(Math.min(secure, used), most / 8 * 7),
+            space);
     if (!room.isShort()) {
       parts.forEach(part -> part.sizes = NO_SIZES);
     }

@@ -85,6 +85,36 @@ class Format7HistoryTest {
   }
 
   @Test
+  void anImportLetsGoOfOneSegmentAfterAnother() {
+    logInFormat7();
+    replica.notes.messageSegments = position -> position / 10;
+    replica.notes.recordSegments = index -> 9;
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    runFor(15);
+
+    assertThat(replica.notes.keptSegments).containsSubsequence(0L, 1L, 2L, 3L);
+    assertThat(history(0)).isEqualTo(formerHashes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log keeps its spare segments, and the import has no room for its first pack",
+      withExceptions = AssertionError.class)
+  void anImportEndsOnADiskThatTheOldLogHasFilled() {
+    logInFormat7();
+    replica.folder.freeBytes = 0;
+    replica.restart();
+    replica.redeliverAfter(0);
+
+    runFor(60);
+
+    assertThat(replica.notes.records).isEmpty();
+    assertThat(history(0)).isEqualTo(formerHashes());
+  }
+
+  @Test
   void anImportReadsAgainWhatItCouldNotRead() {
     assertImportOutlastsReadErrors(60);
   }

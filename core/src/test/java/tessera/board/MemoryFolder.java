@@ -11,6 +11,7 @@ import tessera.archive.ArchiveFolder;
 final class MemoryFolder implements ArchiveFolder {
   private final TreeMap<String, byte[]> files = new TreeMap<>();
   private final Queue<Runnable> later;
+  long freeBytes = 1L << 40;
 
   MemoryFolder(Queue<Runnable> later) {
     this.later = later;
@@ -46,7 +47,10 @@ final class MemoryFolder implements ArchiveFolder {
     var content = new ByteArrayOutputStream();
     return new NewFile() {
       @Override
-      public void append(byte[] bytes, int length) {
+      public void append(byte[] bytes, int length) throws NoRoomException {
+        if (length > freeBytes) {
+          throw new NoRoomException("No space left on device");
+        }
         content.write(bytes, 0, length);
       }
 
@@ -67,6 +71,6 @@ final class MemoryFolder implements ArchiveFolder {
 
   @Override
   public Space space() {
-    return new Space(1L << 40, 1L << 40, 1L << 41);
+    return new Space(1L << 40, freeBytes, 1L << 41);
   }
 }

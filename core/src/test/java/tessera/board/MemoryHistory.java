@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Formats;
 import tessera.log.Extent;
@@ -27,10 +28,15 @@ final class MemoryHistory implements Log, Ledger {
   private static final int MAX_RECORDS_PER_READ = 50;
 
   final NavigableMap<Long, byte[]> records;
+  final List<Long> keptSegments = new ArrayList<>();
   private final NavigableMap<Long, byte[]> messages;
   private final Map<Integer, Ledger> ledgers = new HashMap<>();
   private byte @Nullable [] state;
   private final Queue<Runnable> later;
+
+  // These give the segment of a record, and of a message in the group's ledger.
+  LongUnaryOperator recordSegments = index -> 0;
+  LongUnaryOperator messageSegments = position -> 0;
 
   /** Takes the messages that the group's own ledger has. */
   MemoryHistory(int number, NavigableMap<Long, byte[]> messages, Queue<Runnable> later) {
@@ -50,10 +56,14 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public Ledger ledger(Namespace namespace, int number) {
-    return namespace == Namespace.HISTORY
-        ? ledgers.computeIfAbsent(number, unused -> new MemoryHistory(number, messages, later))
-        : new MemoryHistory(
+    if (namespace == Namespace.HISTORY) {
+      return ledgers.computeIfAbsent(number, unused -> new MemoryHistory(number, messages, later));
+    }
+    var ledger =
+        new MemoryHistory(
             number, namespace == Namespace.GROUP ? messages : new TreeMap<>(), messages, later);
+    ledger.recordSegments = messageSegments;
+    return ledger;
   }
 
   @Override
@@ -139,7 +149,7 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public long segmentOf(long index) {
-    return records.containsKey(index) ? 0 : Long.MAX_VALUE;
+    return records.containsKey(index) ? recordSegments.applyAsLong(index) : Long.MAX_VALUE;
   }
 
   @Override
@@ -150,6 +160,7 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public Runnable keepSegmentsFrom(long segment, LongConsumer ifInTheWay) {
+    keptSegments.add(segment);
     return () -> {};
   }
 

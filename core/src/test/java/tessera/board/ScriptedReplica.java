@@ -54,7 +54,7 @@ final class ScriptedReplica implements Group {
   final ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
   final TreeMap<Long, byte[]> logged = new TreeMap<>();
   final MemoryHistory notes = new MemoryHistory(7, logged, diskReads);
-  private final MemoryFolder folder = new MemoryFolder(diskReads);
+  final MemoryFolder folder = new MemoryFolder(diskReads);
   private final SplittableRandom random = new SplittableRandom(1);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();

@@ -45,6 +45,7 @@ final class HistoryImport {
     this.log = log;
     this.releaseSegments = log.keepSegmentsFrom(0, unused -> {});
     this.last = source.lastInFullBatches();
+    archive.beginImport();
     stream.holdElsewhere(last);
   }
 
@@ -97,7 +98,9 @@ final class HistoryImport {
       source.scan(() -> onScanned(done));
     } else if (!rest.isEmpty()) {
       Ranges.Range next = rest.ranges().get(0);
-      source.read(next.after(), next.last(), found -> take(found, done));
+      // A page that ran ahead would take room before the oldest segment can give any back.
+      long end = Math.min(next.last(), source.lastOfSegmentAfter(next.after()));
+      source.read(next.after(), end, found -> take(found, done));
     } else if (hasPassFailed && ++passes < MAX_PASSES) {
       hasPassFailed = false;
       lastRead = 0;
@@ -151,6 +154,7 @@ final class HistoryImport {
   void cancel() {
     if (!isOver) {
       isOver = true;
+      archive.endImport();
       source.eraseCopies();
       releaseSegments.run();
       stream.holdElsewhere(0);

@@ -121,6 +121,15 @@ final class LoggedHistory {
     return Math.min(ofRecords, copies.segmentOf(Math.max(ordinal + 1, copies.firstIndex())));
   }
 
+  /** After a scan, returns the last edit that keeps the same segment as the one after this. */
+  long lastOfSegmentAfter(long ordinal) {
+    return needs.stream()
+        .mapToLong(Need::lastOrdinal)
+        .filter(last -> last > ordinal)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** After a scan, returns the ordinal before the first edit that may be here, or a huge number. */
   long after() {
     return Math.min(firstScanned - 1, isEmpty(copies) ? Long.MAX_VALUE : copies.firstIndex() - 1);

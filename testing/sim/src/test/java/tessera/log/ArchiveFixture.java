@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -62,6 +64,17 @@ final class ArchiveFixture {
   /** Runs for long enough that a survey, a scrub and whatever they lead to have happened. */
   void awaitUpkeep() {
     rig.runFor(SECONDS.toNanos(45));
+  }
+
+  /** Takes room on the disk, as another program would. */
+  void addOtherFile(int bytes) {
+    try {
+      var file = rig.disk.openArchiveFolder(Runnable::run).create("other");
+      file.append(new byte[bytes], bytes);
+      file.commit();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   long metric(String name) {

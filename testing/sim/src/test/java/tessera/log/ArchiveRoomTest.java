@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.Retention;
 import tessera.archive.SharedRoom;
 import tessera.log.ArchiveFixture.Owner;
@@ -53,6 +54,64 @@ final class ArchiveRoomTest {
 
     assertThat(archive.metric("archive_full_percent")).isEqualTo(100);
     archive.owners.forEach(owner -> owner.assertHoldsAllFrom(1));
+  }
+
+  @Test
+  void besideOtherFilesTheArchiveStopsGrowingBeforeTheDiskIsFull() {
+    long otherBytes = 3_000_000;
+    archive.rig.disk.setCapacity(otherBytes + 2_000_000);
+    archive.addOtherFile((int) otherBytes);
+    for (int round = 0; round < 10; round++) {
+      interleave();
+    }
+
+    assertThat(archive.rig.log.isExhausted()).isFalse();
+    assertThat(archive.folder.usedBytes() - otherBytes).isBetween(500_000L, 750_000L);
+    busy.assertHoldsAllFrom(busy.stream.first());
+    quiet.assertHoldsAllFrom(1);
+  }
+
+  @Test
+  void aRestartBesideOtherFilesCostsNoEntry() {
+    archive.rig.disk.setCapacity(2_000_000);
+    interleave();
+    archive.owners.forEach(Owner::checkpoint);
+    archive.addOtherFile(1_500_000);
+    archive.awaitUpkeep();
+
+    archive.restart();
+    archive.awaitUpkeep();
+
+    archive.owners.forEach(owner -> owner.assertHoldsAllFrom(1));
+  }
+
+  @Test
+  void refusalsThatFreedRoomDoesNotEndCostNoFurtherEntries() {
+    refuseAllWritesForMinutes();
+
+    assertThat(busy.stream.first()).isLessThan(60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the first cut shows that the refusals are not those of a quota",
+      withExceptions = AssertionError.class)
+  void refusalsThatAreNotThoseOfAQuotaCostNoEntry() {
+    refuseAllWritesForMinutes();
+
+    busy.assertHoldsAllFrom(1);
+  }
+
+  private void refuseAllWritesForMinutes() {
+    archive.rig.disk.setCapacity(100_000_000);
+    busy.append(200, 70_000);
+    archive.awaitUpkeep();
+
+    archive.folder.setQuota(0);
+    busy.append(1, 100);
+    for (int i = 0; i < 10; i++) {
+      archive.awaitUpkeep();
+    }
   }
 
   @Test
