@@ -374,6 +374,30 @@ class SmallHeapTest {
   }
 
   @Test
+  void aServerThatABoardHasOutgrownIsDrainedAlthoughTheHistoryHasBeenCut() {
+    fleet = withSmallHeap(FleetLayout.of(3).withSmallSettings());
+    SimulatedBoard north = fleet.requestBoard("north", 3, List.of());
+    fleet.settle();
+    outgrowC(north);
+    for (ServerId server : List.of(A, B)) {
+      var folder = fleet.server(server).disk().archive();
+      folder.allow(folder.usedBytes() / 4);
+    }
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(30));
+    assertThat(waitsAt(north, C)).isTrue();
+    assertThat(List.of(A, B))
+        .allMatch(it -> fleet.server(it).metric("archive_edits_cut_total") > 0);
+    fleet.runUntil(fleet.addServer()::isReady);
+
+    fleet.order(new Command.Drain(C), A, 10);
+    fleet.runFor(Duration.ofMinutes(2));
+
+    assertThat(north.roster()).containsExactlyInAnyOrder(A, B, D);
+    assertThat(((Report.Fleet) fleet.ask(new Command.Status(), A)).cleared()).containsExactly(C);
+  }
+
+  @Test
   void interruptedSnapshotsFromManyDonorsDoNotFillTheHeap() {
     fleet = withSmallHeap(FleetLayout.of(9).withSmallSettings());
     List<ServerId> others = fleet.serverIds().stream().filter(id -> !id.equals(C)).toList();
