@@ -166,6 +166,11 @@ public final class ArchiveStream {
     change(() -> lost = lost.plus(ordinals.within(wanted())));
   }
 
+  /** Withdraws the {@linkplain #markLost mark} from the entries after this ordinal. */
+  public void unmarkLostAfter(long ordinal) {
+    change(() -> lost = lost.within(Ranges.of(0, ordinal)));
+  }
+
   /** Returns the missing entries that have been {@linkplain #markLost marked as lost}. */
   public Ranges lost() {
     return lost;

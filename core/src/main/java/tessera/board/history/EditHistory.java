@@ -262,8 +262,12 @@ public final class EditHistory {
     return wanted.isEmpty() || upgrade != null ? null : wanted.ranges().get(0);
   }
 
-  /** Adds consecutive edits that a peer has sent. */
+  /** Adds consecutive edits that a peer has sent, of which there is at least one. */
   public void addCopies(List<Event.Edit> events) {
+    long first = jumps.ordinalOf(events.get(0).seq());
+    if (lost().contains(first)) {
+      stream.unmarkLostAfter(first - 1); // The peer's files are back, and may have the rest too.
+    }
     stream.supply(
         events.stream().map(it -> ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it)).toList());
   }

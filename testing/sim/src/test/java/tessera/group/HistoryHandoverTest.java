@@ -1,7 +1,9 @@
 package tessera.group;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -110,6 +112,35 @@ final class HistoryHandoverTest extends HistoryScenario {
     assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
     assertThat(status().lostHistory()).extracting(Report.Gap::firstSeq).containsExactly(3L);
     assertThat(editsOn(D)).isEqualTo(2);
+  }
+
+  @Test
+  void editsThatWereLostAreAwaitedOnceTheirFilesArePutBack() {
+    beginWithALongHistory();
+    var folder = fleet.server(D).disk().archive();
+    fleet.crash(D, E, F);
+    var files = folder.image();
+    List.of(D, E, F).forEach(this::deleteHistoryFiles);
+    recover();
+    fleet.runFor(ofSeconds(30));
+    assertThat(status().lostHistory()).isNotEmpty();
+
+    fleet.crash(D);
+    folder.restore(files);
+    List.of(E, F).forEach(server -> network.narrow(server, NARROW_BYTES_PER_SECOND));
+    fleet.restart(D);
+    for (int polls = 0; polls < 1_000 && isFirstEditLost(); polls++) {
+      fleet.runFor(ofMillis(300));
+    }
+
+    for (int polls = 0; polls < 1_000 && !mayStop(D); polls++) {
+      fleet.runFor(ofMillis(300));
+    }
+    assertThat(wholeCopies()).isEqualTo(3);
+  }
+
+  private boolean isFirstEditLost() {
+    return requireNonNull(status().lostHistory()).stream().anyMatch(gap -> gap.firstSeq() == 1);
   }
 
   /** D is drained and down. The others have the state, and are a majority. */

@@ -97,11 +97,11 @@ public final class SimulatedArchive {
     }
   }
 
-  Map<String, byte[]> image() {
+  public Map<String, byte[]> image() {
     return new TreeMap<>(files);
   }
 
-  void restore(Map<String, byte[]> image) {
+  public void restore(Map<String, byte[]> image) {
     names().forEach(this::remove);
     image.forEach(this::put);
   }
