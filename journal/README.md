@@ -386,10 +386,13 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [Adopted servers deleted a working board](bug-adoption-deletes-a-working-board.md)
 - [An adoption hid a board that was being made at the cut](bug-adoption-hides-an-abandoned-founding.md)
 - [A board's affinity forged rows in the list of boards](bug-affinity-forges-rows.md)
+- [A server that a board had outgrown could not be drained](bug-an-outgrown-server-is-never-drained.md)
 - [A user's app that kept the array it was given lost its board](bug-app-shares-its-arrays.md)
 - [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [One bad bit spread to every copy of the audit log](bug-audit-damage-spreads.md)
+- [A damaged audit line stopped all administration](bug-audit-damage-stops-administration.md)
+- [Deleted audit files were not put back on a mounted volume](bug-audit-files-on-a-mounted-volume.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
 - [The backup before an upgrade could not roll it back](bug-backup-cannot-roll-back.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
@@ -486,16 +489,19 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [Servers that could write no history went on confirming edits](bug-history-dropped-while-unwritable.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
 - [The history's and the audit log's files were guarded less than the log's](bug-history-files-not-put-back.md)
+- [The history filled a disk that had other files, and edits were refused for good](bug-history-fills-a-shared-disk.md)
 - [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
 - [Under a quota the history never gave way](bug-history-outgrows-a-quota.md)
 - [The page's history left out edits](bug-history-panel-has-gaps.md)
 - [One reader of history stopped other subjects' edits at its server](bug-history-readers-crowd-out-edits.md)
 - [Readers of history ran a server out of memory](bug-history-readers-fill-the-heap.md)
 - [The Java client gave an edit up although the history was kept](bug-history-search-times-out.md)
+- [Nothing waited for history that had been put back](bug-history-that-is-put-back-is-not-awaited.md)
 - [A survivor's hold for another move was taken for its share of a confirmed one](bug-hold-passes-for-a-share.md)
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
 - [A new server that listed its seeds by host names could not join](bug-host-names-keep-a-server-out.md)
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
+- [An upgrade with many boards on a nearly full disk refused edits for good](bug-import-of-many-boards-fills-the-disk.md)
 - [An upgrade on a small disk erased old history](bug-import-on-a-small-disk-erases-history.md)
 - [`init` founded a second cluster although a running one claimed its seeds](bug-init-passes-a-seeds-objection.md)
 - [`init` through a server with other seeds recorded a wrong roster for the directory](bug-init-records-a-wrong-directory.md)
@@ -519,8 +525,10 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A path that dropped only large datagrams hung a healthy member's edits](bug-large-datagrams-are-dropped.md)
 - [A large edit on a slow uplink never ended](bug-large-edit-on-a-slow-uplink.md)
 - [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
+- [A storage that refused all writes for minutes erased most of the history](bug-lasting-refusals-erase-history.md)
 - [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
+- [`status` called a working board stalled](bug-late-survey-stalls-a-board.md)
 - [A move waited for ever for room that its own learner had taken](bug-learner-takes-its-own-room.md)
 - [The library accepted a roster that it could not count](bug-library-accepts-a-huge-roster.md)
 - [A wiped member of a library's group believed the roster that `createGroup` named](bug-library-believes-a-wrong-roster.md)
@@ -537,6 +545,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
 - [A segment could lose its last writes unseen](bug-lost-end-of-a-segment-unseen.md)
+- [A lost link to the storage counted as bad sectors](bug-lost-link-counts-as-bad-sectors.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](bug-lost-server-is-ready-too-soon.md)
 - [A malformed edit in doubt held up later edits for 30 s](bug-malformed-edit-in-doubt.md)
 - [A member of a working side gave way because it heard the survivor before its own peers](bug-member-yields-before-it-hears-its-peers.md)
@@ -596,6 +605,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A piped backup succeeded, and could not be restored](bug-piped-backup-has-other-output.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
 - [A power loss during the founding of a library's group stopped it for good](bug-power-loss-during-a-founding.md)
+- [Read errors ended servers whose logs were growing](bug-read-errors-end-busy-servers.md)
 - [A passing read error erased the history, and a lasting one stopped it](bug-read-errors-erase-the-history.md)
 - [Passing read errors made servers erase their sound logs](bug-read-errors-erase-the-log.md)
 - [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
@@ -618,6 +628,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The Java client resent into a server's backlog](bug-resends-into-a-backlog.md)
 - [The resend of a confirmed move was invalid](bug-resent-move-is-invalid.md)
 - [A resize kept a dead replica, and erased live ones](bug-resize-keeps-a-dead-replica.md)
+- [A resend that spelled a version otherwise was called reused](bug-respelled-version-is-reused.md)
 - [A restart during the import of an old log erased history](bug-restart-during-import-erases-history.md)
 - [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
@@ -707,9 +718,11 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [Undoing a pending edit put one ship on two boards](bug-undo-of-a-rejected-edit.md)
 - [Unfinished TLS handshakes killed a server, without a token](bug-unfinished-tls-handshakes.md)
 - [A board that was deleted during its founding left its name free](bug-unfounded-board-keeps-no-name.md)
+- [An edit with an unknown relative version took another's outcome](bug-unknown-version-takes-an-outcome.md)
 - [Unread downloads of the page hung the gateway, without a token](bug-unread-downloads.md)
 - [Unread error answers killed a server, without a token](bug-unread-error-answers.md)
 - [One unreadable journal of the audit log refused every later action](bug-unreadable-audit-journal.md)
+- [An unreadable audit file kept new records on one disk](bug-unreadable-journal-stops-all-copies.md)
 - [One unreadable sector kept a server from starting](bug-unreadable-sector.md)
 - [The upgrade to disk format 9 erased the history of `json` boards with arrays](bug-upgrade-erases-history.md)
 - [`useBoard` gave the former user's board](bug-use-board-gives-the-former-users-board.md)

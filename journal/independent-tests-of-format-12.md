@@ -26,10 +26,19 @@ This test made nine finds, of which six are fixed. Open are the removed server t
 
 ## The fixes
 
-### The clients
+Six testers each tried to break one area, and then fixed what they could. **Nobody else has tested those later fixes.** Most finds were caused by the first fixes.
 
-Five of six finds were caused by the fixes, among them a slow link that was dialled again and again, and stored edits that were overtaken. The tester fixed those five, and nobody else has tested that work. The tab that shows an edit twice is open.
-Under faults, 14,615 Java edits never got `settled`. No changed test of the clients was found weakened.
+| Area | Fixed | Open | What held |
+| --- | --- | --- | --- |
+| The clients | 5 | A tab shows an edit twice. | Under faults, none of 14,615 Java edits got `settled`. |
+| Failed reads and guarded files | 5 | A large bad area stops a log from shrinking (new). An unreadable file stops `audit`. | The history outlived bad sectors on one disk and the replacement of the others. |
+| Deletions, kept copies and backups | 4 | A deleted copy can stay listed. | |
+| All-clears | 2 | A very small heap overfills in a catch-up. | Five minutes of random upkeep lost none of 2,158 edits, nor of 2,501 beside `4ee577bd`. |
+| The archive | 3, two of them in part | A full thin pool cuts the history (new): 286 of 1,200 edits, down from 726. An import can wait for room (new). | All 24,896 edits stayed in the history through full disks, crashes of all servers and a rollback. A rollback while writes fail is untested. |
+| The servers' answers, and the page | 2 | Two cases of wrong clocks misdate edits, and a reused name can take an outcome (all new). A respelled relative version is `reused`. | The page lost no edit, and made no wrong one. |
+
+They also read the changes to existing tests, and made `UnreadablePacksTest` strict again. **The checker `AgreedTimes` is still weaker than it need be:** once any two clocks have been 30 s wrong, it allows every later decrease within their spread.
+`GracefulShutdownTest` and `PausedServerTest` are slightly narrower than they were.
 
 ## Leads
 
@@ -39,7 +48,12 @@ These come from reading or from one run, and are not confirmed.
 - After some 26 recoveries of the directory, a `seq` passes the time in microseconds, and `restore` should refuse the backup.
 - `tessera backup` gave up after 8 s on a restarting server, whatever `--wait` said.
 - After a decider's loss, a late copy of a settled move may be `aborted` although a part was applied. A move that names a displaced board may be retried for ever, and a voter with a large former roster that is off may stay in doubt.
-- A relative version whose key is written with an escape is not resolved.
+- A new pack can take the name of a missing one, so putting the files back overwrites it. Files that are put back are not awaited until a replica next asks, which can take 17 minutes.
+- `status` forgets a dead newcomer's copy once all its peers have restarted, so a drain may end with two whole histories. A move of a board with expired edits waits while a member that stays has no room.
+- `server remove` through a server of `4ee577bd` may say that a live server did not answer.
+- An error of `stat` may end a running server. A failed sync of the folder may make a rewritten pack look damaged. A start whose direct reads fail may rewrite a cached segment in place.
+- A deleted board's history may keep its room for an hour. A server that restarts more than hourly may expire nothing, and a loop of crashes may outgrow the history's share.
+- The page's Undo of a pending edit that collides gives a garbled message.
 - A directory that was founded on one seed still had one member 15 s after three more servers had joined.
 - Linux caps the sockets' buffers at `rmem_max`, and nothing says so.
 - After a restore, each TypeScript edit in doubt may wait its own 30 s.
