@@ -23,7 +23,8 @@ The flag had no date, so it also excused admissions that came afterwards.
 `Standing.vouchedThrough` replaces the flag, and `ProofHandover.passedNumber` computes it. A `vouch` does nothing to a process that has been flushed since it started. The library's `Group.vouch` takes the same path.
 
 The number is sent only in format 12. At first a `vouch` in format 11 excused nothing. Seeds 420, 1123 and 1786 then showed groups that no `vouch` could restart, and a stalled directory cannot be finalized.
-Sending the number regardless worked, because `4ee577bd` reads any number but 0 as true, but it went round the version gate. So until `upgrade finalize` the flag keeps its old meaning, and the bug remains for a server that restarted before its `vouch`.
+Sending the number regardless worked, because `4ee577bd` reads any number but 0 as true, but it went round the version gate. So until `upgrade finalize` the flag keeps its old meaning, and is set only if enough peers are in reach to have a number. Fresh seed 270203693 forked a directory in format 11 without that condition.
+Until then the bug remains for a restarted server that is vouched for beside a peer, and is then cut off before it is flushed.
 
 ## Tests
 

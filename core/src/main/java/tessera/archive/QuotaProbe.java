@@ -8,6 +8,9 @@ import tessera.runtime.Clock;
  * must keep saying that it has no room for the bytes of a trial file, while it reports ample free
  * space. No other error counts, nor does a file that cannot be made, as for lack of inodes. Nor do
  * refusals that go on after room for the trial has been freed, since a quota would allow it.
+ *
+ * <p>Each trial must get its first byte written. That shows that the disk gives back the room which
+ * the trial before has freed, and so that a cut would help.
  */
 final class QuotaProbe {
   private static final int UPKEEPS_TO_BE_SURE = 3;
@@ -53,14 +56,17 @@ final class QuotaProbe {
   private boolean isRefused() {
     try {
       ArchiveFolder.NewFile trial = folder.create("trial");
+      boolean hasBegun = false;
       try {
         byte[] piece = new byte[(int) (settings.workingBytes() / PIECES)];
+        trial.append(piece, 1);
+        hasBegun = true;
         for (int i = 0; i < PIECES; i++) {
           trial.append(piece, piece.length);
         }
         return false;
       } catch (ArchiveFolder.NoRoomException refused) {
-        return seemsFree();
+        return hasBegun && seemsFree();
       } finally {
         trial.abandon();
       }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.sim.swarm.SeedRun;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
@@ -89,6 +90,11 @@ class VouchTest extends GroupScenario {
     assertThat(answer).asString().contains("is an old copy");
     assertStuck(E, F);
     recover();
+  }
+
+  @Test
+  void aVouchForAServerThatIsCutOffExcusesNothingInTheReleasedFormatEither() {
+    assertThat(SeedRun.of(270_203_693, null).failure()).isNull();
   }
 
   private void vouchOn(SimulatedServer machine) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.Retention;
 import tessera.archive.SharedRoom;
 import tessera.log.ArchiveFixture.Owner;
@@ -93,9 +92,6 @@ final class ArchiveRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the first cut shows that the refusals are not those of a quota",
-      withExceptions = AssertionError.class)
   void refusalsThatAreNotThoseOfAQuotaCostNoEntry() {
     refuseAllWritesForMinutes();
 

@@ -91,8 +91,10 @@ public final class ProofHandover {
     if (isKeeperOutOfReach() || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
-    boolean isDated = resources.log().format() >= Formats.DATED_VOUCH;
-    hardState.vouch(isDated ? passedNumber() : Standing.UNDATED);
+    long passed = passedNumber();
+    // The earlier format can only excuse all admissions or none.
+    long allOrNone = passed == 0 ? Standing.NOT_VOUCHED : Standing.UNDATED;
+    hardState.vouch(resources.log().format() >= Formats.DATED_VOUCH ? passed : allOrNone);
     resources.counters().vouched.increment();
     return true;
   }
