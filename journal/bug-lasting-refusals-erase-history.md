@@ -13,11 +13,12 @@ Found by an independent test of the archive's fixes, on real servers, before any
 ## Fix
 
 A quota gives back what is freed. So once room for the trial file has been freed and the trial still fails, the probe concludes nothing more.
+That alone still lost 286 edits to the first cut. So a trial now counts only if its first byte is written, which shows that the room of the trial before has come back.
 
 ## Cost
 
-The first cut, of about a quarter, is still made before the probe can tell. A quota that is lowered far below what is in use acts as a full disk.
+A quota that is used up to its last block, or is lowered below what is in use, acts as a full disk: edits are refused until room is made.
 
 ## Test
 
-`ArchiveRoomTest.refusalsThatFreedRoomDoesNotEndCostNoFurtherEntries`. `refusalsThatAreNotThoseOfAQuotaCostNoEntry` shows the first cut, and is expected to fail.
+`ArchiveRoomTest.refusalsThatFreedRoomDoesNotEndCostNoFurtherEntries`. `refusalsThatAreNotThoseOfAQuotaCostNoEntry` covers the first cut.
