@@ -16,7 +16,7 @@ public sealed interface BackupRequest extends Request {
   static BackupRequest read(Decoder in) {
     int kind = in.int31();
     return switch (kind) {
-      case 0 -> new ListBoards(in.string());
+      case 0 -> new ListBoards(in.string(), false, in.remaining() > 0 && in.flag());
       case 1 -> new Copy(in.string());
       case 2 -> new Mark(in.string());
       case 3 -> new Tail(in.string(), in.number(), in.int31());
@@ -80,8 +80,19 @@ public sealed interface BackupRequest extends Request {
    * A linearizable read of the next {@link Answer.Listing}, by name.
    *
    * @param isOfRetired whether it lists the names of deleted boards instead
+   * @param isForOldCommand whether the command's release cannot restore a kept copy. The flag ends
+   *     the message, where a server of format 11 ignores it
    */
-  record ListBoards(String after, boolean isOfRetired) implements BackupRequest {
+  record ListBoards(String after, boolean isOfRetired, boolean isForOldCommand)
+      implements BackupRequest {
+    public ListBoards {
+      isForOldCommand = isForOldCommand && !isOfRetired;
+    }
+
+    public ListBoards(String after, boolean isOfRetired) {
+      this(after, isOfRetired, false);
+    }
+
     public ListBoards(String after) {
       this(after, false);
     }
@@ -94,6 +105,9 @@ public sealed interface BackupRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.number(isOfRetired ? 8 : 0).string(after);
+      if (isForOldCommand) {
+        out.flag(true);
+      }
     }
   }
 

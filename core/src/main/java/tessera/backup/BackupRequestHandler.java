@@ -68,7 +68,10 @@ public final class BackupRequestHandler {
         answer::accept);
   }
 
-  /** Finds the kept copies, if the page may reach their names and every server can export them. */
+  /**
+   * Finds the kept copies, if the page may reach their names and every server can export them. An
+   * old command gets none while the cluster may go back to its release.
+   */
   private void withCopies(
       BackupRequest.ListBoards list, long deadlineNanos, Consumer<List<Report.KeptCopy>> then) {
     Directory known = mirror.directory();
@@ -76,6 +79,7 @@ public final class BackupRequestHandler {
     String last =
         boards.size() < BOARDS_PER_PAGE ? null : boards.get(boards.size() - 1).spec().name();
     if (!list.isOfRetired()
+        && (!list.isForOldCommand() || known.format() >= Formats.RECORDED_COPIES)
         && RecoveredName.mayLieBetween(list.after(), last)
         && known.positions().stream()
             .filter(known::isListed)

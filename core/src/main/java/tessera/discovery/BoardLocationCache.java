@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.board.machine.BoardRefusals;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
@@ -124,7 +125,8 @@ public final class BoardLocationCache {
           unused -> refreshing.remove(board),
           failure -> {
             refreshing.remove(board);
-            if (failure instanceof Answer.Invalid) {
+            if (failure instanceof Answer.Invalid
+                && !failure.equals(BoardRefusals.writtenOff(board))) {
               ifMissing.run();
             }
           });

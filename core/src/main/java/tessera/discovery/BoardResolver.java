@@ -154,11 +154,14 @@ public final class BoardResolver {
 
   /**
    * Returns the route to the same group with the latest roster known here, or null if the board was
-   * deleted.
+   * deleted. One that is only written off may return, so it keeps its route.
    */
   public @Nullable Route latest(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());
-    if (mirror.directory().isOrphan(route.group()) || (board != null && board.isDisplaced())) {
+    boolean isGone =
+        mirror.directory().isOrphan(route.group())
+            && !mirror.directory().isWrittenOff(route.group());
+    if (isGone || (board != null && board.isDisplaced())) {
       return null;
     }
     Route known =

@@ -48,8 +48,9 @@ public record Rights(
     this(subject, admin, read, write, List.of(), false, false, expiresAtMillis);
   }
 
+  /** Making a board with a {@link RecoveredName} takes the right to both names. */
   public boolean mayCreate(String board) {
-    return admin || covers(create, board);
+    return admin || (Globs.anyMatches(create, board) && covers(create, board));
   }
 
   public boolean mayReadMetrics() {

@@ -42,6 +42,16 @@ final class BackupRoutingTest {
   }
 
   @Test
+  void aCommandThatCannotRestoreKeptCopiesIsRecognized() throws Exception {
+    server.admin().send("POST", "/v1/archival?cluster=c1", "\0\0");
+    ask("c1", Map.of(), new BackupRequest.ListBoards(""));
+
+    assertThat(server.requests)
+        .containsExactly(
+            new BackupRequest.ListBoards("", false, true), new BackupRequest.ListBoards(""));
+  }
+
+  @Test
   void aCommandThatWouldMisreadAMarkGetsNone() throws Exception {
     assertThat(server.admin().send("POST", "/v1/archival", "\2\5north").toString())
         .contains("too old");

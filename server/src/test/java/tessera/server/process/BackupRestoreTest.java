@@ -103,6 +103,10 @@ class BackupRestoreTest {
       assertThat(backup.exitCode()).isZero();
       assertThat(backup.err()).contains("Backed up 1 boards to the standard output");
       succeed(LaunchedProcess.in(dir, "verify", "--backup=" + backup.outFile()));
+
+      LaunchedProcess toFile = run(cluster, "backup", dir.resolve("fleet - Monday").toString());
+      assertThat(toFile.exitCode()).isZero();
+      assertThat(toFile.out()).contains("Backed up 1 boards");
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -189,6 +191,40 @@ class ExcerptTest extends FleetScenario {
     await(() -> fleet.server(G).isReady() && replicasOn(G) == 0);
     await(() -> events.contains(new Event.Ended("north")));
     assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWatchOfAWrittenOffBoardLastsUntilThatIsDeleted(boolean returns) {
+    beginWithSixKeepers(5);
+    var north = fleet.createBoard("north", F, G, H);
+    confirm(north, F);
+    var seen = new ArrayList<List<Event>>();
+    for (ServerId via : List.of(A, I)) {
+      var events = new ArrayList<Event>();
+      seen.add(events);
+      fleet
+          .server(via)
+          .service()
+          .watch("north", OptionalLong.empty(), false, unused -> {}, events::add);
+      fleet.runUntil(() -> !events.isEmpty());
+    }
+    fleet.crash(F, G, H);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    order(new Command.AcceptLoss(List.of(F, G, H), "north", true), A);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(seen).noneMatch(events -> events.contains(new Event.Ended("north")));
+    if (returns) {
+      fleet.restart(F, G, H);
+      await(() -> fleet.server(A).directory().board("north") != null);
+      confirm(north, F);
+      await(() -> seen.stream().allMatch(it -> it.stream().anyMatch(Event.Edit.class::isInstance)));
+    } else {
+      order(new Command.Delete("north"), A);
+      await(() -> seen.stream().allMatch(it -> it.contains(new Event.Ended("north"))));
+    }
   }
 
   @Test

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
@@ -21,6 +23,9 @@ import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedBuilds;
+import tessera.sim.world.World;
 
 /** Tests that a kept copy is in backups, stays listed, and keeps history that its board lacks. */
 final class KeptCopySafetyTest extends TwoDirectoriesScenario {
@@ -49,6 +54,40 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
     fleet.restart(D);
     fleet.runUntil(() -> !taken.isEmpty());
     assertThat(taken.get(0).manifest().boards()).hasSize(2);
+  }
+
+  @Test
+  void anOldCommandGetsNoCopyWhileTheClusterMayGoBackToItsRelease() {
+    var world = new World(1, null);
+    world.builds().startFromRelease();
+    fleet = SimulatedFleet.unchecked(world, FleetLayout.of(6));
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
+    makeCopyOnD();
+    fleet.servers().forEach(server -> server.install(SimulatedBuilds.THIS));
+    fleet.serverIds().forEach(fleet::restart);
+    fleet.runFor(AGES);
+    assertThat(status(A).keptCopies()).hasSize(2);
+    var old = new BackupRequest.ListBoards("", false, true);
+
+    assertThat(((Answer.Listing) ask(new BackupRequest.ListBoards(""), A)).boards()).hasSize(3);
+    assertThat(((Answer.Listing) ask(old, A)).boards()).hasSize(1);
+    world.builds().onNextFormatWanted();
+    order(new Command.FinalizeUpgrade(), A);
+    assertThat(((Answer.Listing) ask(old, A)).boards()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server reports its copies a second late",
+      withExceptions = AssertionError.class)
+  void aDeletedCopyIsNotListedThoughItsServerFailsAtOnce() {
+    order(new Command.Delete(keepCopyOnD().board()), A);
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).isEmpty();
   }
 
   @Test
@@ -127,6 +166,10 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
 
   private Report.KeptCopy keepCopyOnD() {
     beginUnchecked(FleetLayout.of(6));
+    return makeCopyOnD();
+  }
+
+  private Report.KeptCopy makeCopyOnD() {
     fleet.createBoard("north", D, E, F);
     confirm("before", D);
     fleet.runFor(NOTICED);

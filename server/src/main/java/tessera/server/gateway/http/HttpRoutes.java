@@ -372,7 +372,12 @@ public final class HttpRoutes {
     void archival() {
       RequestValidator bearer = bearer();
       bearer.requireBackupRight();
-      BackupRequest request = CommandParser.archival(call.body());
+      BackupRequest asked = CommandParser.archival(call.body());
+      BackupRequest request =
+          asked instanceof BackupRequest.ListBoards list
+              ? new BackupRequest.ListBoards(
+                  list.after(), list.isOfRetired(), !query.containsKey("copies"))
+              : asked;
       changesNothing =
           request instanceof BackupRequest.ListBoards
               || request instanceof BackupRequest.Export
