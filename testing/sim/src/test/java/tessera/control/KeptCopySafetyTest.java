@@ -20,6 +20,7 @@ import tessera.api.Request;
 import tessera.backup.BackupArchive;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -138,6 +139,25 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     assertThat(status(A).keptCopies()).anyMatch(copy -> hasLongHistory(copy.board()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a kept copy is on one disk, and no drain moves it",
+      withExceptions = Violation.class)
+  void aCopyOutlivesTheDiskOfItsDrainedServer() {
+    keepCopyOnD();
+    order(new Command.Drain(D), A);
+    fleet.runFor(AGES.multipliedBy(2));
+    assertConfirmedEditsAreKept(A);
+
+    fleet.wipe(D);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+
+    List<String> kept = keptStatesOf("north", A);
+    Violation.require(
+        kept.stream().anyMatch(it -> it.contains("unseen")), "a confirmed edit stays", "%s", kept);
   }
 
   private SimulatedBoard beginWithLongHistory() {

@@ -11,8 +11,12 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.Submission;
 
 /** Tests servers whose logs work, while their archives cannot be written. */
@@ -56,6 +60,22 @@ final class UnwritableHistoryTest extends GroupScenario {
     fleet.runFor(ofSeconds(30));
 
     assertWholeHistory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a board whose replicas cannot archive still counts as working",
+      withExceptions = Violation.class)
+  void statusListsABoardThatRefusesEveryEdit() {
+    begin(THREE.withSmallSettings());
+    setUnwritable(true, fleet.serverIds().toArray(ServerId[]::new));
+    editUntilRefused();
+    fleet.runFor(ofSeconds(60));
+    assertThat(answerTo(attemptVia(D))).asString().contains("cannot write the history");
+
+    var status = (Report.Fleet) fleet.ask(new Command.Status(), D);
+
+    Violation.require(!status.troubles().isEmpty(), "status lists a stuck board", "%s", status);
   }
 
   private void setUnwritable(boolean isUnwritable, ServerId... servers) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
 import tessera.group.SetAsideReader;
@@ -26,6 +27,7 @@ import tessera.group.message.Multicast;
 import tessera.group.message.PrefixSummary;
 import tessera.group.store.SetAsideCopies;
 import tessera.group.store.SetAsideParts;
+import tessera.sim.check.Violation;
 
 /** Tests that a copy which is set aside needs little heap and disk, however large it is. */
 final class SetAsideCopiesTest {
@@ -251,6 +253,26 @@ final class SetAsideCopiesTest {
     restart();
 
     assertThat(salvage(onlyCopy())).containsAll(edits);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both descriptions of an undivided copy are written to one sector",
+      withExceptions = Violation.class)
+  void aCopyOutlivesTheSectorOfItsDescription() {
+    writeReplica(1);
+    setAside(1);
+    rig.runFor(SECONDS.toNanos(1));
+    writeHistory();
+    restart();
+    assertWhole(onlyCopy());
+
+    long description = rig.find("north");
+    rig.disk.spoilSector(LogOffset.segment(description), LogOffset.offset(description));
+    restart();
+
+    List<SetAsideCopy> found = SetAsideCopy.allIn(rig.log);
+    Violation.require(!found.isEmpty(), "one bad sector hides no copy", "%s", found);
   }
 
   @Test
