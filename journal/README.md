@@ -323,6 +323,7 @@ system as it is now, and explains its terms.
 - [The checks of the promises up to `b7cd8d86`](earlier-checks.md). The runs, and what each found.
 - [Checks that do not depend on chance](checks-without-chance.md).
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md).
+- [What the fixes after `4ee577bd` cost](cost-of-format-12.md).
 
 ## Bugs
 
@@ -423,7 +424,9 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
 - [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
 - [A token that may make boards changed an existing board's retention](bug-create-token-changes-retention.md)
+- [A token for one name made any number of boards](bug-create-token-makes-recovered-boards.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
+- [A dash in a backup's name hid the report](bug-dash-in-a-backups-name.md)
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
@@ -568,6 +571,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [Under a faked clock, the log's first segment was never created](bug-no-segment-under-a-faked-clock.md)
 - [`ok-to-stop` counted on a server that was stopping](bug-ok-to-stop-counts-a-stopping-server.md)
 - [An old backup command wrote a file that could not be restored](bug-old-backup-command-writes-a-bad-file.md)
+- [The previous release could not restore its own command's backup](bug-old-command-saves-kept-copies.md)
 - [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
 - [A sole seed's old disk gave out group numbers again](bug-old-seed-gives-out-group-numbers-again.md)
 - [One bad bit hid a whole copy that was set aside](bug-one-bad-bit-hides-a-copy.md)
@@ -740,6 +744,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)
 - [An unedited side that has won a contest sets aside the only side that was edited](bug-winner-inherits-a-time-of-choice.md)
 - [Tied boards gave up their working sides although nobody had edited a survivor](bug-working-side-given-up-on-a-guess.md)
+- [Watchers were told that a written-off board had ended](bug-written-off-board-ends-its-watches.md)
 - [A written-off board was 404 while it confirmed edits](bug-written-off-board-is-denied.md)
 - [A written-off board stayed away although its server was back](bug-written-off-board-stays-away.md)
 - [Presence said that the wrong client had left](bug-wrong-client-leaves.md)

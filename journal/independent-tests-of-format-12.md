@@ -34,7 +34,7 @@ Six testers each tried to break one area, and then fixed what they could. **Nobo
 | Failed reads and guarded files | 5 | A large bad area stops a log from shrinking (new). An unreadable file stops `audit`. | The history outlived bad sectors on one disk and the replacement of the others. |
 | Deletions, kept copies and backups | 4 | A deleted copy can stay listed. | |
 | All-clears | 2 | A very small heap overfills in a catch-up. | Five minutes of random upkeep lost none of 2,158 edits, nor of 2,501 beside `4ee577bd`. |
-| The archive | 3, two of them in part | A full thin pool cuts the history (new): 286 of 1,200 edits, down from 726. An import can wait for room (new). | All 24,896 edits stayed in the history through full disks, crashes of all servers and a rollback. A rollback while writes fail is untested. |
+| The archive | 3, one of them in part | An import can wait for room (new). | All 24,896 edits stayed in the history through full disks, crashes of all servers and a rollback. A rollback while writes fail is untested. |
 | The servers' answers, and the page | 2 | Two cases of wrong clocks misdate edits, and a reused name can take an outcome (all new). A respelled relative version is `reused`. | The page lost no edit, and made no wrong one. |
 
 They also read the changes to existing tests, and made `UnreadablePacksTest` strict again. **The checker `AgreedTimes` is still weaker than it need be:** once any two clocks have been 30 s wrong, it allows every later decrease within their spread.
