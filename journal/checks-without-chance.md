@@ -17,6 +17,7 @@ A whole submission was refused for two failures, neither of which showed a lost 
 | Tests that send SIGSTOP | The signal takes a moment to reach every thread. | They wait until all threads have stopped. |
 | The server's `AcceptLossTest` | It slept for a second after each cut. | It waits until each server has logged its new partition. |
 | `SetAsideTest` | It asked for ten collections, all of which the JVM may skip. | It asks until the object is gone, up to a thousand times. |
+| The stage `experiments` | Under heavy load, [`status` gave a wrong answer](bug-late-survey-stalls-a-board.md). The stage also failed if the shell that had started `./check` in the background ended, since the kernel then resumed its paused server. | The first is fixed in the product. The stage now has a process group of its own. |
 | `CollapseTest`'s goodput | It was expected to fail by 0.25%, so almost any change could make it pass, and so fail the build. | [Its cause](bug-resends-into-a-backlog.md) is fixed, and the mark is gone. |
 
 `release/name` also failed on `4ee577bd`, because no specimen of an edit could be made any more. Nothing had run it since.
