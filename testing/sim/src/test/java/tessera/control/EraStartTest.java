@@ -14,11 +14,9 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -26,7 +24,6 @@ import tessera.group.api.Decree;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
-import tessera.sim.check.Violation;
 import tessera.sim.world.SimulatedFolder;
 
 /** Tests how an issued era begins, and what is left to go on from if it does not. */
@@ -265,55 +262,6 @@ class EraStartTest extends NorthScenario {
   }
 
   @Test
-  void twoSidesThatAProgramGivesOneEraDoNotMixUntilOneIsGivenTheNext() {
-    beginWithNorthOn(6, D, E, F);
-    List.of(D, E, F).forEach(server -> fleet.network().partition(List.of(server)));
-    force(D, D);
-    force(E, E);
-    confirmAddition("west", D);
-    confirmAddition("east", E);
-    fleet.network().repair(D, E);
-    Group west = groupOn(D);
-    Roster alone = west.roster();
-    fleet.server(D).inNextTurn(() -> west.intend(alone, alone.with(E)));
-    fleet.runFor(AGES);
-    assertThat(west.roster()).isEqualTo(alone);
-    assertThat(stateVia(E)).contains("east").doesNotContain("west");
-
-    force(D, D);
-    Roster later = west.roster();
-    fleet.server(D).inNextTurn(() -> west.intend(later, later.with(E)));
-    fleet.runFor(NOTICED);
-
-    assertThat(stateVia(E)).contains("west").doesNotContain("east");
-    fleet.network().heal();
-    fleet.runFor(AGES);
-    assertThat(keptStatesOf("north", A)).anyMatch(state -> state.contains("east"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "nothing ranks two sides of one era", withExceptions = Violation.class)
-  void oneOfTwoSidesThatAProgramGivesOneEraStopsOnceTheyMeet() {
-    beginWithNorthOn(6, D, E, F);
-    List.of(D, E, F).forEach(server -> fleet.network().partition(List.of(server)));
-    force(D, D);
-    force(E, E);
-    confirmAddition("west", D);
-    confirmAddition("east", E);
-
-    fleet.network().repair(D, E);
-    Group west = groupOn(D);
-    fleet.server(D).inNextTurn(() -> west.intend(west.roster(), west.roster().with(E)));
-    fleet.runFor(AGES);
-
-    boolean goOnAlone =
-        Stream.of(D, E)
-            .map(this::groupOn)
-            .allMatch(it -> it.status() == Group.Status.MEMBER && it.roster().size() == 1);
-    Violation.require(!goOnAlone, "a group has one order", "%s and %s both go on", D, E);
-  }
-
-  @Test
   void survivorsThatLackTheCallerOrRepeatAServerAreRefused() {
     beginWithNorthOn(6, D, E, F);
 
@@ -324,6 +272,81 @@ class EraStartTest extends NorthScenario {
 
     confirmAddition("after", D);
     assertThat(groupOn(D).roster().era()).isZero();
+  }
+
+  @Test
+  void oneOfTwoSidesThatAProgramGivesOneEraStopsOnceTheyMeet() {
+    giveOneEraToDAndE();
+
+    fleet.network().repair(D, E);
+    fleet.runFor(AGES);
+
+    assertThat(List.of(D, E)).filteredOn(id -> groupOn(id).isFrozen()).hasSize(1);
+    ServerId frozen = groupOn(D).isFrozen() ? D : E;
+    assertThat(groupOn(frozen).status()).isEqualTo(Group.Status.STALLED);
+    String given = frozen.equals(D) ? "west" : "east";
+    String kept = frozen.equals(D) ? "east" : "west";
+    assertThat(stateVia(frozen.equals(D) ? E : D)).contains(kept).doesNotContain(given);
+  }
+
+  @Test
+  void eitherOfTwoSidesOfOneEraGoesOnIfItIsGivenTheNext() {
+    giveOneEraToDAndE();
+    fleet.network().repair(D, E);
+    fleet.runFor(AGES);
+
+    force(D, D);
+    Group west = groupOn(D);
+    Roster later = west.roster();
+    fleet.server(D).inNextTurn(() -> west.intend(later, later.with(E)));
+    fleet.runFor(NOTICED);
+
+    assertThatEastIsOnlyInACopy();
+  }
+
+  @Test
+  void anEraThatNamesSurvivorsOfTwoSidesOfOneEraDoesNotMixTheirLogs() {
+    giveOneEraToDAndE();
+    force(D, D, E);
+
+    fleet.network().repair(D, E);
+    fleet.runFor(AGES);
+
+    assertThat(groupOn(E).view().members()).hasSize(2);
+    assertThatEastIsOnlyInACopy();
+  }
+
+  @Test
+  void aSoleSurvivorThatIsOrderedAgainOnAnOldDiskBeginsAnotherSide() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(D));
+    SimulatedFolder.Image old = fleet.server(D).image();
+    force(D, D);
+    Roster first = groupOn(D).roster();
+
+    fleet.server(D).restoreDisk(old);
+    fleet.restart(D);
+    fleet.runFor(NOTICED);
+    force(D, D);
+
+    assertThat(groupOn(D).roster().era()).isEqualTo(first.era());
+    assertThat(groupOn(D).roster().isOfSameChain(first)).isFalse();
+  }
+
+  private void giveOneEraToDAndE() {
+    beginWithNorthOn(6, D, E, F);
+    List.of(D, E, F).forEach(server -> fleet.network().partition(List.of(server)));
+    force(D, D);
+    force(E, E);
+    confirmAddition("west", D);
+    confirmAddition("east", E);
+  }
+
+  private void assertThatEastIsOnlyInACopy() {
+    assertThat(stateVia(E)).contains("west").doesNotContain("east");
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(keptStatesOf("north", A)).anyMatch(state -> state.contains("east"));
   }
 
   /** Gives the order as a program that uses the library would. */

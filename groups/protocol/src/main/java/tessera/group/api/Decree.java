@@ -21,6 +21,11 @@ public record Decree(long issuer, long offset, long starter, int sourceEra, List
     lost = List.copyOf(lost);
   }
 
+  /** Orders two issues of one era. The order is arbitrary, but the same on every server. */
+  boolean outranks(Decree other) {
+    return sourceEra == other.sourceEra ? issuer > other.issuer : sourceEra > other.sourceEra;
+  }
+
   static Decree read(Decoder in) {
     return new Decree(in.fixed64(), in.number(), in.fixed64(), in.int31(), in.list(ServerId::read));
   }
