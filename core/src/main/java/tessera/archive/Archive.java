@@ -28,7 +28,7 @@ public final class Archive {
   /** The ledgers of the two batches, in the history's namespace. No group's number gives these. */
   public static final List<Integer> LEDGERS = List.of(Integer.MIN_VALUE, Integer.MIN_VALUE + 1);
 
-  /** The ledger that says how long the node has run, in the same namespace. */
+  /** The ledger that has the {@link LaneRecord}, in the same namespace. */
   public static final int TIME_LEDGER = Integer.MAX_VALUE;
 
   private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
@@ -41,6 +41,7 @@ public final class Archive {
   private final RandomGenerator random;
   private final PackStore store;
   private final SharedRoom room;
+  private final LaneRecord record;
   private final RunningTime runningTime;
   private final Upkeep upkeep;
   private final Clock.Timer flushTimer;
@@ -72,11 +73,13 @@ public final class Archive {
     this.log = log;
     this.random = random;
     this.room = room;
-    this.store = new PackStore(folder, settings.blockBytes());
+    this.record = new LaneRecord(log);
+    this.store = new PackStore(folder, settings.blockBytes(), record.lastBatch());
     this.open = new Batch(log, LEDGERS.get(0), this::onInTheWay);
     this.sealed = new Batch(log, LEDGERS.get(1), this::onInTheWay);
-    this.runningTime = new RunningTime(log, clock);
-    this.upkeep = new Upkeep(store, room, this::surveyItems, settings, log, clock, metrics);
+    this.runningTime = new RunningTime(log, record, clock);
+    this.upkeep =
+        new Upkeep(store, room, this::noteAges, this::surveyItems, settings, log, clock, metrics);
     this.flushTimer = clock.timer(this::flush);
     this.added = metrics.counter("archive_edits_total", "Edits that were added to the history.");
     metrics.gauge("archive_backlog_bytes", "History that waits to be written.", this::backlogBytes);
@@ -225,7 +228,8 @@ public final class Archive {
     }
   }
 
-  void read(long stream, EntryPage page, long last, Runnable done, Runnable failed) {
+  void read(
+      long stream, EntryPage page, long last, Ranges replaced, Runnable done, Runnable failed) {
     var buffered = new TreeMap<Long, Entry>();
     for (Batch batch : List.of(sealed, open)) {
       for (Entry entry : batch.buffer().entriesOf(stream, WriteBuffer.START, page.last(), last)) {
@@ -237,7 +241,7 @@ public final class Archive {
     buffered.values().forEach(rest::offer);
     store.submit(
         () -> {
-          store.read(stream, page, lastPacked);
+          store.read(stream, page, lastPacked, replaced);
           rest.entries().forEach(page::offer);
           return page;
         },
@@ -245,10 +249,13 @@ public final class Archive {
         unused -> failed.run());
   }
 
-  private Map<ArchiveStream, Survey.Item> surveyItems() {
+  private void noteAges() {
     if (runningTime.store()) {
       streams.forEach(ArchiveStream::noteAge);
     }
+  }
+
+  private Map<ArchiveStream, Survey.Item> surveyItems() {
     var items = new LinkedHashMap<ArchiveStream, Survey.Item>();
     for (ArchiveStream stream : streams) {
       Ranges inSealed = Ranges.of(sealed.buffer().entriesOf(stream.id()));
@@ -295,13 +302,14 @@ public final class Archive {
     PackStore.Job<Long> job =
         () -> store.add(buffer, isBrief ? BlockCodec.QUICK_LEVEL : BlockCodec.LEVEL);
     if (hasStarted) {
-      store.submit(job, unused -> onWritten(), this::onFailure);
+      store.submit(job, this::onWritten, this::onFailure);
     } else {
-      store.attempt(job, unused -> onWritten(), this::onFailure).run();
+      store.attempt(job, this::onWritten, this::onFailure).run();
     }
   }
 
-  private void onWritten() {
+  private void onWritten(long lastBatch) {
+    record.setLastBatch(lastBatch);
     if (isFailing) {
       LOG.info("The history is being written again.");
       isFailing = false;

@@ -26,6 +26,7 @@ public final class ArchiveStream {
   }
 
   private static final long NO_ID = 0;
+  private static final int MAX_REPLACED_RANGES = 16;
 
   private final Archive archive;
   private final Ledger ledger;
@@ -44,6 +45,12 @@ public final class ArchiveStream {
 
   /** The entries that the last survey found in no pack. */
   private Ranges unfound = Ranges.NONE;
+
+  /** The entries of which an older pack may have a wrong version. Only the newest one counts. */
+  private Ranges replaced = Ranges.NONE;
+
+  /** Whether the owner has said which ordinal is the last. */
+  private boolean isLastKnown;
 
   private Ranges lost = Ranges.NONE;
   private long elsewhereThrough;
@@ -83,6 +90,7 @@ public final class ArchiveStream {
       if (in.remaining() > 0) {
         ages.read(in);
       }
+      replaced = in.remaining() > 0 ? Ranges.read(in) : Ranges.NONE;
       isChecked = false;
       archive.register(this);
     }
@@ -110,6 +118,7 @@ public final class ArchiveStream {
 
   /** Says which ordinal is the last, when the owner's state has been replaced. */
   public void endAt(long ordinal) {
+    markReplaced(Ranges.of(ordinal, last));
     setLast(ordinal);
     change(() -> ceaseToMiss(Ranges.of(Math.max(ordinal, elsewhereThrough), Long.MAX_VALUE)));
   }
@@ -150,6 +159,7 @@ public final class ArchiveStream {
 
   /** Declares these entries missing, even those that are held, unless they are gone. */
   public void want(Ranges ordinals) {
+    markReplaced(ordinals.within(held()));
     supplied = supplied.minus(ordinals);
     change(() -> declared = aboveFloor(declared.plus(ordinals)));
   }
@@ -266,7 +276,7 @@ public final class ArchiveStream {
     boolean isInDoubt = mayHaveUnread() && unfound.contains(page.last() + 1);
     Runnable onRead =
         () -> (id != askedId || (isInDoubt && page.entries().isEmpty()) ? failed : done).run();
-    archive.read(id, page, through, onRead, failed);
+    archive.read(id, page, through, replaced, onRead, failed);
   }
 
   /** Returns whether missing entries may be in a pack that cannot be read just now. */
@@ -298,6 +308,7 @@ public final class ArchiveStream {
       declared = source.declared;
       unfound = source.unfound;
       lost = source.lost;
+      replaced = source.replaced;
       archive.register(this);
       save();
       source.erase();
@@ -318,6 +329,8 @@ public final class ArchiveStream {
     archive.forget(this);
     id = NO_ID;
     last = 0;
+    isLastKnown = false;
+    replaced = Ranges.NONE;
     lineage = 0;
     floor = 0;
     elsewhereThrough = 0;
@@ -346,7 +359,15 @@ public final class ArchiveStream {
     arrivedDuringSurvey = Ranges.NONE;
     Retention retention = owner.retention();
     long outlived = ages.outlivedThrough(retention, archive.runningTime().millis());
-    return new Survey.Item(id, floor, last, expected, retention, Math.min(outlived, last));
+    return new Survey.Item(
+        id,
+        floor,
+        last,
+        expected,
+        replaced,
+        isLastKnown && declared.plus(unfound).isEmpty(),
+        retention,
+        Math.min(outlived, last));
   }
 
   void onSurveyed(Survey.Item item) {
@@ -385,7 +406,20 @@ public final class ArchiveStream {
     return ordinals.minus(Ranges.of(0, floor));
   }
 
+  private void markReplaced(Ranges ordinals) {
+    if (!aboveFloor(ordinals).minus(replaced).isEmpty()) {
+      List<Ranges.Range> all = aboveFloor(replaced.plus(ordinals)).ranges();
+      replaced = new Ranges(all);
+      if (all.size() > MAX_REPLACED_RANGES) {
+        Ranges.Range lastJoined = all.get(all.size() - MAX_REPLACED_RANGES);
+        replaced = replaced.plus(Ranges.of(all.get(0).after(), lastJoined.last()));
+      }
+      save();
+    }
+  }
+
   private void setLast(long ordinal) {
+    isLastKnown = true;
     last = ordinal;
     lastNanos = archive.runningTime().nanos();
   }
@@ -431,6 +465,7 @@ public final class ArchiveStream {
     if (archive.runningTime().isStorable()) {
       lost.write(out);
       ages.write(out);
+      replaced.write(out);
     }
     return out.toBytes();
   }

@@ -38,7 +38,9 @@ final class PackStore {
   private long readabilityChanges;
   private long looksSinceChange;
 
-  PackStore(ArchiveFolder folder, int blockBytes) {
+  /** Takes the number of the newest pack that is known to have existed. */
+  PackStore(ArchiveFolder folder, int blockBytes, long lastBatch) {
+    this.lastBatch = lastBatch;
     this.folder = folder;
     this.blockBytes = blockBytes;
   }
@@ -88,7 +90,7 @@ final class PackStore {
       }
       found.add(pack);
     }
-    lastBatch = widest == null ? 0 : widest.name().lastBatch();
+    lastBatch = Math.max(lastBatch, widest == null ? 0 : widest.name().lastBatch());
     found.sort(comparingLong(pack -> pack.name().lastBatch()));
     return found;
   }
@@ -153,7 +155,7 @@ final class PackStore {
     return packs().stream().mapToLong(Pack::bytes).sum();
   }
 
-  /** Writes the buffer as the newest pack, and returns that pack's size. */
+  /** Writes the buffer as the newest pack, and returns that pack's number. */
   long add(WriteBuffer buffer, int level) throws IOException {
     List<Pack> all = packs();
     PackWriter writer = writer(new PackName(lastBatch + 1, lastBatch + 1), level);
@@ -163,10 +165,8 @@ final class PackStore {
           writer.add(stream, entry);
         }
       }
-      Optional<Pack> written = writer.finish();
-      written.ifPresent(all::add);
-      lastBatch++;
-      return written.map(Pack::bytes).orElse(0L);
+      writer.finish().ifPresent(all::add);
+      return ++lastBatch;
     } finally {
       writer.abandon();
     }
@@ -193,9 +193,10 @@ final class PackStore {
   /**
    * Adds the entries that follow to the page, up to this ordinal or the first that is lacking.
    *
+   * @param replaced the entries of which an older pack may have another version
    * @throws IOException if that one may be in a part that cannot be read
    */
-  void read(long stream, EntryPage page, long last) throws IOException {
+  void read(long stream, EntryPage page, long last, Ranges replaced) throws IOException {
     long after = page.last();
     var pieces = new TreeMap<Long, Piece>();
     Ranges lacking = Ranges.of(after, last);
@@ -211,6 +212,7 @@ final class PackStore {
         }
       } catch (Pack.UnreadableException e) {
         failure = e;
+        lacking = lacking.minus(replaced);
       }
     }
     for (Piece piece : pieces.values()) {

@@ -3,10 +3,7 @@ package tessera.archive;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import tessera.base.Decoder;
-import tessera.base.Encoder;
 import tessera.base.Formats;
-import tessera.log.Ledger;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
@@ -15,23 +12,24 @@ import tessera.runtime.Clock;
  * still while the server is stopped, and a restart takes it back to what was last stored.
  */
 final class RunningTime {
-  private static final long STORE_MILLIS = MINUTES.toMillis(30);
+  private static final long MIN_STORE_MILLIS = MINUTES.toMillis(1);
+  private static final long MAX_STORE_MILLIS = MINUTES.toMillis(30);
+
+  /** Between those limits, a restart loses at most this fraction of the process's time. */
+  private static final int UPTIME_PER_STORE = 8;
 
   private final Log log;
-  private final Ledger ledger;
+  private final LaneRecord stored;
   private final Clock clock;
   private final long startNanos;
   private final long startMillis;
-  private long storedMillis;
 
-  RunningTime(Log log, Clock clock) {
+  RunningTime(Log log, LaneRecord stored, Clock clock) {
     this.log = log;
-    this.ledger = log.ledger(Log.Namespace.HISTORY, Archive.TIME_LEDGER);
+    this.stored = stored;
     this.clock = clock;
     this.startNanos = clock.nanos();
-    byte[] state = ledger.state();
-    this.startMillis = state == null ? 0 : new Decoder(state).number();
-    this.storedMillis = startMillis;
+    this.startMillis = stored.runningMillis();
   }
 
   long millis() {
@@ -54,13 +52,12 @@ final class RunningTime {
 
   /** Returns whether the time is due to be stored, and stores it if the format allows. */
   boolean store() {
-    if (millis() < storedMillis + STORE_MILLIS || log.isDiskFull()) {
+    long pauseMillis = (millis() - startMillis) / UPTIME_PER_STORE;
+    pauseMillis = Math.min(Math.max(MIN_STORE_MILLIS, pauseMillis), MAX_STORE_MILLIS);
+    if (millis() < stored.runningMillis() + pauseMillis || log.isDiskFull()) {
       return false;
     }
-    storedMillis = millis();
-    if (isStorable()) {
-      ledger.putState(new Encoder().number(storedMillis).toBytes());
-    }
+    stored.setRunningMillis(millis());
     return true;
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ final class Survey implements Task {
     final long stream;
     private final long formerFloor;
     private final long last;
+    private final Ranges replaced;
+    private final boolean wasWhole;
     private final Retention retention;
     private final long outlivedThrough;
 
@@ -42,6 +45,8 @@ final class Survey implements Task {
     /**
      * Describes a stream.
      *
+     * @param replaced the entries whose copies count only if all newer packs can be read
+     * @param wasWhole whether the stream wants no entries from packs but the expected ones
      * @param outlivedThrough no later entry expires, whatever its time is. See {@link Ages}
      */
     Item(
@@ -49,6 +54,8 @@ final class Survey implements Task {
         long floor,
         long last,
         Ranges expected,
+        Ranges replaced,
+        boolean wasWhole,
         Retention retention,
         long outlivedThrough) {
       this.stream = stream;
@@ -56,6 +63,8 @@ final class Survey implements Task {
       this.floor = floor;
       this.last = last;
       this.unseen = expected;
+      this.replaced = replaced.within(expected);
+      this.wasWhole = wasWhole;
       this.retention = retention;
       this.outlivedThrough = outlivedThrough;
     }
@@ -83,6 +92,10 @@ final class Survey implements Task {
   private final long targetBytes;
   private final Queue<Pack> unread = new ArrayDeque<>();
   private final List<Waste> waste = new ArrayList<>();
+
+  /** The packs that cannot be read whole, and of which nothing that can be read is wanted. */
+  private final List<Pack> opaque = new ArrayList<>();
+
   private boolean needsAnotherPass = true;
   private boolean areCutsPlanned;
   private long unreadablePacks;
@@ -124,6 +137,7 @@ final class Survey implements Task {
     needsAnotherPass = false;
     unreadablePacks = 0;
     waste.clear();
+    opaque.clear();
     for (Item item : items.values()) {
       item.bytes = 0;
       item.counted = Ranges.NONE;
@@ -135,13 +149,25 @@ final class Survey implements Task {
   private void read(Pack pack) throws IOException {
     long allBytes = 0;
     long wantedBytes = 0;
+    var shown = new HashMap<Item, Ranges>();
     var cursor = new PackCursor(pack);
     for (Run run = cursor.next(); run != null; run = cursor.next()) {
       Item item = items.get(run.stream());
       allBytes += run.storedBytes();
       wantedBytes += item == null ? 0 : count(run, item);
+      if (item != null && !item.replaced.isEmpty()) {
+        shown.merge(item, run.ordinals(), Ranges::plus);
+      }
     }
-    unreadablePacks += pack.isPartlyUnreadable() ? 1 : 0;
+    if (pack.isPartlyUnreadable()) {
+      unreadablePacks++;
+      for (Item item : items.values()) {
+        item.unseen = item.unseen.plus(item.replaced.minus(shown.getOrDefault(item, Ranges.NONE)));
+      }
+      if (wantedBytes == 0) {
+        opaque.add(pack);
+      }
+    }
     if (wantedBytes < allBytes && pack.name().lastBatch() <= lastKnownBatch) {
       waste.add(new Waste(pack, 1 - (double) wantedBytes / allBytes));
     }
@@ -206,6 +232,17 @@ final class Survey implements Task {
   long floorOf(long stream) {
     Item item = items.get(stream);
     return item == null ? Long.MAX_VALUE : item.floor;
+  }
+
+  /**
+   * Returns the unreadable packs that can have nothing of use, because every stream has all its
+   * entries elsewhere. Each stays as a further copy until the entries of a newer pack begin to go.
+   */
+  List<Pack> superfluous() {
+    long lastWasted = waste.stream().mapToLong(it -> it.pack.name().lastBatch()).max().orElse(0);
+    return items.values().stream().allMatch(item -> item.wasWhole && item.unseen.isEmpty())
+        ? opaque.stream().filter(pack -> pack.name().lastBatch() < lastWasted).toList()
+        : List.of();
   }
 
   /** Returns the packs that have unwanted entries, with the highest share first. */

@@ -3,6 +3,7 @@ package tessera.archive;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class Sweep implements Task {
   private final Survey survey;
   private final long targetBytes;
   private final Queue<Survey.Waste> left;
+  private final Queue<Pack> superfluous;
   private @Nullable Merge rewrite;
 
   Sweep(PackStore store, SharedRoom room, Survey survey, long targetBytes) {
@@ -28,10 +30,15 @@ final class Sweep implements Task {
     this.survey = survey;
     this.targetBytes = targetBytes;
     this.left = new ArrayDeque<>(survey.waste());
+    this.superfluous = new ArrayDeque<>(survey.superfluous());
+    left.removeIf(waste -> superfluous.contains(waste.pack()));
   }
 
   @Override
   public boolean step() throws IOException {
+    while (!superfluous.isEmpty()) {
+      store.replace(List.of(superfluous.remove()), Optional.empty());
+    }
     if (rewrite != null) {
       rewrite = rewrite.step() ? null : rewrite;
       return false;

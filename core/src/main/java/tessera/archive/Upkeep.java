@@ -35,6 +35,7 @@ final class Upkeep {
   private final SharedRoom shared;
   private final QuotaProbe quota;
   private final Log log;
+  private final Runnable noteAges;
   private final Supplier<Map<ArchiveStream, Survey.Item>> items;
   private final ArchiveSettings settings;
   private final Clock clock;
@@ -57,6 +58,7 @@ final class Upkeep {
   Upkeep(
       PackStore store,
       SharedRoom shared,
+      Runnable noteAges,
       Supplier<Map<ArchiveStream, Survey.Item>> items,
       ArchiveSettings settings,
       Log log,
@@ -66,6 +68,7 @@ final class Upkeep {
     this.shared = shared;
     this.quota = new QuotaProbe(store.folder(), shared, settings);
     this.log = log;
+    this.noteAges = noteAges;
     this.items = items;
     this.settings = settings;
     this.clock = clock;
@@ -150,6 +153,7 @@ final class Upkeep {
   }
 
   private void choose(Look look, boolean maySurvey) {
+    noteAges.run();
     room = look.room;
     bytes = look.bytes;
     if (look.damagedPacks > damagedPacks) {

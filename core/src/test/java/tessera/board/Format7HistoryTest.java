@@ -120,11 +120,30 @@ class Format7HistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an import lets the old log go after ten minutes of read errors",
-      withExceptions = AssertionError.class)
   void anImportOutlastsAnHourOfReadErrors() {
     assertImportOutlastsReadErrors(3_600);
+  }
+
+  @Test
+  void whatStaysUnreadableIsNotDeniedAndIsTakenFromAPeer() {
+    var peer = new Format7HistoryTest();
+    peer.logInFormat7();
+    peer.replica.restart();
+    peer.replica.redeliverAfter(0);
+    var ofPeer = (Answer.Edits) peer.replica.ask(new Request.History("north", 0, 100));
+    logInFormat7();
+    replica.restart();
+    replica.redeliverAfter(0);
+    replica.areMessagesUnreadable = true;
+    runFor(10);
+
+    assertThat(brief(replica.ask(new Request.History("north", 0, 1)))).isEqualTo("overloaded");
+    assertThat(replica.board.editHistory().nextToCopy(0, EDITS)).isNotNull();
+    replica.board.editHistory().addCopies(ofPeer.events());
+    runFor(15);
+
+    assertThat(replica.board.needsLoggedMessages()).isFalse();
+    assertThat(history(0)).isEqualTo(formerHashes());
   }
 
   private void assertImportOutlastsReadErrors(int seconds) {
@@ -142,9 +161,6 @@ class Format7HistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a peer's snapshot drops the old messages, although no peer may have their edits",
-      withExceptions = AssertionError.class)
   void aPeersSnapshotDoesNotEndAnImport() {
     var peer = ScriptedReplica.ofBallast(4L << 30);
     peer.applyEdits(EDITS + 1, "1");

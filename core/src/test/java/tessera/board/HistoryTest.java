@@ -194,6 +194,23 @@ class HistoryTest {
   }
 
   @Test
+  void aSurvivorWithoutACheckpointKeepsTheEditsBeforeTheLossForLackOfOthers() {
+    var survivor = ScriptedReplica.created();
+    survivor.applyEdits(3, "1");
+    survivor.decree();
+    survivor.installView();
+    survivor.applyEdits(3, "2");
+    replica.applyEdits(5, "1");
+
+    replica.installSnapshotOf(survivor);
+    replica.board.editHistory().salvage(0, 6, outcome -> {});
+    replica.settle();
+
+    assertThat(history(0)).isEqualTo("edits 1 to 3");
+    assertThat(history(survivor.board.seq() - 3)).isEqualTo("catching_up");
+  }
+
+  @Test
   void aReplicaThatIsCutOffDoesNotSayThatTheHistoryEnds() {
     replica.applyEdits(2, "1");
     replica.become(Status.STALLED);

@@ -165,6 +165,10 @@ final class ScriptedReplica implements Group {
   }
 
   void installSnapshotOf(ScriptedReplica peer) {
+    for (int seconds = 0; seconds < 60 && board.needsLoggedMessages(); seconds++) {
+      settle();
+      pass(Duration.ofSeconds(1));
+    }
     position = peer.position;
     view = peer.view;
     roster = peer.roster;

@@ -126,22 +126,19 @@ public final class EditHistory {
     lastTrusted = lastInSnapshot;
   }
 
+  /** Returns whether the log of an earlier release still has edits that the archive lacks. */
+  public boolean isImporting() {
+    return upgrade != null;
+  }
+
   /** Records, before a peer's snapshot is logged, that the edits in it are to be copied. */
   public void onMessagesSkipped() {
-    if (upgrade != null) {
-      // The snapshot takes the place of the messages that the import reads.
-      cancelImport();
-      stream.reduceLedger();
-      lastTrusted = 0;
-    }
     if (group.status() == Group.Status.DIVERGED) {
       lastUnrefuted = Math.min(lastUnrefuted, lastTrusted);
     }
-    if (stream.lineage() > lineage() && lastTrusted == 0) {
-      erase(); // It has outlived the log that told whose edits these are.
-    }
     stream.protect();
-    stream.setLineage(lineage());
+    // A stream that has outlived its log knows better than the replica whose edits it has.
+    stream.setLineage(lastTrusted == 0 ? Math.max(stream.lineage(), lineage()) : lineage());
     stream.want(Ranges.of(lastTrusted, OPEN_END));
   }
 
@@ -150,8 +147,11 @@ public final class EditHistory {
     OpenBatch old = read(in, format, jumps);
     long ordinal = jumps.ordinalOf(seq);
     if (stream.missing().contains(OPEN_END) && stream.lineage() != lineage()) {
-      // After a loss, the same ordinals may be those of other edits, from the first jump on.
-      long common = Math.min(lastTrusted, jumps.nextGapFrom(0));
+      // After a loss, the same ordinals may be those of other edits, from that loss's jump on.
+      long common =
+          jumps
+              .ordinalOfNextGap(stream.lineage())
+              .orElse(Math.min(lastTrusted, jumps.nextGapFrom(0)));
       if (common == 0) {
         erase();
       } else {
@@ -259,7 +259,8 @@ public final class EditHistory {
       stream.endAt(jumps.ordinalOf(seq));
     }
     Ranges wanted = stream.wanted().within(Ranges.of(after, jumps.ordinalOf(seq)));
-    return wanted.isEmpty() || upgrade != null ? null : wanted.ranges().get(0);
+    boolean isImportFirst = upgrade != null && !upgrade.needsPeers();
+    return wanted.isEmpty() || isImportFirst ? null : wanted.ranges().get(0);
   }
 
   /** Adds consecutive edits that a peer has sent, of which there is at least one. */
@@ -370,14 +371,18 @@ public final class EditHistory {
     /** A page may begin in the log of an earlier release, and go on in the archive. */
     private void readMore() {
       if (upgrade != null && upgrade.covers(page.last() + 1) && !page.isFull()) {
-        upgrade.read(page, this::readMore, this::readArchive);
+        upgrade.read(page, this::readMore, this::readArchive, this::onUnreadable);
       } else {
         readArchive();
       }
     }
 
     private void readArchive() {
-      stream.read(page, this::onRead, () -> finish(HistoryPage.empty(Outcome.UNREADABLE)));
+      stream.read(page, this::onRead, this::onUnreadable);
+    }
+
+    private void onUnreadable() {
+      finish(HistoryPage.empty(Outcome.UNREADABLE));
     }
 
     private void onRead() {

@@ -1,6 +1,8 @@
 package tessera.board.history;
 
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.EntryPage;
@@ -10,7 +12,8 @@ import tessera.log.Log;
 /**
  * Moves one replica's {@link LoggedHistory} into the archive, after an upgrade. The log serves the
  * reads meanwhile, and even on a full disk keeps each segment until its edits are in packs. After a
- * restart it takes only what the archive lacks. What the log cannot give is left to the peers.
+ * restart it takes only what the archive lacks. What the log cannot read is tried again until it
+ * can, a peer has supplied it, or it has expired.
  */
 final class HistoryImport {
   /** What follows a step. */
@@ -20,8 +23,7 @@ final class HistoryImport {
     NOTHING
   }
 
-  /** The log cannot shrink meanwhile, so what is unreadable in so many passes is left to peers. */
-  private static final int MAX_PASSES = 120;
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryImport.class);
 
   private final LoggedHistory source;
   private final ArchiveStream stream;
@@ -35,7 +37,7 @@ final class HistoryImport {
   private boolean isScanned;
   private long lastRead;
   private boolean hasPassFailed;
-  private int passes;
+  private boolean needsPeers;
   private boolean isOver;
 
   HistoryImport(LoggedHistory source, ArchiveStream stream, Archive archive, Log log) {
@@ -63,15 +65,21 @@ final class HistoryImport {
     return ordinal <= last && !isOver;
   }
 
+  /** Returns whether a whole pass has left edits unread, which peers may supply from now on. */
+  boolean needsPeers() {
+    return needsPeers;
+  }
+
   /** Adds some edits to the page, and later calls back whether the log had the next one. */
-  void read(EntryPage page, Runnable ifFound, Runnable ifLacking) {
+  void read(EntryPage page, Runnable ifFound, Runnable ifLacking, Runnable ifUnreadable) {
     long after = page.last();
     source.read(
         after,
         Math.min(last, page.end()),
         found -> {
           found.entries().forEach(page::offer);
-          (page.last() > after ? ifFound : ifLacking).run();
+          boolean isUnreadable = found.hasFailed() && stream.absent().contains(after + 1);
+          (page.last() > after ? ifFound : isUnreadable ? ifUnreadable : ifLacking).run();
         });
   }
 
@@ -101,7 +109,8 @@ final class HistoryImport {
       // A page that ran ahead would take room before the oldest segment can give any back.
       long end = Math.min(next.last(), source.lastOfSegmentAfter(next.after()));
       source.read(next.after(), end, found -> take(found, done));
-    } else if (hasPassFailed && ++passes < MAX_PASSES) {
+    } else if (hasPassFailed) {
+      askPeers();
       hasPassFailed = false;
       lastRead = 0;
       done.accept(Next.PAUSE);
@@ -109,6 +118,16 @@ final class HistoryImport {
       archive.afterWritten(() -> finish(onOver));
       archive.hurry();
       done.accept(Next.NOTHING);
+    }
+  }
+
+  private void askPeers() {
+    if (!needsPeers) {
+      needsPeers = true;
+      LOG.warn(
+          "Some history in the log of the earlier release cannot be read. The log does not shrink,"
+              + " and its replica takes no snapshot, until it has been read or copied from a peer.");
+      stream.want(stream.absent().within(Ranges.of(source.after(), last)));
     }
   }
 

@@ -1,6 +1,7 @@
 package tessera.board.machine;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -75,6 +76,17 @@ public final class SeqJumps {
         .filter(kept -> kept >= seq)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the last ordinal before the gap that followed when the board had skipped so many
+   * numbers, if there was such a time and such a gap.
+   */
+  public OptionalLong ordinalOfNextGap(long skipped) {
+    return jumps.stream()
+        .filter(jump -> skippedUpTo(jump.keptSeq()) == skipped)
+        .mapToLong(jump -> jump.keptSeq() - skipped)
+        .min();
   }
 
   /** Returns how many numbers the board has skipped up to this {@code seq}. */

@@ -51,6 +51,9 @@ public final class Formats {
   /** A lane stores its running time, and a history its lost ranges and its marks of age. */
   public static final int HISTORY_AGES = 12;
 
+  /** A lane stores the number of its newest history file, and a history its replaced edits. */
+  public static final int HISTORY_SUCCESSION = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -19,7 +19,10 @@ import tessera.archive.EntryPage;
 import tessera.archive.Ranges;
 import tessera.archive.Retention;
 import tessera.archive.SharedRoom;
+import tessera.base.ActiveFormat;
+import tessera.base.Build;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.sim.world.SimulatedArchive;
 
@@ -47,6 +50,9 @@ final class ArchiveFixture {
   /** Cuts the power. Each owner goes back to its checkpoint, and replays what came after it. */
   void restart() {
     rig.restart();
+    var format = new ActiveFormat(Build.named(""), why -> {});
+    format.raiseTo(Formats.DISK.newest());
+    rig.log.useFormat(format);
     metrics = new Metrics();
     archive =
         new Archive(

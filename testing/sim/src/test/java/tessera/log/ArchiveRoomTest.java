@@ -227,6 +227,20 @@ final class ArchiveRoomTest {
     assertThat(archive.rig.disk.segments()).contains(0L);
   }
 
+  @Test
+  void entriesExpireOnAServerThatRestartsEveryFewMinutes() {
+    busy.retention = new Retention(SECONDS.toMillis(600), Long.MAX_VALUE, true);
+    busy.append(5, 100);
+    busy.checkpoint();
+
+    for (int restarts = 0; restarts < 6; restarts++) {
+      archive.rig.runFor(SECONDS.toNanos(200));
+      archive.restart();
+    }
+
+    assertThat(busy.stream.first()).isEqualTo(6);
+  }
+
   private void interleave() {
     for (int round = 0; round < 50; round++) {
       quiet.append(1, 50);

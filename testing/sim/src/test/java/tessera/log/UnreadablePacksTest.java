@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
 import tessera.sim.world.SimulatedArchive.ReadErrors;
@@ -66,9 +66,6 @@ final class UnreadablePacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the newer pack itself says that an entry was replaced",
-      withExceptions = AssertionError.class)
   void aReplacedEntryDoesNotShowWhileItsSuccessorCannotBeRead() {
     owner.append(500, 100);
     archive.awaitUpkeep();
@@ -85,6 +82,57 @@ final class UnreadablePacksTest {
     assertThat(page.entries())
         .allSatisfy(
             it -> assertThat(it.content().rest()).isEqualTo(owner.entries.get(500).bytes()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileWithAnUnreadableIndexIsFreedOnlyWhenNothingIsMissing(boolean isMended) {
+    var shared = new ArchiveFixture(1, 2);
+    Owner lasting = shared.owners.get(0);
+    lasting.append(5, 100);
+    lasting.checkpoint();
+    shared.awaitUpkeep();
+    String bad = shared.folder.names().get(0);
+    shared.folder.setReadErrors((name, offset, length) -> name.equals(bad));
+    shared.restart();
+    shared.owners.get(1).append(5, 100);
+    shared.awaitUpkeep();
+
+    shared.owners.get(1).erase();
+    if (isMended) {
+      lasting.mend();
+    }
+    shared.awaitUpkeep();
+
+    assertThat(shared.folder.names().contains(bad)).isEqualTo(!isMended);
+    shared.folder.setReadErrors(ReadErrors.NONE);
+    for (int i = 0; i < 4; i++) {
+      shared.awaitUpkeep();
+    }
+    lasting.assertHoldsAllFrom(1);
+  }
+
+  @Test
+  void filesThatArePutBackOverwriteNoNewerOnes() {
+    var fresh = new ArchiveFixture(1, 1);
+    Owner writer = fresh.owners.get(0);
+    writer.append(5, 100);
+    writer.checkpoint();
+    fresh.awaitUpkeep();
+    Map<String, byte[]> mislaid = fresh.folder.image();
+    fresh.folder.restore(Map.of());
+    fresh.restart();
+    writer.append(5, 100);
+    writer.checkpoint();
+    fresh.awaitUpkeep();
+
+    Map<String, byte[]> all = fresh.folder.image();
+    all.putAll(mislaid);
+    fresh.folder.restore(all);
+    fresh.restart();
+    fresh.awaitUpkeep();
+
+    writer.assertHoldsAllFrom(1);
   }
 
   @Test

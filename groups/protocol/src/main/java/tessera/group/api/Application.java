@@ -139,6 +139,15 @@ public interface Application {
   default void onMessagesSkipped() {}
 
   /**
+   * Whether the application has yet to {@linkplain Group#readMessage read} earlier messages that no
+   * peer may have. Meanwhile the replica takes no peer's snapshot, and waits as it would for
+   * memory. If it is frozen, it stays so instead of setting its log aside.
+   */
+  default boolean needsLoggedMessages() {
+    return false;
+  }
+
+  /**
    * Reports that one of this application's snapshots has become the log's checkpoint. Another
    * member has had the same hash, so the deliveries up to it had the right effect.
    */

@@ -1,6 +1,7 @@
 package tessera.group.replica;
 
 import tessera.base.ServerId;
+import tessera.group.api.Application;
 import tessera.group.membership.MembershipProtocol;
 import tessera.group.membership.ReplicaComponents;
 import tessera.group.membership.Supersession;
@@ -20,9 +21,13 @@ record MessageDispatcher(
     MembershipProtocol membership,
     Supersession supersession,
     StateTransferDonor donor,
+    Application application,
     ReplicaHost owner,
     GroupCounters counters) {
   void onMessage(ServerId sender, GroupMessage message) {
+    if (message instanceof EraMessage.Release && application.needsLoggedMessages()) {
+      return; // A copy that is set aside lacks the messages before its checkpoint. It asks again.
+    }
     if (message instanceof EraMessage news) {
       if (supersession.onMessage(sender, news)) {
         owner.sendNotice(sender, components.id());

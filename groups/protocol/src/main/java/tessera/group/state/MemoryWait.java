@@ -14,7 +14,8 @@ import tessera.group.schedule.StepTrigger;
 /**
  * Stops a replica before a message or a snapshot for which its server has no memory, until it has.
  * The other members may have accepted anything, and a server that ran out of memory would take all
- * of its groups with it, and again at each restart.
+ * of its groups with it, and again at each restart. A snapshot also waits while the application
+ * {@linkplain Application#needsLoggedMessages needs the messages} that it would replace.
  *
  * <p>A waiting replica tells its peers, and counts as one on a full disk: it logs and fetches no
  * new messages and passes the token on, but keeps its log and takes part in view changes. It is
@@ -33,6 +34,7 @@ public final class MemoryWait {
   private final StepTrigger trigger;
   private long neededBytes;
   private boolean isForSnapshot;
+  private boolean keepsMessages;
   private long sinceNanos;
   private long pollNanos;
 
@@ -44,7 +46,7 @@ public final class MemoryWait {
   }
 
   public boolean isWaiting() {
-    return neededBytes > 0;
+    return neededBytes > 0 || keepsMessages;
   }
 
   /** Asks without beginning a wait. */
@@ -57,6 +59,11 @@ public final class MemoryWait {
   }
 
   boolean admitsSnapshot(byte[] state) {
+    if (application.needsLoggedMessages()) {
+      keepsMessages = true;
+      trigger.wake();
+      return false;
+    }
     return admits(application.memoryForSnapshot(state), true);
   }
 
@@ -73,7 +80,8 @@ public final class MemoryWait {
 
   /** Ends the wait if there is memory now, and publishes any change. */
   public void step() {
-    if (isWaiting()
+    keepsMessages = keepsMessages && application.needsLoggedMessages();
+    if (neededBytes > 0
         && (application.hasMemoryFor(neededBytes)
             || (isForSnapshot && trigger.isPast(sinceNanos + REFETCH_NANOS)))) {
       neededBytes = 0;
@@ -81,7 +89,7 @@ public final class MemoryWait {
     MemberStatus own = peers.self().memberStatus();
     if (own.lacksMemory() != isWaiting()) {
       peers.publish(own.withLackOfMemory(isWaiting()));
-      if (isWaiting()) {
+      if (neededBytes > 0) {
         LOG.warn("Group {} waits for {} bytes of memory", id.number(), neededBytes);
       }
     }
