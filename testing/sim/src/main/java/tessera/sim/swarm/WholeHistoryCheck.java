@@ -5,6 +5,7 @@ import static tessera.sim.check.Violation.require;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
@@ -77,17 +78,29 @@ final class WholeHistoryCheck {
 
   void run() {
     for (SimulatedBoard board : fleet.boards()) {
-      long last = excused.contains(board.name()) ? 0 : board.seq();
-      for (long after = 0; after < last && !hasHadLoss(board); ) {
+      if (excused.contains(board.name())) {
+        continue;
+      }
+      long last = board.seq();
+      // A board that is made after a recovery of the directory starts above 0.
+      long expected = last - board.appliedEdits().size() + 1;
+      for (long after = 0; expected <= last && !hasHadLoss(board); ) {
         Submission page = fleet.planner("inspector").history(board, after, 1_000);
         fleet.runUntil(page::isFinal);
-        if (page.lastAnswer() instanceof Answer.Edits edits) {
-          after += edits.events().size();
+        if (page.lastAnswer() instanceof Answer.Edits edits && runsFrom(expected, edits)) {
+          expected += edits.events().size();
+          after = expected - 1;
         } else {
           require(hasHadLoss(board), "a board keeps its history", "%s: %s", board.name(), page);
         }
       }
     }
+  }
+
+  private static boolean runsFrom(long seq, Answer.Edits page) {
+    var events = page.events();
+    return !events.isEmpty()
+        && IntStream.range(0, events.size()).allMatch(i -> events.get(i).seq() == seq + i);
   }
 
   private static boolean hasHadLoss(SimulatedBoard board) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.sim.world.RarePath;
 
 final class SwarmTest {
@@ -31,6 +33,18 @@ final class SwarmTest {
     var runner = new SeedRunner(1, failed -> {});
 
     runner.run(47_000_861, 47_000_861, 1);
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
+
+  /** In these seeds a board was made after a recovery of the directory. */
+  @ParameterizedTest
+  @ValueSource(longs = {270_301_818, 280_101_486})
+  void aBoardThatStartsAboveZeroKeepsItsHistory(long seed)
+      throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(1, failed -> {});
+
+    runner.run(seed, seed, 1);
 
     assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
   }
