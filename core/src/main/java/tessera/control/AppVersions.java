@@ -7,6 +7,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.App;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.machine.MissingAppException;
 import tessera.directory.BoardEntry;
@@ -49,9 +50,7 @@ public final class AppVersions implements DirectoryMirror.Listener {
     String app =
         board != null && isVersionOf(request.app(), board.settings().app())
             ? board.settings().app()
-            : names.stream()
-                .filter(name -> isVersionOf(request.app(), name))
-                .reduce(request.app(), (earlier, later) -> later);
+            : newest(request.app(), names, mirror.directory().format());
     return new Request.CreateBoard(
         request.board(),
         app,
@@ -92,6 +91,15 @@ public final class AppVersions implements DirectoryMirror.Listener {
         fatal.accept(MissingAppException.advice(app));
       }
     }
+  }
+
+  /** Returns the app's last version among these that every release of this format can run. */
+  static String newest(String app, List<String> names, int format) {
+    return names.stream()
+        .filter(name -> isVersionOf(app, name))
+        .filter(
+            name -> format >= Formats.JAR_RESOURCES || !name.endsWith(GuardedApp.WITH_RESOURCES))
+        .reduce(app, (earlier, later) -> later);
   }
 
   private static boolean isVersionOf(String app, String name) {

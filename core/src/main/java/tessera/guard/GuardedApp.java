@@ -12,6 +12,9 @@ import tessera.base.Decoder;
  * peers.
  */
 public final class GuardedApp implements App {
+  /** Ends the version of an app that finds its jar's resources by their URLs too. */
+  public static final String WITH_RESOURCES = "r";
+
   private static final char VERSION_MARK = '@';
 
   private final App app;
@@ -20,6 +23,11 @@ public final class GuardedApp implements App {
   public GuardedApp(App app, String version) {
     this.app = new CopyingApp(app);
     this.name = app.name() + VERSION_MARK + version;
+  }
+
+  /** Returns the name that the app gives itself, which nothing has checked yet. */
+  public String ownName() {
+    return app.name();
   }
 
   /** Returns the name that clients use for an app, whether or not it is built in. */

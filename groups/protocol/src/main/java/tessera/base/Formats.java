@@ -45,6 +45,9 @@ public final class Formats {
   /** A board's time can be set back. */
   public static final int TIME_CORRECTIONS = 12;
 
+  /** A new board of a user's app finds its jar's resources by their URLs too. */
+  public static final int JAR_RESOURCES = 12;
+
   /** A vouch names the last admission that it excuses. */
   public static final int DATED_VOUCH = 12;
 

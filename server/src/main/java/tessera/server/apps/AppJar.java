@@ -3,20 +3,31 @@ package tessera.server.apps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import tessera.app.App;
+import tessera.base.Formats;
+import tessera.guard.GuardedApp;
 import tessera.server.runtime.StartupException;
 
 /**
@@ -64,7 +75,25 @@ public final class AppJar {
     return file;
   }
 
-  List<App> load() {
+  /**
+   * Returns the jar's apps in each version that a board can have, with that of new boards last.
+   *
+   * <p>Boards from before {@link Formats#JAR_RESOURCES} ran on a loader that found no resource by
+   * its URL. They keep that loader, because their logs could give other states if it found any.
+   */
+  List<GuardedApp> loadVersions() {
+    if (entries.keySet().stream().allMatch(it -> it.endsWith(".class") || it.equals(SERVICES))) {
+      return load(new Loader(), version());
+    }
+    List<GuardedApp> newest = load(new ResourceLoader(), version() + GuardedApp.WITH_RESOURCES);
+    try {
+      return Stream.concat(load(new Loader(), version()).stream(), newest.stream()).toList();
+    } catch (StartupException needsResourcesToStart) {
+      return newest; // No server ever started with this jar on the former loader.
+    }
+  }
+
+  private List<GuardedApp> load(Loader loader, String version) {
     List<String> classes =
         new String(entries.getOrDefault(SERVICES, new byte[0]), UTF_8)
             .lines()
@@ -74,13 +103,14 @@ public final class AppJar {
     if (classes.isEmpty()) {
       throw new StartupException(file + " names no app; put its class's name in " + SERVICES);
     }
-    var loader = new Loader();
-    return classes.stream().map(name -> instantiate(name, loader)).toList();
+    return classes.stream()
+        .map(name -> new GuardedApp(instantiate(name, loader), version))
+        .toList();
   }
 
-  private App instantiate(String name, ClassLoader loader) {
+  private App instantiate(String name, Loader loader) {
     try {
-      return loader.loadClass(name).asSubclass(App.class).getConstructor().newInstance();
+      return loader.make(name);
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       throw new StartupException(
           "cannot load %s from %s, as a public App with a constructor of no arguments: %s"
@@ -97,9 +127,13 @@ public final class AppJar {
    * A child-first class loader. It prefers the jar's classes to the server's, except for the app
    * API that the two share.
    */
-  private final class Loader extends ClassLoader {
+  private class Loader extends ClassLoader {
     Loader() {
       super(App.class.getClassLoader());
+    }
+
+    App make(String className) throws ReflectiveOperationException {
+      return loadClass(className).asSubclass(App.class).getConstructor().newInstance();
     }
 
     @Override
@@ -118,6 +152,58 @@ public final class AppJar {
     public @Nullable InputStream getResourceAsStream(String name) {
       byte[] bytes = entries.get(name);
       return bytes != null ? new ByteArrayInputStream(bytes) : super.getResourceAsStream(name);
+    }
+  }
+
+  /**
+   * Also gives URLs of the entries, which {@code ResourceBundle} and {@code ServiceLoader} need.
+   */
+  private final class ResourceLoader extends Loader {
+    @Override
+    App make(String className) throws ReflectiveOperationException {
+      return new LoaderContext(this).make(() -> super.make(className));
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+      URL own = findResource(name);
+      return own != null ? own : super.getResource(name);
+    }
+
+    @Override
+    protected Enumeration<URL> findResources(String name) {
+      return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+    }
+
+    @Override
+    protected @Nullable URL findResource(String name) {
+      if (!entries.containsKey(name)) {
+        return null;
+      }
+      try {
+        return new URL(null, new URI("app", null, "/" + name, null).toString(), new EntryHandler());
+      } catch (URISyntaxException | MalformedURLException e) {
+        throw new IllegalArgumentException(name, e);
+      }
+    }
+  }
+
+  private final class EntryHandler extends URLStreamHandler {
+    @Override
+    protected URLConnection openConnection(URL entry) throws IOException {
+      byte[] bytes = entries.get(URI.create(entry.toString()).getPath().substring(1));
+      if (bytes == null) {
+        throw new FileNotFoundException(entry.toString());
+      }
+      return new URLConnection(entry) {
+        @Override
+        public void connect() {}
+
+        @Override
+        public InputStream getInputStream() {
+          return new ByteArrayInputStream(bytes);
+        }
+      };
     }
   }
 }

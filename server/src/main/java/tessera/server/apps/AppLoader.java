@@ -42,13 +42,14 @@ public final class AppLoader {
       makeSharedMapperDeterministic();
     }
     for (AppJar jar : jars) {
-      for (App app : jar.load()) {
-        if (!NameSyntax.isValid(app.name()) || taken.contains(app.name())) {
+      for (GuardedApp app : jar.loadVersions()) {
+        String name = app.ownName();
+        if (!NameSyntax.isValid(name) || taken.contains(name)) {
           throw new StartupException(
               "%s calls an app '%s'; a name matches %s, and is none of %s"
-                  .formatted(jar.file(), app.name(), NameSyntax.PATTERN, taken));
+                  .formatted(jar.file(), name, NameSyntax.PATTERN, taken));
         }
-        apps.add(new GuardedApp(app, jar.version()));
+        apps.add(app);
       }
     }
     return apps;
