@@ -109,6 +109,18 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     return position != null && position.duty() == FleetPosition.Duty.REMOVED;
   }
 
+  /** Tells the listener whether this server is removed, now and after each change of the mirror. */
+  public void followRemoval(Consumer<Boolean> listener) {
+    listener.accept(isRemoved());
+    mirror.addListener(
+        new DirectoryMirror.Listener() {
+          @Override
+          public void onAdvanced(Event event) {
+            listener.accept(isRemoved());
+          }
+        });
+  }
+
   @Override
   public void onPositionChanged(FleetPosition position) {
     if (!position.id().sameHost(self.id())) {

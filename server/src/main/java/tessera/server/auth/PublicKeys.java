@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jose.crypto.RSASSAVerifier;
@@ -107,8 +108,11 @@ public final class PublicKeys implements AutoCloseable {
     throw new BadTokenException("the token was not signed with a key of the identity provider's");
   }
 
+  /** Ignores the thumbprint of a certificate, which a provider need not publish with its key. */
   private static List<JWK> candidatesFor(SignedJWT token, List<JWK> among) {
-    return new JWKSelector(JWKMatcher.forJWSHeader(token.getHeader())).select(new JWKSet(among));
+    JWSHeader header = token.getHeader();
+    var named = new JWSHeader.Builder(header.getAlgorithm()).keyID(header.getKeyID()).build();
+    return new JWKSelector(JWKMatcher.forJWSHeader(named)).select(new JWKSet(among));
   }
 
   private static boolean isSignedByOneOf(List<JWK> keys, SignedJWT token) throws JOSEException {
@@ -130,6 +134,15 @@ public final class PublicKeys implements AutoCloseable {
     }
     long hash = Hashing.xxh3_64().hashCharsToLong(token.getParsedString());
     return firstSeen.computeIfAbsent(hash, unused -> fetchesBegun);
+  }
+
+  /** Returns whether the keys have ever been fetched, and tries again if not. */
+  boolean areKnown() {
+    if (latestGoodFetch() > 0) {
+      return true;
+    }
+    fetchSoon();
+    return false;
   }
 
   private synchronized long latestGoodFetch() {

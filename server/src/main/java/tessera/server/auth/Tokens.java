@@ -50,6 +50,7 @@ public final class Tokens {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Secrets secrets;
   private volatile Cache cache = new Cache();
+  private volatile boolean isServerRemoved;
 
   public Tokens(Secret secret) {
     this(Secrets.of(secret));
@@ -80,6 +81,22 @@ public final class Tokens {
   public void use(Secrets next) {
     secrets = next;
     onKeysChanged();
+  }
+
+  /**
+   * A rotation passes a removed server by, so its other secrets may have been retired. It then
+   * accepts only the one that it signs with, without which its peers would not obey it.
+   */
+  public void setServerRemoved(boolean isRemoved) {
+    if (isServerRemoved != isRemoved) {
+      isServerRemoved = isRemoved;
+      onKeysChanged();
+    }
+  }
+
+  /** Is false until the keys of the identity provider, if there is one, have been fetched. */
+  public boolean hasAllKeys() {
+    return provider == null || provider.keys().areKnown();
   }
 
   /** The listener is called, on any thread, when tokens that were valid may no longer be. */
@@ -171,8 +188,13 @@ public final class Tokens {
 
   private void verifyOwn(SignedJWT jwt) throws BadTokenException, JOSEException {
     if (JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())) {
-      for (Secret secret : secrets.all()) {
+      Secrets held = secrets;
+      for (Secret secret : held.all()) {
         if (jwt.verify(new MACVerifier(secret.keyFor(PURPOSE)))) {
+          if (isServerRemoved && !secret.equals(held.current())) {
+            throw BadTokenException.forNow(
+                "this server has been removed, and cannot tell whether the token's secret is retired");
+          }
           return;
         }
       }

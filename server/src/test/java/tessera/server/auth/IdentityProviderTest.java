@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.server.testing.Await;
 import tessera.server.testing.Provider;
 import tessera.testing.BrokenPromise;
@@ -218,9 +217,6 @@ final class IdentityProviderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a key without the header's thumbprint is never tried",
-      withExceptions = BrokenPromise.class)
   void aGenuineTokenMayNameACertificateThatItsKeyDoesNot() throws Exception {
     RSAKey rsa = new RSAKeyGenerator(2048).keyID("rsa").generate();
     provider.published = List.of(key, rsa);

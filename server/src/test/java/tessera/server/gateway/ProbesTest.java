@@ -45,9 +45,6 @@ final class ProbesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "readiness does not wait for the identity provider's keys",
-      withExceptions = BrokenPromise.class)
   void aServerThatStartsWhileItsIdentityProviderIsDownIsNotReady() throws Exception {
     try (var provider = new Provider();
         var keys = new PublicKeys(provider.url(), Duration.ZERO)) {
@@ -65,6 +62,8 @@ final class ProbesTest {
         int code = user.get("/readyz?timeoutMs=300000").code();
 
         BrokenPromise.require(code != 200, "a server that refuses every user is not ready", code);
+        provider.down = false;
+        assertThat(user.insist("GET", "/readyz", "").code()).isEqualTo(200);
       }
     }
   }

@@ -206,7 +206,7 @@ final class SecretRotationTest {
     return new Http(server.port, token);
   }
 
-  private static String tokenOf(Path secret) throws Exception {
+  static String tokenOf(Path secret) throws Exception {
     long untilMillis = System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1);
     return new Tokens(new Secret(Files.readAllBytes(secret)))
         .issue(new Rights("root", true, List.of(), List.of(), untilMillis));

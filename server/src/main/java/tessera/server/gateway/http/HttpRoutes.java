@@ -573,16 +573,22 @@ public final class HttpRoutes {
 
     void readiness() {
       isProbe = true;
+      if (!securityConfig.tokens().hasAllKeys()) {
+        respond(notReady("this server has yet to fetch the identity provider's keys"));
+        return;
+      }
       this.<Boolean>inspect(
           Service::readiness,
           ready ->
               ready
                   ? HttpResponses.ok(json -> json.field("status", "ok"))
-                  : HttpResponses.of(
-                      ServiceBridge.refusal(
-                          Answer.Refused.Reason.CATCHING_UP,
-                          "this server has yet to join the cluster, or to catch up, or it is fenced"
-                              + " or cut off: see `tessera status`; a new cluster needs `tessera init`")));
+                  : notReady(
+                      "this server has yet to join the cluster, or to catch up, or it is fenced"
+                          + " or cut off: see `tessera status`; a new cluster needs `tessera init`"));
+    }
+
+    private static FullHttpResponse notReady(String why) {
+      return HttpResponses.of(ServiceBridge.refusal(Answer.Refused.Reason.CATCHING_UP, why));
     }
 
     void notAnUpgrade() {
