@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import tessera.api.BoardSpec;
 import tessera.board.Salvage;
+import tessera.group.ServerIdentity;
+import tessera.log.Log;
 
 /** Builds a backup of a single board that was salvaged from a replica that had been set aside. */
 public final class SalvagedBoard {
@@ -17,15 +19,18 @@ public final class SalvagedBoard {
     return new BoardSpec(name, app, REPLICAS, "", List.of(), "");
   }
 
-  /** Gives the backup's one record to {@code append}, which returns its number. */
-  public static BackupManifest backUp(Salvage.Result board, ToIntFunction<byte[]> append) {
+  /**
+   * Gives the backup's one record to {@code append}, which returns its number. The backup names the
+   * cluster of the log that the board was salvaged from.
+   */
+  public static BackupManifest backUp(Salvage.Result board, Log log, ToIntFunction<byte[]> append) {
     var spec = specOf(board.snapshot().board(), board.app());
     int record = append.applyAsInt(ArchiveRecords.ofCopy(board.snapshot()));
     return new BackupManifest(
         List.of(
             new BackupManifest.Entry(
                 spec, board.snapshot().seq(), board.judged(), List.of(record))),
-        0,
+        ServerIdentity.clusterIn(log),
         List.of(),
         Map.of(spec.name(), board.retainDays()));
   }

@@ -32,18 +32,32 @@ public final class ServerIdentity {
       return;
     }
     var in = new Decoder(state);
-    int written = in.int31();
-    Formats.requireReadable("the server's identity", written);
-    owner = ServerId.read(in);
-    long id = in.fixed64();
+    Head head = Head.read(in);
+    owner = head.owner;
+    long id = head.cluster;
     // Disk formats 6 and 7 end here.
     isDiskNew = in.remaining() > 0 && in.flag();
     seenSeeds = in.remaining() > 0 ? in.fixed64() : id == 0 ? 0 : SEEDS_UNRECORDED;
-    predatesAncestors = written <= Formats.LAST_UNVERSIONED || in.flag();
+    predatesAncestors = head.format <= Formats.LAST_UNVERSIONED || in.flag();
     cluster = predatesAncestors ? ClusterId.of(id) : ClusterId.read(in);
     promised = predatesAncestors ? ClusterId.NONE : ClusterId.read(in);
     if (ledger.wasDamaged()) {
       save();
+    }
+  }
+
+  /** Returns the id of the cluster that a stopped server's log belongs to, or 0 if it has none. */
+  public static long clusterIn(Log log) {
+    byte[] state = log.ledger(Log.Namespace.SERVER, 0).state();
+    return state == null ? 0 : Head.read(new Decoder(state)).cluster;
+  }
+
+  /** The part of the record that every disk format has. */
+  private record Head(int format, ServerId owner, long cluster) {
+    static Head read(Decoder in) {
+      int format = in.int31();
+      Formats.requireReadable("the server's identity", format);
+      return new Head(format, ServerId.read(in), in.fixed64());
     }
   }
 

@@ -129,7 +129,7 @@ final class SalvageCommand implements Callable<Integer> {
     } else if (board.snapshot().board().equals(DirectoryApp.NAME)) {
       throw new StartupException("a backup cannot hold the directory; leave out --out to print it");
     } else {
-      write(board, out, apps);
+      write(board, log, out, apps);
     }
     if (!board.isWhole()) {
       throw new StartupException(
@@ -138,9 +138,10 @@ final class SalvageCommand implements Callable<Integer> {
     }
   }
 
-  private static void write(Salvage.Result board, Path file, List<App> apps) throws IOException {
+  private static void write(Salvage.Result board, Log log, Path file, List<App> apps)
+      throws IOException {
     try (var writer = new BackupWriter(file)) {
-      try (BackupFile written = writer.finish(SalvagedBoard.backUp(board, writer::append))) {
+      try (BackupFile written = writer.finish(SalvagedBoard.backUp(board, log, writer::append))) {
         Restore.rehearse(written.archive(apps));
       }
       writer.publish();

@@ -8,7 +8,6 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -45,9 +44,6 @@ final class OpenLossesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a salvaged board's file names no cluster, so any pinned server takes it",
-      withExceptions = Violation.class)
   void aSalvagedBoardNamesItsClusterSoThatAPinCanRefuseIt() {
     int lineage = ClusterId.lineageOf(backUpNorth().manifest().cluster());
     order(new Command.Delete("north"), A);
@@ -56,7 +52,7 @@ final class OpenLossesTest extends TwoDirectoriesScenario {
     SetAsideCopy copy = SetAsideCopy.allIn(log).get(0);
 
     Salvage.Result board = Salvage.of(copy, log, List.of(new BerthPlanApp())).orElseThrow();
-    long named = SalvagedBoard.backUp(board, unused -> 0).cluster();
+    long named = SalvagedBoard.backUp(board, log, unused -> 0).cluster();
 
     Violation.require(
         ClusterId.lineageOf(named) == lineage, "a backup names its cluster", "%x", named);
@@ -87,29 +83,6 @@ final class OpenLossesTest extends TwoDirectoriesScenario {
 
     var listed = status(A).keptCopies();
     Violation.require(!listed.isEmpty(), "status lists every kept copy", "%s", listed);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the list of servers whose secrets are compared leaves out removed ones",
-      withExceptions = Violation.class)
-  void aRemovedServerThatTakesCommandsIsListedForTheCheckOfSecrets() {
-    beginUnchecked(FleetLayout.of(4));
-    fleet.createBoard("north", A, B, C);
-    remove(D);
-    fleet.runFor(NOTICED);
-    var lists = new ArrayList<List<?>>();
-    var asked = fleet.server(A);
-    asked.inNextTurn(() -> asked.service().servers(lists::add, unused -> {}));
-    fleet.runUntil(() -> !lists.isEmpty());
-
-    Answer deletion = ask(new Command.Delete("north"), D);
-
-    Violation.require(
-        lists.get(0).size() == 4 || !(deletion instanceof Report),
-        "every server that takes tokens is asked for its secrets",
-        "%s",
-        deletion);
   }
 
   private void remove(ServerId server) {

@@ -406,6 +406,7 @@ class SetAsideTest extends FleetScenario {
     BackupManifest manifest =
         SalvagedBoard.backUp(
             salvaged,
+            log,
             record -> {
               records.add(record);
               return records.size() - 1;
