@@ -57,6 +57,7 @@ public final class Fence implements DirectoryMirror.Listener {
   private List<Standing> rivals = List.of();
   private final Map<Integer, List<Standing>> rivalsByLane = new TreeMap<>();
   private Answer.@Nullable Refused refusal;
+  private @Nullable ServerId fencedPeer;
   private boolean isUp;
 
   public Fence(
@@ -107,7 +108,7 @@ public final class Fence implements DirectoryMirror.Listener {
     return rivals;
   }
 
-  /** Adds an action that runs whenever the {@link #rivals} of any lane have changed. */
+  /** Adds an action that runs whenever any lane's {@link #rivals} or fenced peers have changed. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -131,6 +132,18 @@ public final class Fence implements DirectoryMirror.Listener {
         || request instanceof Request.Retention
         || request instanceof BackupRequest
         || request instanceof Command.Resize;
+  }
+
+  /** Whether another directory fences this server, and not just the one that has adopted it. */
+  boolean isOpposed() {
+    return isUp && allRivals().stream().anyMatch(it -> it.cluster().id() != identity.cluster());
+  }
+
+  /** Refuses clients on account of one of the {@link FencedPeers}, or ceases to. */
+  void setFencedPeer(@Nullable ServerId peer) {
+    fencedPeer = peer;
+    updateRefusal();
+    listeners.forEach(Runnable::run);
   }
 
   /** Whether the mirror is of the directory that this server follows. */
@@ -195,14 +208,10 @@ public final class Fence implements DirectoryMirror.Listener {
 
   private void onRivalsOf(int lane, List<Standing> theirs) {
     rivalsByLane.put(lane, theirs);
-    List<Standing> all = rivalsByLane.values().stream().flatMap(List::stream).toList();
+    List<Standing> all = allRivals();
     boolean wasUp = isUp;
     isUp = !all.isEmpty();
-    if (isUp) {
-      refusal = refusalFor(all);
-    } else {
-      refusal = rivalsByLane.size() < lanes.count() ? STARTING : null;
-    }
+    updateRefusal();
     if (lanes.own() == 0 && isUp && !wasUp) {
       LOG.error("{}", refusalFor(all).message());
     } else if (lanes.own() == 0 && wasUp && !isUp) {
@@ -210,6 +219,23 @@ public final class Fence implements DirectoryMirror.Listener {
     }
     if (isUp || wasUp) {
       listeners.forEach(Runnable::run);
+    }
+  }
+
+  private List<Standing> allRivals() {
+    return rivalsByLane.values().stream().flatMap(List::stream).toList();
+  }
+
+  private void updateRefusal() {
+    if (isUp) {
+      refusal = refusalFor(allRivals());
+    } else if (fencedPeer != null) {
+      String why = "%s has heard from %s that another directory may serve this cluster's boards";
+      refusal =
+          new Answer.Refused(
+              Answer.Refused.Reason.NO_MAJORITY, why.formatted(self, fencedPeer), RETRY_MILLIS);
+    } else {
+      refusal = rivalsByLane.size() < lanes.count() ? STARTING : null;
     }
   }
 

@@ -104,7 +104,8 @@ public final class Meetings implements ClusterCheck.Fencing {
   public void start(DatagramLinks links, Metrics metrics) {
     links.useForeignHelloListener(this::onForeignHello);
     links.useFacts(
-        () -> new ClusterFacts(mirror.directory().founded(), fence.isUp(), adoption.cluster()));
+        () ->
+            new ClusterFacts(mirror.directory().founded(), fence.isOpposed(), adoption.cluster()));
     calls.serve(Command.Meet.class, (meet, answer) -> onCalled(meet.caller(), answer));
     fence.addListener(() -> timer.setWithin(PAUSE_NANOS));
     if (fence.isUp()) {
@@ -181,6 +182,11 @@ public final class Meetings implements ClusterCheck.Fencing {
                 .forEach(fence::raise);
           }
         });
+  }
+
+  /** Asks a server of this cluster for its {@link Report.Introduction}, and ranks nobody. */
+  void askForStanding(Address address, Consumer<Answer> answer) {
+    calls.call(address, new Command.Meet(introduction(false)), clock.nanos() + CALL_NANOS, answer);
   }
 
   private void onForeignHello(Address advertised, long cluster) {

@@ -96,11 +96,11 @@ final class LocalReplicaHandler {
 
   private void dispatch(Board board, Request request, Consumer<Answer> answer) {
     if (request instanceof Request.Edit edit) {
-      board.edit(edit, answer);
+      board.edit(edit, given -> answer.accept(unlessFenced(board, edit, given)));
     } else if (request instanceof MultiBoardStep step) {
       board.step(step, answer);
     } else if (request instanceof Request.Read read) {
-      board.read(read, answer);
+      board.read(read, given -> answer.accept(unlessFenced(board, read, given)));
     } else if (request instanceof Request.History history) {
       board.history(history, answer);
     } else if (request instanceof Request.Retention retention) {
@@ -113,6 +113,15 @@ final class LocalReplicaHandler {
       answer.accept(
           new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to a board"));
     }
+  }
+
+  /** A request that was under way when the fence rose may have passed with fenced votes. */
+  private Answer unlessFenced(Board board, Request request, Answer given) {
+    Answer.Refused fence = serverHandler.fenceAgainst(board.group().id(), request);
+    if (fence == null || given instanceof Answer.Refused) {
+      return given;
+    }
+    return request instanceof Request.Edit ? new Answer.Unknown(fence.message()) : fence;
   }
 
   /** Returns the group of the local replica, or null if there is none. */

@@ -3,6 +3,7 @@ package tessera.link;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -53,6 +54,7 @@ final class HandshakeProtocol {
   private Supplier<ClusterFacts> facts = () -> ClusterFacts.NONE;
   private ObjLongConsumer<Address> foreignHellos = (sender, cluster) -> {};
   private LongConsumer foreignListener = cluster -> {};
+  private BiConsumer<ServerId, Address> fencedPeers = (server, address) -> {};
   private boolean nameTaken;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
@@ -109,6 +111,10 @@ final class HandshakeProtocol {
 
   void useForeignHelloListener(ObjLongConsumer<Address> listener) {
     foreignHellos = listener;
+  }
+
+  void useFencedPeerListener(BiConsumer<ServerId, Address> listener) {
+    fencedPeers = listener;
   }
 
   /** Sends one hello, unless the socket is busy with machines that may be off. */
@@ -418,6 +424,9 @@ final class HandshakeProtocol {
     linkTable.begin(link, session, renewals, random.nextLong());
     duplicateNames.onSession(hello.sender().server());
     endpoint.metrics.sessions.increment();
+    if (hello.facts().isFenced()) {
+      fencedPeers.accept(hello.sender().server(), hello.advertised());
+    }
     listeners.onSession(hello.sender());
   }
 

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -25,6 +26,7 @@ import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
 /** Tests which side serves when two directories meet, and how long the other stays fenced. */
@@ -350,6 +352,42 @@ class FenceTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     assertOnlyTheseServe(List.of(C, D), "before");
+  }
+
+  @Test
+  void aServerThatWakesBesideAFencedOneShowsNothingStale() {
+    fenceAWhileBSleeps();
+
+    fleet.resume(B);
+
+    for (int polls = 0; polls < 300; polls++) {
+      Answer read = ask(new Request.Read("north", OptionalLong.empty()), B);
+      Violation.require(!(read instanceof Answer.Found), "at most one side serves", "%s", read);
+      fleet.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  @Test
+  void aServerThatWakesBesideAFencedOneConfirmsNothing() {
+    fenceAWhileBSleeps();
+
+    fleet.resume(B);
+
+    for (int polls = 0; polls < 30; polls++) {
+      assertThat(add("stale " + polls, B)).isNotInstanceOf(Answer.Confirmed.class);
+    }
+  }
+
+  private void fenceAWhileBSleeps() {
+    beginUnchecked(FleetLayout.of(3));
+    fleet.createBoard("north", A, B, C);
+    fleet.runFor(NOTICED);
+    fleet.pause(A, B);
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    fleet.resume(A);
+    fleet.runFor(AGES);
+    confirm("after the fence", C);
   }
 
   private void watchOnC(List<Reply> replies, List<Event> events) {

@@ -7,7 +7,6 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -41,30 +40,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
     Answer old = add("old side", A);
 
     Violation.require(!(old instanceof Answer.Confirmed), "at most one side serves", "%s", old);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a fenced server's replicas still answer their peers",
-      withExceptions = Violation.class)
-  void aServerThatWakesBesideAFencedOneShowsNothingStale() {
-    beginUnchecked(FleetLayout.of(3));
-    fleet.createBoard("north", A, B, C);
-    fleet.runFor(NOTICED);
-    fleet.pause(A, B);
-    fleet.runFor(NOTICED);
-    goOnWithout(List.of(A, B), C);
-    fleet.resume(A);
-    fleet.runFor(AGES);
-    confirm("after the fence", C);
-
-    fleet.resume(B);
-
-    for (int polls = 0; polls < 300; polls++) {
-      Answer read = ask(new Request.Read("north", OptionalLong.empty()), B);
-      Violation.require(!(read instanceof Answer.Found), "at most one side serves", "%s", read);
-      fleet.runFor(Duration.ofMillis(10));
-    }
   }
 
   @Test
