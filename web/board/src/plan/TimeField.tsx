@@ -1,5 +1,5 @@
 import type { Zone } from "../chart/time.ts";
-import { type Draft, type Edge, typedInto } from "./draft.ts";
+import { type Draft, type Edge, timeTypedInto } from "./draft.ts";
 
 /** A call's arrival or departure. What is no time stays in the field, and blocks saving. */
 export function TimeField(props: {
@@ -16,10 +16,7 @@ export function TimeField(props: {
     const time = zone.fromField(text);
     // A year passes through 0002 as it is typed, and an hour that the clocks skip reads back as another.
     const isTime = /^2\d{3}-/.test(text) && zone.toField(time) === text;
-    props.onChange({
-      ...(isTime ? typedInto(draft, { [edge]: time }) : draft),
-      badTimes: { ...draft.badTimes, [edge]: isTime ? undefined : text },
-    });
+    props.onChange(timeTypedInto(draft, edge, isTime ? time : text));
   }
 
   return (

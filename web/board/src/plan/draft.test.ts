@@ -6,7 +6,15 @@ import {
   type Quay,
 } from "@tessera/client/berth-plan";
 import { describe, expect, test } from "vitest";
-import { type Draft, decided, draftFor, followed, hasTyping, typedInto } from "./draft.ts";
+import {
+  type Draft,
+  decided,
+  draftFor,
+  followed,
+  hasTyping,
+  timeTypedInto,
+  typedInto,
+} from "./draft.ts";
 import { draftOf, opsFor, type Row } from "./quay.ts";
 import { carriedOver, changesAnother } from "./quay-clash.ts";
 import type { Seen } from "./renames.ts";
@@ -209,4 +217,17 @@ describe("the quay's form", () => {
     const form = { ...draftOf(seen.state), berths: rowsOf("B1 B2>Mine B3") };
     expect(changesAnother(form, seen, board.refit("berths", "B1 B3 B2"))).toBe(false);
   });
+});
+
+test("a half-typed time clashes with one that a colleague saves meanwhile", () => {
+  const board = new Board();
+  const halfTyped = timeTypedInto(board.typing({}), "end", "");
+
+  const draft = followed(halfTyped, board.amend({ end: 12 }));
+
+  expect(draft.clashes).toEqual(["end"]);
+  expect(timeTypedInto(draft, "end", 10).clashes).toEqual(["end"]);
+  expect(timeTypedInto(draft, "end", 12).clashes).toEqual([]);
+  const theirs = decided(draft, "end", "saved");
+  expect([theirs.call.end, theirs.clashes, hasTyping(theirs)]).toEqual([12, [], false]);
 });

@@ -70,12 +70,29 @@ export function problemWith(draft: Draft): string | undefined {
 
 export function typedInto(draft: Draft, set: Amendment): Draft {
   const call = { ...draft.call, ...set };
-  return { ...draft, call, clashes: draft.clashes.filter((it) => differ(call, draft.base, it)) };
+  const next = { ...draft, call };
+  return { ...next, clashes: draft.clashes.filter((it) => isTyped(next, it)) };
+}
+
+/** Puts a time into a time's field, or a text that is no time. */
+export function timeTypedInto(draft: Draft, edge: Edge, time: number | string): Draft {
+  const isTime = typeof time === "number";
+  const badTimes = { ...draft.badTimes, [edge]: isTime ? undefined : time };
+  return typedInto({ ...draft, badTimes }, isTime ? { [edge]: time } : {});
+}
+
+function isTyped({ base, call, badTimes }: Draft, topic: Topic): boolean {
+  return differ(base, call, topic) || (isEdge(topic) && badTimes[topic] !== undefined);
+}
+
+function isEdge(topic: Topic): topic is Edge {
+  return topic === "start" || topic === "end";
 }
 
 /** Ends a clash with the planner's own value, or with the one that has been saved. */
 export function decided(draft: Draft, topic: Topic, winner: "typed" | "saved"): Draft {
   if (winner === "typed") return { ...draft, clashes: draft.clashes.filter((it) => it !== topic) };
+  if (isEdge(topic)) return timeTypedInto(draft, topic, draft.base[topic]);
   const [name, value] = [fieldNameOf(topic), valueIn(draft.base, topic)];
   if (name === undefined) return typedInto(draft, { [topic]: value });
   const others = Object.entries(draft.call.fields ?? {}).filter(([each]) => each !== name);
@@ -131,7 +148,7 @@ function merged(draft: Draft, stored: Call): Draft {
     ...(areRivals ? (["cranes"] as const) : []),
     ...Object.keys({ ...base.fields, ...call.fields }).map((name) => `field ${name}` as const),
   ];
-  const both = topics.filter((it) => differ(base, call, it) && differ(base, stored, it));
+  const both = topics.filter((it) => isTyped(draft, it) && differ(base, stored, it));
   const clashes = [...new Set([...draft.clashes, ...both])];
   return typedInto(
     { ...draft, base: stored, call: stored, isBooking: false, clashes },
