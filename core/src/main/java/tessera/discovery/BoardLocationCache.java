@@ -1,18 +1,22 @@
 package tessera.discovery;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Siblings;
 import tessera.board.machine.BoardRefusals;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -36,8 +40,9 @@ public final class BoardLocationCache {
 
   private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  record CachedLocation(Route route, String app, long fetchedNanos) {}
+  record CachedLocation(Route route, String app, List<Report.Site> sites, long fetchedNanos) {}
 
+  private final Siblings<BoardLocationCache> lanes;
   private final DirectoryForwarder directoryForwarder;
   private final LookupCoalescer lookups;
   private final AddressDistributor addresses;
@@ -55,10 +60,12 @@ public final class BoardLocationCache {
   private final Set<String> refreshing = new HashSet<>();
 
   public BoardLocationCache(
+      Siblings<BoardLocationCache> lanes,
       DirectoryForwarder directoryForwarder,
       AddressDistributor addresses,
       Clock clock,
       TimeoutQueue deadlines) {
+    this.lanes = lanes;
     this.directoryForwarder = directoryForwarder;
     this.lookups = new LookupCoalescer(this::lookUp, deadlines);
     this.addresses = addresses;
@@ -93,10 +100,30 @@ public final class BoardLocationCache {
           if (answer instanceof Report.Location location) {
             remember(question, location);
           } else if (answer instanceof Answer.Invalid) {
-            cache.remove(question.board());
+            lanes.tellAll(lane -> lane.cache.remove(question.board()));
+          } else if (!cache.containsKey(question.board())) {
+            borrow(question.board());
           }
           done.accept(answer);
         });
+  }
+
+  /** Takes what another lane knows of the board, for the requests that follow a failed lookup. */
+  private void borrow(String board) {
+    lanes.readAll(
+        lane -> Optional.ofNullable(lane.cached(board)),
+        all ->
+            all.stream()
+                .flatMap(Optional::stream)
+                .max(comparingLong(CachedLocation::fetchedNanos))
+                .filter(it -> !cache.containsKey(board) && !deleted.contains(it.route().group()))
+                .ifPresent(this::put));
+  }
+
+  private void put(CachedLocation location) {
+    location.sites().forEach(addresses::learn);
+    cache.put(location.route().board(), location);
+    dropEldest(cache.keySet());
   }
 
   /**
@@ -145,9 +172,7 @@ public final class BoardLocationCache {
       return old.route(); // This keeper is behind the one asked before.
     }
     deleted.remove(route.group()); // Its entry may have been lost and recovered.
-    location.sites().forEach(addresses::learn);
-    cache.put(board, new CachedLocation(route, location.app(), clock.nanos()));
-    dropEldest(cache.keySet());
+    put(new CachedLocation(route, location.app(), location.sites(), clock.nanos()));
     return route;
   }
 

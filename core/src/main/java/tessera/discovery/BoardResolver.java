@@ -346,13 +346,16 @@ public final class BoardResolver {
         refused.reason() == Answer.Refused.Reason.CATCHING_UP
             || (refused.reason() == Answer.Refused.Reason.NO_MAJORITY
                 && boards.get(tried.group()) == null);
-    // A deadline may fire slightly early, and a request that has timed out must not start again.
-    if (!mayHaveMoved || deadlineNanos - clock.nanos() < RECHECK_NANOS / 8) {
+    if (!mayHaveMoved) {
       failed.accept(refused);
-      return;
+    } else if (deadlineNanos - clock.nanos() < RECHECK_NANOS / 8) {
+      // A deadline may fire slightly early, and a request that has timed out must not start again.
+      recheck(tried.board());
+      failed.accept(refused);
+    } else {
+      long untilNanos = Math.min(deadlineNanos, clock.nanos() + RECHECK_NANOS);
+      resolveAfresh(tried.board(), untilNanos, unlessSame, failed);
     }
-    resolveAfresh(
-        tried.board(), Math.min(deadlineNanos, clock.nanos() + RECHECK_NANOS), unlessSame, failed);
   }
 
   private void onCaughtUp(String name, Consumer<Route> found, Consumer<Answer> failed) {

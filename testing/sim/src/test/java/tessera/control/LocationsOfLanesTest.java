@@ -14,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Reply;
@@ -28,11 +29,9 @@ import tessera.sim.world.SimulatedServer;
 
 /** All lanes of a server should find the boards of other servers equally well. */
 final class LocationsOfLanesTest extends FleetScenario {
-  @Test
-  @ExpectedToFail(
-      value = "a lane corrects a cached location only for a request that has time left",
-      withExceptions = Violation.class)
-  void aBoardThatHasMovedAnswersRequestsWithShortTimeouts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBoardThatHasMovedAnswersRequestsWithShortTimeouts(boolean areOldServersOff) {
     fleet = SimulatedFleet.withSeed(1, FleetLayout.of(7).withLanes(1, 1, 1, 1, 1, 1, 2));
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     order(new Command.Drain(G), A); // It only forwards.
@@ -41,6 +40,9 @@ final class LocationsOfLanesTest extends FleetScenario {
       order(new Command.Drain(member), A);
       awaitRoster(board, 3, member);
     }
+    if (areOldServersOff) {
+      fleet.network().partition(List.of(D, E, F));
+    }
     fleet.runFor(CALM);
     assertThat(read(G, 0, 50)).isInstanceOf(Answer.Found.class);
 
@@ -48,9 +50,6 @@ final class LocationsOfLanesTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each lane has its own cache of locations",
-      withExceptions = Violation.class)
   void aBoardThatOneLaneKnowsIsFoundByAnotherWithoutTheDirectory() {
     FleetLayout layout = FleetLayout.of(7).withLanes(2);
     fleet = SimulatedFleet.withSeed(1, layout.with(layout.fleet().withKeepers(1)));
