@@ -48,6 +48,7 @@ export function Troubles(props: { troubles: readonly Trouble[]; age: Age; route:
 const WARNINGS = {
   in_doubt: "In doubt",
   short_of_memory: "Short of memory",
+  no_room: "No room on disk",
   supplanted: "Disk from before a wipe",
 };
 

@@ -40,7 +40,7 @@ export interface ServerStatus {
 
 export interface Trouble {
   readonly board: string;
-  readonly problem: "no_majority" | "in_doubt" | "short_of_memory" | "supplanted";
+  readonly problem: "no_majority" | "in_doubt" | "short_of_memory" | "no_room" | "supplanted";
   /** Servers, or for a board in doubt, other boards. */
   readonly waitingFor: readonly string[];
 }

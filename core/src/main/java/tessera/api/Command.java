@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ClusterId;
+import tessera.base.Member;
 import tessera.base.ServerId;
 
 /**
@@ -43,6 +44,12 @@ public sealed interface Command extends Request {
    * Asks whether every board keeps a majority without these servers, in a {@link Report.StopCheck}.
    */
   record CheckStop(List<ServerId> servers) implements Command {}
+
+  /**
+   * Tells a member of the directory that these processes are about to be stopped, or with none
+   * withdraws the claim. The answer is {@link Report.ClaimedStops}.
+   */
+  record ClaimStop(String id, List<Member> processes) implements Command {}
 
   record Resize(String board, int replicas) implements Command {}
 

@@ -197,6 +197,15 @@ public final class BoardTable {
         .keptBy(copy, isNew && replica != null ? replica.editHistory() : null);
   }
 
+  /** Returns whether this lane takes no edits, because it cannot write its log or its history. */
+  public boolean lacksRoom() {
+    return archive().isStuck() || (resources.log().isDiskFull() && resources.log().isExhausted());
+  }
+
+  void usePeerPages(HistoryStore.PeerPages peerPages) {
+    resources.histories().usePeerPages(peerPages);
+  }
+
   Archive archive() {
     return resources.histories().archive();
   }

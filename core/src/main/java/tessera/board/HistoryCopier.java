@@ -108,6 +108,7 @@ public final class HistoryCopier {
     boards.addListener(this::onChanged);
     boards.setHistoryListener(this::onChanged);
     boards.addCloseListener(this::onClosed);
+    boards.usePeerPages(new PeerPageReader(self, sender, clock));
   }
 
   /** Whether any replica {@linkplain EditHistory#isIncomplete has yet to complete its history}. */

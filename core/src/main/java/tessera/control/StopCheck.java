@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tessera.api.Report;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
@@ -18,7 +19,7 @@ import tessera.directory.FleetPosition;
 /**
  * Judges whether servers can be spared: for a while, as in {@code ok-to-stop}, or for good, as at
  * the end of a drain. A member counts only if it has just answered a survey, has the board's state
- * and history, and is not stopping.
+ * and history, and is neither stopping nor {@linkplain StopClaims claimed} for a stop.
  */
 final class StopCheck {
   private static final int MAX_BOARDS_SHOWN = 100;
@@ -26,14 +27,17 @@ final class StopCheck {
   private record Replica(ServerId lane, int group) {}
 
   private final Set<ServerId> stopping;
+  private final Set<Member> claimed;
   private final Set<ServerId> current;
   private final Set<Replica> unfit;
   private final Set<Replica> copying;
   private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
 
   /** The findings are those of a survey without subjects, which lists the unhealthy replicas. */
-  private StopCheck(List<ServerId> stopping, Directory directory, Report.Findings findings) {
+  private StopCheck(
+      List<ServerId> stopping, Set<Member> claimed, Directory directory, Report.Findings findings) {
     this.stopping = Set.copyOf(stopping);
+    this.claimed = claimed;
     this.current =
         FleetSurvey.isTruncated(findings) ? Set.of() : FleetSurvey.joinedAmong(findings, directory);
     this.unfit =
@@ -55,8 +59,8 @@ final class StopCheck {
   }
 
   static Report.StopCheck of(
-      List<ServerId> stopping, Directory directory, Report.Findings findings) {
-    var check = new StopCheck(stopping, directory, findings);
+      List<ServerId> stopping, Set<Member> claimed, Directory directory, Report.Findings findings) {
+    var check = new StopCheck(stopping, claimed, directory, findings);
     List<BoardEntry> blocking = directory.boards().stream().filter(check::blocks).toList();
     return new Report.StopCheck(
         blocking.isEmpty(),
@@ -68,7 +72,7 @@ final class StopCheck {
    * Returns the boards that lack whole copies of their history until some replicas have finished.
    */
   static List<Report.Copying> copiesUnderWay(Directory directory, Report.Findings findings) {
-    var check = new StopCheck(List.of(), directory, findings);
+    var check = new StopCheck(List.of(), Set.of(), directory, findings);
     var copies = new ArrayList<Report.Copying>();
     for (BoardEntry board : directory.boards()) {
       List<ServerId> left =
@@ -150,6 +154,8 @@ final class StopCheck {
   /** A newcomer is admitted only after it has caught up, so until then it costs no majority. */
   private boolean works(ServerId lane, BoardEntry board) {
     return current.contains(lane.host())
+        && !claimed.contains(
+            new Member(lane.host(), requireNonNull(vitals.get(lane.host())).incarnationOf(0)))
         && !(board.roster().contains(lane)
             && unfit.contains(new Replica(lane, board.group().number())));
   }

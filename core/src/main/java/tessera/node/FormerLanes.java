@@ -9,9 +9,9 @@ import tessera.api.Report;
 import tessera.runtime.Clock;
 
 /**
- * Finds out when the replicas of lanes that this server no longer has have been rebuilt with their
- * histories. That happens on other lanes or servers, and the rosters do not show its end, so it
- * asks for the fleet's status, as a drain does.
+ * Finds out when the replicas of a lost disk have been rebuilt with their histories, if this server
+ * was replaced meanwhile or has fewer lanes now. That happens on other lanes or servers, and the
+ * rosters do not show its end, so it asks for the fleet's status, as a drain does.
  */
 final class FormerLanes {
   /** Runs an operator's command, and answers exactly once. */

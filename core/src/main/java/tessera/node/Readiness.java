@@ -108,12 +108,23 @@ final class Readiness implements DirectoryMirror.Listener {
   @Override
   public void onPositionChanged(FleetPosition position) {
     if (position.id().sameHost(self)) {
+      if (mayHaveBeenReplaced(position)) {
+        formerLanes.onCopyLacking();
+      }
       if (position.server().laneCount() != listedLanes) {
         mirror.directory().boards().forEach(this::onBoardChanged);
       }
       listedLanes = position.server().laneCount();
       boards.all().forEach(replica -> review(replica.group().id()));
     }
+  }
+
+  /** Nobody records which boards such a server has held. Its first lane asks for all of them. */
+  private boolean mayHaveBeenReplaced(FleetPosition position) {
+    return position.id().equals(self)
+        && self.lane() == 0
+        && identity.isDiskNew()
+        && (position.isDown() || !position.isActive());
   }
 
   @Override

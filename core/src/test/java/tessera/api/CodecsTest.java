@@ -20,6 +20,7 @@ import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
+import tessera.base.Member;
 import tessera.base.ServerId;
 
 class CodecsTest {
@@ -132,6 +133,7 @@ class CodecsTest {
             new Command.FinalizeUpgrade(),
             new Command.PauseReplacement(true),
             new Command.CheckStop(SOME),
+            new Command.ClaimStop("s1/7/1", List.of(new Member(S1, 5))),
             new Command.Remove(S1),
             new Command.Meet(INTRODUCTION),
             new Command.SpreadFence(7, List.of(STANDING)),
@@ -227,6 +229,7 @@ class CodecsTest {
                 true, SOME, List.of(new Report.Adoption.Effect(S1, "north", "frozen"))),
             new Report.Sites(SITES),
             new Report.Claimants(SITES, SITES),
+            new Report.ClaimedStops(List.of(new Member(S1, 5))),
             new Report.Roll(SITES, SITES),
             new Report.Location("berth-plan", 4, 2, SOME, true, SITES),
             new Report.Rosters(Map.of("north", SOME), null),

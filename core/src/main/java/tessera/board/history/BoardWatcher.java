@@ -229,7 +229,7 @@ public final class BoardWatcher {
               seq,
               catchUp.throughSeq - seq,
               () -> phase == catchUp,
-              page -> onPage(catchUp, page.events()));
+              page -> onOwnPage(catchUp, page));
     } else {
       enter(Simple.LIVE);
       catchUp.views.forEach(this::send);
@@ -239,6 +239,16 @@ public final class BoardWatcher {
       if (board.pending().isEmpty()) {
         onHoldsChecked(false, List.of());
       }
+    }
+  }
+
+  private void onOwnPage(CatchUp catchUp, HistoryPage page) {
+    if (phase == catchUp && page.events().isEmpty() && page.outcome() != HistoryPage.Outcome.GONE) {
+      catchUp.withdrawRead =
+          history.readFromPeers(
+              board.name(), seq, catchUp.throughSeq - seq, edits -> onPage(catchUp, edits));
+    } else {
+      onPage(catchUp, page.events());
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
@@ -325,6 +326,16 @@ public final class EditHistory {
         new PageRead(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isWanted, done);
     budget().add(this, read);
     return () -> budget().remove(this, read);
+  }
+
+  /**
+   * Reads a page that this replica lacks from the others. The callback may run within this call.
+   *
+   * @return what withdraws the read while it waits for its turn
+   */
+  Runnable readFromPeers(String board, long after, long count, Consumer<List<Event.Edit>> done) {
+    var page = new Request.History(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS));
+    return store.readFromPeers(this, group, page, done);
   }
 
   /** Returns whether so many reads wait on this server that a request should be refused. */

@@ -46,6 +46,12 @@ public final class HistoryBudget {
     this.maxBacklogBytes = heap.limitOfEachLane(HeapShare.WATCHER_BACKLOGS);
   }
 
+  /** Makes a budget for one page at a time, and no backlog. */
+  HistoryBudget() {
+    this.maxPages = 1;
+    this.maxBacklogBytes = 0;
+  }
+
   boolean isCrowded(EditHistory history) {
     return waitingCount >= MAX_WAITING && waiting.containsKey(history);
   }

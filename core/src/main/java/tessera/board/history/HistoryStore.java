@@ -1,27 +1,42 @@
 package tessera.board.history;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Event;
+import tessera.api.Request;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.base.Encoder;
+import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
 /** What the histories of all a node's replicas share. */
 public final class HistoryStore {
+  /** Reads a page from a group's other members. It is empty if none of them has given it. */
+  public interface PeerPages {
+    void read(Group group, Request.History page, Consumer<List<Event.Edit>> done);
+  }
+
   private final Archive archive;
   private final Log log;
   private final HistoryBudget budget;
+
+  /** Two servers would block each other if reads from peers took the turns that serve peers. */
+  private final HistoryBudget peerBudget = new HistoryBudget();
+
   private final Encoder scratch = new Encoder();
 
   /** The ledgers that the log had at the start, and that no replica has claimed yet. */
   private final Set<Integer> unclaimed;
 
   private final ImportQueue imports;
+  private PeerPages peerPages = (group, page, done) -> done.accept(List.of());
 
   public HistoryStore(Archive archive, Log log, HistoryBudget budget, Clock clock) {
     this.archive = archive;
@@ -64,6 +79,28 @@ public final class HistoryStore {
 
   public Archive archive() {
     return archive;
+  }
+
+  public void usePeerPages(PeerPages peerPages) {
+    this.peerPages = peerPages;
+  }
+
+  /** See {@link EditHistory#readFromPeers}. */
+  Runnable readFromPeers(
+      EditHistory history, Group group, Request.History page, Consumer<List<Event.Edit>> done) {
+    HistoryBudget.Read read =
+        () -> {
+          peerPages.read(
+              group,
+              page,
+              events -> {
+                done.accept(events);
+                peerBudget.onPageRead();
+              });
+          return true;
+        };
+    peerBudget.add(history, read);
+    return () -> peerBudget.remove(history, read);
   }
 
   Log log() {

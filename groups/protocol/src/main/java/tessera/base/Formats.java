@@ -57,6 +57,9 @@ public final class Formats {
   /** A lane stores the number of its newest history file, and a history its replaced edits. */
   public static final int HISTORY_SUCCESSION = 12;
 
+  /** A yes of {@code ok-to-stop} is made known to the directory's members. */
+  public static final int STOP_CLAIMS = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -27,7 +27,9 @@ public record AdminAction(
   enum Minimum {
     /** The action waits, and is then refused. */
     TWO_SERVERS,
-    /** The action frees disks, saves what is on them, or rescues a board. */
+    /** The action frees disks or saves what is on them, so full disks must not stop it. */
+    ONE_DISK_IF_ANY_IS_FULL,
+    /** The action is what a server needs when all its peers are gone. */
     ONE_DISK
   }
 
@@ -43,7 +45,8 @@ public record AdminAction(
 
   Minimum minimum() {
     return switch (action) {
-      case "vouch", "accept-loss", "adopt", "delete", BACKUP -> Minimum.ONE_DISK;
+      case "vouch", "accept-loss", "adopt", "remove" -> Minimum.ONE_DISK;
+      case "delete", BACKUP -> Minimum.ONE_DISK_IF_ANY_IS_FULL;
       default -> Minimum.TWO_SERVERS;
     };
   }

@@ -22,6 +22,7 @@ public record AuditEntry(
     String details,
     String status) {
   public static final String REQUESTED = "requested";
+  public static final String DONE = "done";
 
   /** Returns the entry as one line of JSON, without a line break. */
   public byte[] toJson() {

@@ -13,12 +13,19 @@ public interface AuditLog {
   }
 
   /**
+   * A stretch of a journal's bytes. A reader that asks all servers can tell by these whether one
+   * has what another cannot read.
+   */
+  record Span(long journal, long from, long to, boolean isSound) {}
+
+  /**
    * Some of the entries that this server holds.
    *
    * @param entries JSON objects
+   * @param spans what the page covers, including what is damaged or unreadable here
    * @param next where the next page begins, or null after the last page
    */
-  record Page(List<byte[]> entries, @Nullable Cursor next) {}
+  record Page(List<byte[]> entries, List<Span> spans, @Nullable Cursor next) {}
 
   /**
    * Records that an action was requested, and calls {@code proceed} once that record is durable.

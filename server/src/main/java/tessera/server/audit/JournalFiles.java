@@ -29,6 +29,7 @@ import tessera.io.FileSync;
 import tessera.io.GuardedFolder;
 import tessera.server.audit.AuditLog.Cursor;
 import tessera.server.audit.AuditLog.Page;
+import tessera.server.audit.AuditLog.Span;
 
 /**
  * The journals in a data folder, each in a file. While the disk is full, their ends are in the
@@ -266,8 +267,10 @@ final class JournalFiles {
 
   /** Returns the entries from the cursor on, of as many journals as it takes to fill a page. */
   Page page(Cursor from) throws IOException {
+    var spans = new ArrayList<Span>();
     if (from.equals(Cursor.START)) {
       checkAgain();
+      unread.forEach(journal -> spans.add(new Span(journal, 0, 1, false)));
     }
     var entries = new ArrayList<byte[]>();
     long bytes = 0;
@@ -275,10 +278,11 @@ final class JournalFiles {
     while (next != null && bytes < PAGE_BYTES / 2) {
       Page part = pageOfOneJournal(next);
       entries.addAll(part.entries());
-      bytes += part.entries().stream().mapToLong(entry -> entry.length).sum();
+      spans.addAll(part.spans());
+      bytes += part.spans().stream().mapToLong(span -> span.to() - span.from()).sum();
       next = part.next();
     }
-    return new Page(entries, next);
+    return new Page(entries, spans, next);
   }
 
   /** Returns entries of the first journal that is not before the cursor. It skips damaged lines. */
@@ -286,25 +290,50 @@ final class JournalFiles {
     Map.Entry<Long, Long> found = lengths().ceilingEntry(from.journal());
     var entries = new ArrayList<byte[]>();
     if (found == null) {
-      return new Page(entries, null);
+      return new Page(entries, List.of(), null);
     }
     long journal = found.getKey();
     long offset = journal == from.journal() ? from.offset() : 0;
-    byte[] bytes = readUnchecked(journal, offset, PAGE_BYTES);
+    var spans = new ArrayList<Span>();
+    byte[] bytes = readPageOrNothing(journal, offset);
     int at = 0;
     for (int end; (end = JournalLines.endOfLine(bytes, at)) > 0; at = end) {
       byte[] json = JournalLines.jsonIn(bytes, at, end);
+      extend(spans, new Span(journal, offset + at, offset + end, json != null));
       if (json != null) {
         entries.add(json);
       } else {
         onDamage(journal, offset + at);
       }
     }
-    if (bytes.length == PAGE_BYTES) {
-      return new Page(entries, new Cursor(journal, offset + (at > 0 ? at : PAGE_BYTES)));
+    long end =
+        at > 0 ? offset + at : bytes.length == PAGE_BYTES ? offset + PAGE_BYTES : found.getValue();
+    if (at == 0 && end > offset) {
+      spans.add(new Span(journal, offset, end, false));
+    }
+    if (end < found.getValue()) {
+      return new Page(entries, spans, new Cursor(journal, end));
     }
     Long next = lengths().higherKey(journal);
-    return new Page(entries, next == null ? null : new Cursor(next, 0));
+    return new Page(entries, spans, next == null ? null : new Cursor(next, 0));
+  }
+
+  private byte[] readPageOrNothing(long journal, long offset) {
+    try {
+      return readUnchecked(journal, offset, PAGE_BYTES);
+    } catch (IOException e) {
+      LOG.error("A part of {} cannot be read, and is left out: {}", pathOf(journal), e.toString());
+      return NOTHING;
+    }
+  }
+
+  private static void extend(List<Span> spans, Span next) {
+    int last = spans.size() - 1;
+    if (last >= 0 && spans.get(last).isSound() == next.isSound()) {
+      spans.set(last, new Span(next.journal(), spans.get(last).from(), next.to(), next.isSound()));
+    } else {
+      spans.add(next);
+    }
   }
 
   /** Reports at least the first damaged line, and returns where the last whole line ends. */

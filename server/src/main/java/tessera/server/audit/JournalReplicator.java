@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.base.Decoder;
@@ -26,12 +27,20 @@ final class JournalReplicator implements Links.Receiver {
 
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
 
-  /** The other servers, as the directory and the failure detector see them. */
-  record Fleet(Supplier<CopyPlacement> placement, Predicate<ServerId> isSuspected) {}
+  /**
+   * The other servers, as the directory and the failure detector see them.
+   *
+   * @param isAlone whether this server is all of the directory, as a sole survivor is
+   */
+  record Fleet(
+      Supplier<CopyPlacement> placement,
+      Predicate<ServerId> isSuspected,
+      BooleanSupplier isAlone,
+      BooleanSupplier isAnyDiskFull) {}
 
   /** Is told how many bytes of this server's own journal are synced. */
   interface Progress {
-    /** Durable bytes are on two servers, or on one if no other server answers. */
+    /** Durable bytes are on two servers, or on one if the cluster has no other. */
     void onCopied(long durableBytes, long bytesOnOneDisk);
   }
 
@@ -74,6 +83,22 @@ final class JournalReplicator implements Links.Receiver {
     for (ServerEntry server : placement.candidates()) {
       peerOf(server.id()).send(new JournalMessage.Holds(journal, store.lengthOf(journal)));
     }
+  }
+
+  /** Returns whether no second server can be expected to take a record now, though one must. */
+  boolean isCutOff() {
+    return !placement.candidates().isEmpty()
+        && placement.candidates().stream().map(ServerEntry::id).allMatch(fleet.isSuspected())
+        && !fleet.isAlone().getAsBoolean();
+  }
+
+  /** Returns whether an action may start with its record on one disk, after it has waited. */
+  boolean isOneDiskEnoughFor(AdminAction.Minimum minimum) {
+    return switch (minimum) {
+      case TWO_SERVERS -> false;
+      case ONE_DISK_IF_ANY_IS_FULL -> store.isShortOfRoom() || fleet.isAnyDiskFull().getAsBoolean();
+      case ONE_DISK -> true;
+    };
   }
 
   void onOwnJournalChanged() {
@@ -173,7 +198,9 @@ final class JournalReplicator implements Links.Receiver {
       }
     }
     if (journal == journals.own()) {
-      progress.onCopied(chosen == 0 ? longestCopy : secondLongestCopy, longestCopy);
+      boolean isAlone =
+          placement.candidates().isEmpty() || (chosen == 0 && fleet.isAlone().getAsBoolean());
+      progress.onCopied(isAlone ? longestCopy : secondLongestCopy, longestCopy);
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.server.audit;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import tessera.runtime.Clock;
@@ -17,7 +18,7 @@ final class RecordRations {
   private static final long NANOS_PER_BYTE = HOURS.toNanos(1) / (1 << 20);
 
   /** A subject may be this far ahead, which is 4 MiB, or about 10,000 requests. */
-  private static final long BURST_NANOS = HOURS.toNanos(4);
+  static final Duration BURST = Duration.ofHours(4);
 
   private static final long SWEEP_NANOS = MINUTES.toNanos(1);
 
@@ -30,7 +31,11 @@ final class RecordRations {
   }
 
   boolean isSpent(String subject) {
-    return fullAtNanos.getOrDefault(subject, clock.nanos()) - clock.nanos() > BURST_NANOS;
+    return fullAtNanos.getOrDefault(subject, clock.nanos()) - clock.nanos() > BURST.toNanos();
+  }
+
+  void spendUpToLimit(String subject, long bytes) {
+    spend(subject, Math.min(Math.max(0, bytes), BURST.toNanos() / NANOS_PER_BYTE));
   }
 
   /** A negative number of bytes is a refund. */

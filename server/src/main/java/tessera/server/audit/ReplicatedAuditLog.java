@@ -3,6 +3,7 @@ package tessera.server.audit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static tessera.server.audit.AuditEntry.DONE;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ import tessera.server.audit.AdminAction.Minimum;
 
 /**
  * Writes this server's journal ahead of the actions that it takes. An action starts when its entry
- * is synced on two servers, or on one if no other server answers. Otherwise it is refused, except
+ * is synced on two servers, or on one if the cluster has no other. Otherwise it is refused, except
  * that the actions which repair full disks and lost majorities make do with their {@link Minimum}
  * after a second. Its outcome is a second entry with the same id, for which nothing waits.
  */
@@ -50,8 +51,6 @@ public final class ReplicatedAuditLog implements AuditLog {
   private static final long RETRY_WINDOW_NANOS = MINUTES.toNanos(1);
 
   private static final int RETRY_AFTER_MILLIS = 1_000;
-
-  private static final String DONE = "done";
 
   /** An entry for a request, which several attempts may share. */
   private static final class Requested {
@@ -110,8 +109,12 @@ public final class ReplicatedAuditLog implements AuditLog {
       reply.accept(cannotWrite());
     }
 
+    boolean mayStartOnOneDisk() {
+      return entry.endOffset <= oneDiskOffset && replicator.isOneDiskEnoughFor(minimum);
+    }
+
     private void onTimeout() {
-      if (minimum == Minimum.ONE_DISK && entry.endOffset <= oneDiskOffset) {
+      if (mayStartOnOneDisk()) {
         start();
       } else if (clock.nanos() < refusalNanos) {
         timer.setAfter(refusalNanos - clock.nanos());
@@ -150,6 +153,7 @@ public final class ReplicatedAuditLog implements AuditLog {
         new LocalJournals(
             self.incarnation(), store, () -> copyTimer.setWithin(0), this::onNewJournal);
     this.replicator = new JournalReplicator(journals, store, fleet, links, clock, this::onCopied);
+    new EarlierSpending(self, store, clock).chargeTo(rations);
   }
 
   /** Opens the audit log in a node's data folder. It must be called on the protocol thread. */
@@ -164,7 +168,10 @@ public final class ReplicatedAuditLog implements AuditLog {
     var fleet =
         new JournalReplicator.Fleet(
             () -> CopyPlacement.among(node.directory().positions(), name),
-            server -> isDown(stack.liveness().verdict(server)));
+            server -> isDown(stack.liveness().verdict(server)),
+            () -> node.directory().roster().servers().equals(List.of(name)),
+            () ->
+                !node.directory().positions().stream().allMatch(it -> it.hasRoom() || it.isDown()));
     return new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
   }
 
@@ -193,6 +200,10 @@ public final class ReplicatedAuditLog implements AuditLog {
     if (journals.unsyncedBytes() >= MAX_UNSYNCED_BYTES
         || (store.isShortOfRoom() && action.minimum() == Minimum.TWO_SERVERS)) {
       return cannotWrite();
+    } else if (replicator.isCutOff() && !replicator.isOneDiskEnoughFor(action.minimum())) {
+      String why = self.server() + " reaches no other server that could record the action";
+      return new Reply(
+          new Answer.Refused(Answer.Refused.Reason.NO_MAJORITY, why, RETRY_AFTER_MILLIS), null);
     } else if (action.isRationed() && rations.isSpent(action.subject())) {
       return refusal("too many of this subject's requests have changed nothing; slow down");
     }
@@ -318,6 +329,9 @@ public final class ReplicatedAuditLog implements AuditLog {
     oneDiskOffset = Math.max(oneDiskOffset, bytesOnOneDisk);
     while (!waiters.isEmpty() && waiters.first().entry.endOffset <= durableOffset) {
       waiters.first().start();
+    }
+    if (replicator.isCutOff()) {
+      List.copyOf(waiters).stream().filter(Waiter::mayStartOnOneDisk).forEach(Waiter::start);
     }
   }
 }

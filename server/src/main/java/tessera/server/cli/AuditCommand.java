@@ -48,6 +48,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private final Map<String, AuditEntry> requests = new ConcurrentHashMap<>();
   private final Map<String, String> outcomes = new ConcurrentHashMap<>();
+  private final AuditCoverage coverage = new AuditCoverage();
   private final Set<String> silent = new ConcurrentSkipListSet<>();
 
   @Override
@@ -86,6 +87,7 @@ final class AuditCommand implements Callable<Integer> {
   private void collect(AdminClient server, String route) throws InterruptedException {
     for (String path = route; path != null; ) {
       JsonNode page = server.send("GET", path, "").body();
+      coverage.add(page);
       page.path("entries")
           .forEach(it -> add(JsonMapper.shared().treeToValue(it, AuditEntry.class)));
       path = page.has("next") ? route + "&from=" + page.path("next").asString() : null;
@@ -118,6 +120,7 @@ final class AuditCommand implements Callable<Integer> {
                     .put("status", outcomes.getOrDefault(entry.id(), "unknown")))
         .forEach(actions::add);
     silent.forEach(report.putArray("silent")::add);
+    coverage.listGapsIn(report.putArray("damaged"));
     return report;
   }
 
@@ -134,6 +137,11 @@ final class AuditCommand implements Callable<Integer> {
           row.path("details"));
     }
     table.print();
+    for (JsonNode gap : report.path("damaged")) {
+      System.out.printf(
+          "Records are missing here: no server that answered can read %s.audit from byte %d.%n",
+          gap.path("journal").asString(), gap.path("from").asLong());
+    }
     if (!report.path("silent").isEmpty()) {
       System.out.println(
           "No answer from "

@@ -74,16 +74,13 @@ final class ReplicaVerifier {
 
   /**
    * The lists of servers and boards come from the asked server's own copy of the directory. This
-   * request changes nothing, and is answered only once that copy is current.
+   * request is answered only once that copy is current. It names enough servers to get a no, which
+   * changes nothing.
    */
   private static Optional<String> bringUpToDate(RemoteOptions remote) throws InterruptedException {
-    List<String> anyServer =
-        ArchiveOptions.urlsIn(remote.get("/v1/cluster"), remote).keySet().stream()
-            .map(ServerId::name)
-            .limit(1)
-            .toList();
     try {
-      remote.send("POST", "/v1/ok-to-stop", RemoteOptions.object().putPOJO("servers", anyServer));
+      JsonNode members = remote.get("/v1/status").path("directory");
+      remote.send("POST", "/v1/ok-to-stop", RemoteOptions.object().set("servers", members));
       return Optional.empty();
     } catch (StartupException e) {
       return Optional.of(String.valueOf(e.getMessage()));

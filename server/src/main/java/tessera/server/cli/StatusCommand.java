@@ -127,6 +127,11 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.println(
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
     }
+    if (troubles.findValuesAsString("problem").contains(Report.Trouble.NO_ROOM)) {
+      System.out.println(
+          "A server without room has lost nothing. Its log says why it cannot write: free its disk,"
+              + " its quota or its inodes.");
+    }
     if (troubles.findValuesAsString("board").contains(DirectoryApp.NAME)) {
       System.out.println(
           "Accepting a board's loss needs the directory. If that is lost too, name no board.");

@@ -56,7 +56,9 @@ final class AuditCluster {
       Executor later = task -> process.clock.timer(task).setAfter(MILLISECONDS.toNanos(1));
       this.files = new JournalFiles(folder, reserve(), new FileSync(this::force, stops::add));
       var store = new JournalStore(files, later, later, process.clock);
-      var fleet = new JournalReplicator.Fleet(() -> placementFor(name), server -> false);
+      var fleet =
+          new JournalReplicator.Fleet(
+              () -> placementFor(name), server -> false, () -> false, () -> false);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
     }
 

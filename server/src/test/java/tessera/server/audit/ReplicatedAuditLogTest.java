@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Report;
@@ -65,7 +64,7 @@ final class ReplicatedAuditLogTest {
   @Test
   void aSoleSurvivorActsAndItsEntriesAreCopiedLater() {
     network.blocked = datagram -> true;
-    a.delete("north", DONE);
+    a.ask(new AdminAction("ines", "accept-loss", "north", ""), DONE);
     network.runUntil(() -> !a.started.isEmpty(), 2_000);
 
     network.blocked = datagram -> false;
@@ -174,9 +173,6 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a page waits for ever for a file that has become unreadable",
-      withExceptions = AssertionError.class)
   void theLogIsReadDespiteAnUnreadableFile() {
     recordTwoDeletions();
     b.failReadsOf(a);
@@ -186,6 +182,7 @@ final class ReplicatedAuditLogTest {
     network.runMillis(60_000);
 
     assertThat(pages).isNotEmpty();
+    assertThat(pages.get(0).spans()).extracting(AuditLog.Span::isSound).containsExactly(false);
   }
 
   @Test
@@ -201,9 +198,6 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a deletion goes ahead on one disk's record if no other server takes it",
-      withExceptions = AssertionError.class)
   void theRecordOfAnActionThatStartedOutlivesAnyOneDisk() {
     network.blocked = datagram -> true;
     a.delete("north", DONE);
@@ -214,6 +208,24 @@ final class ReplicatedAuditLogTest {
     network.runMillis(5_000);
 
     assertThat(empty.requestedTargets()).isEqualTo(a.started);
+  }
+
+  @Test
+  void aPageSaysWhichPartOfAJournalIsDamaged() throws IOException {
+    recordTwoDeletions();
+    damageFirstLine(b);
+
+    var pages = new ArrayList<AuditLog.Page>();
+    b.log.read(AuditLog.Cursor.START, pages::add);
+    network.runUntil(() -> !pages.isEmpty(), 100);
+
+    long journal = a.process.member.incarnation();
+    String text = Files.readString(filesOf(a).get(0));
+    int second = text.indexOf('\n') + 1;
+    assertThat(pages.get(0).spans())
+        .containsExactly(
+            new AuditLog.Span(journal, 0, second, false),
+            new AuditLog.Span(journal, second, text.length(), true));
   }
 
   private void recordTwoDeletions() {
@@ -308,7 +320,7 @@ final class ReplicatedAuditLogTest {
     network.runMillis(600);
     network.blocked = datagram -> true;
 
-    a.delete("north", DONE);
+    a.ask(new AdminAction("ines", "accept-loss", "north", ""), DONE);
 
     network.runUntil(() -> !a.started.isEmpty(), 1_100);
   }
@@ -451,9 +463,6 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rations are kept only in memory",
-      withExceptions = BrokenPromise.class)
   void aRestartDoesNotRenewARation() {
     String details = "x".repeat(4_000);
     for (int i = 0; i < 600; i++) {

@@ -274,7 +274,7 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
 
   @Override
   public void read(Cursor from, Consumer<Page> done) {
-    done.accept(new Page(List.of(), null));
+    done.accept(new Page(List.of(), List.of(), null));
   }
 
   @Override

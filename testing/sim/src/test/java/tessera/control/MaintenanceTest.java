@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_SERVER;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -12,14 +13,15 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.liveness.Liveness;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 
 /** Tests the commands that make it safe to stop servers. */
 final class MaintenanceTest extends FleetScenario {
@@ -54,7 +56,6 @@ final class MaintenanceTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "an answer reserves nothing", withExceptions = AssertionError.class)
   void twoCallersAreNotBothAllowedToStopAMajority() {
     begin(6, 6);
     fleet.createBoard("north", D, E, F);
@@ -63,6 +64,43 @@ final class MaintenanceTest extends FleetScenario {
     boolean mayStopE = boardsThatNeed(E).isEmpty();
 
     assertThat(mayStopD && mayStopE).as("both may stop").isFalse();
+  }
+
+  @Test
+  void ofCallersWhoAskDifferentServersAtOnceExactlyOneMayGoAhead() {
+    begin(7, 6);
+    fleet.createBoard("north", D, E, F);
+    fleet.settle();
+
+    List<Submission> calls =
+        Stream.of(List.of(A, D), List.of(B, E), List.of(C, F))
+            .map(
+                it ->
+                    fleet
+                        .planner("script" + it.get(0))
+                        .withAttempts(1)
+                        .send(new Command.CheckStop(List.of(it.get(1))), it.get(0)))
+            .toList();
+    fleet.runUntil(() -> calls.stream().allMatch(Submission::isAnswered));
+
+    assertThat(calls).filteredOn(it -> ((Report.StopCheck) it.lastAnswer()).okToStop()).hasSize(1);
+  }
+
+  @Test
+  void aYesEndsWithTheServersProcessOrAfterHalfAMinute() {
+    begin(8, 6);
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    assertThat(boardsThatNeed(D)).isEmpty();
+
+    fleet.restart(D);
+    fleet.runUntil(() -> fleet.server(D).isReady() && north.isCaughtUp());
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(boardsThatNeed(E)).isEmpty();
+
+    fleet.runFor(Duration.ofSeconds(30));
+    assertThat(boardsThatNeed(F)).containsExactly("north");
+    fleet.runFor(Duration.ofSeconds(6));
+    assertThat(boardsThatNeed(D)).as("a no has claimed nothing").isEmpty();
   }
 
   private boolean hears(ServerId server, ServerId other) {

@@ -10,7 +10,6 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 
@@ -27,6 +26,8 @@ final class AllClearTest extends HistoryScenario {
 
     recover();
     fleet.runFor(AGES);
+    assertThat(status().copying()).isEmpty();
+    fleet.runFor(ofSeconds(35)); // The yes for F holds for so long.
     assertThat(mayStop(D)).isTrue();
   }
 
@@ -60,9 +61,6 @@ final class AllClearTest extends HistoryScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody records which boards a server has held",
-      withExceptions = AssertionError.class)
   void aServerThatReturnsEmptyAfterItWasReplacedWaitsForItsReplacement() {
     beginWithALongHistory();
     fleet.wipe(D);
@@ -76,6 +74,26 @@ final class AllClearTest extends HistoryScenario {
     assertThat(fleet.server(D).isReady() && wholeCopies() < 3)
         .as("it is ready while the history is a copy short")
         .isFalse();
+  }
+
+  @Test
+  void aServerThatReturnsEmptyAfterARepairIsReadyOnlyWhenTheRepairHasTheHistory() {
+    beginWithALongHistory();
+    fleet.serverIds().stream()
+        .filter(server -> !List.of(D, E, F).contains(server))
+        .forEach(server -> network.narrow(server, NARROW_BYTES_PER_SECOND));
+    fleet.wipe(D);
+    for (int polls = 0; polls < 1_000 && board.roster().contains(D); polls++) {
+      fleet.runFor(ofSeconds(1));
+    }
+
+    fleet.restart(D);
+    for (int polls = 0; polls < 3_000 && !fleet.server(D).isReady(); polls++) {
+      fleet.runFor(ofMillis(100));
+    }
+
+    assertThat(fleet.server(D).isReady()).isTrue();
+    assertThat(wholeCopies()).isGreaterThanOrEqualTo(3);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Event;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedWatch;
@@ -12,9 +11,6 @@ import tessera.sim.fleet.SimulatedWatch;
 /** Tests a watch that resumes on a replica which lacks a part of the history. */
 final class ResumedWatchTest extends HistoryScenario {
   @Test
-  @ExpectedToFail(
-      value = "a watch reads only its own replica's history",
-      withExceptions = Violation.class)
   void itGetsTheEditsThatOtherReplicasHave() {
     beginWithALongHistory();
     refillSlowly(F);

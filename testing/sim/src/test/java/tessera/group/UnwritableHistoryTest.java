@@ -11,7 +11,6 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -63,9 +62,6 @@ final class UnwritableHistoryTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a board whose replicas cannot archive still counts as working",
-      withExceptions = Violation.class)
   void statusListsABoardThatRefusesEveryEdit() {
     begin(THREE.withSmallSettings());
     setUnwritable(true, fleet.serverIds().toArray(ServerId[]::new));

@@ -368,6 +368,7 @@ public final class SimulatedFleet {
         disk.setFull(false);
         disk.slowDown(0);
         disk.failReads(false);
+        disk.archive().setUnwritable(false);
       }
       server.resume();
       server.start();

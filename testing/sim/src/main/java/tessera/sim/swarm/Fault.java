@@ -32,6 +32,7 @@ enum Fault {
   FULL_DISK(ServerFaults::fillDisk),
   BIT_FLIP(ServerFaults::flipBit),
   DAMAGED_ARCHIVE(ServerFaults::damageArchive),
+  UNWRITABLE_ARCHIVE(ServerFaults::blockArchives),
   OLD_DISK(ServerFaults::bringBackOldDisk),
   WIPED_DISK(ServerFaults::wipe),
   PIVOT(CompoundFaults::pivot),

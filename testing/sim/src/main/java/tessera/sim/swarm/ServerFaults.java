@@ -4,6 +4,7 @@ import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import tessera.base.ServerId;
 import tessera.sim.world.SimulatedArchive;
@@ -161,6 +162,36 @@ final class ServerFaults {
       folder.damage(name, context.fleet.world().newRandom());
       context.fleet.world().fault("damage " + name + " on " + victim.id());
     }
+  }
+
+  /** No file can be made, as without a free inode. That tends to hit all servers together. */
+  static void blockArchives(FaultContext context, SimulatedServer victim) {
+    List<SimulatedServer> victims =
+        context.random.oneIn(2) ? List.of(victim) : List.copyOf(context.fleet.servers());
+    long outage = 3 * context.outage();
+    victims.forEach(server -> setArchivesUnwritable(context, server, true));
+    context.workload.burst();
+    context.later(outage / 2, context.workload::burst);
+    context.later(
+        outage,
+        () -> {
+          boolean isEndedByRestart = context.random.oneIn(3);
+          for (SimulatedServer server : victims) {
+            if (isEndedByRestart) {
+              restartQuickly(context, server);
+            }
+            setArchivesUnwritable(context, server, false);
+          }
+        });
+  }
+
+  private static void setArchivesUnwritable(
+      FaultContext context, SimulatedServer server, boolean isUnwritable) {
+    context
+        .fleet
+        .world()
+        .fault((isUnwritable ? "block" : "unblock") + " the archive of " + server.id());
+    server.folder().disks().forEach(disk -> disk.archive().setUnwritable(isUnwritable));
   }
 
   static void bringBackOldDisk(FaultContext context, SimulatedServer victim) {

@@ -1,0 +1,23 @@
+# A resumed watch got a snapshot although the history had its edits
+
+## How it showed
+
+That happened on a replica that was still copying its history, or could not read it.
+
+The project's documents admitted it, and a review of them listed it as a bug.
+
+## Cause
+
+A watch read only its own replica's history.
+
+## Fix
+
+It reads such pages from the other members (`PeerPageReader`), and gets a snapshot only if none of them gives the page.
+
+## Cost
+
+A lane reads one such page at a time, so many of these watches catch up slowly.
+
+## Test
+
+`ResumedWatchTest.itGetsTheEditsThatOtherReplicasHave`.
