@@ -37,7 +37,8 @@ import tessera.runtime.Clock;
  *
  * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
  * member has said that it lacks are <em>lost</em>: nobody waits for them any more, but they are
- * still asked for now and then. A member that is silent may have them, however long that lasts.
+ * still asked for now and then. A member that is silent may have them, however long that lasts. It
+ * is passed over only for the oldest edits, if more members than are silent have discarded those.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  */
@@ -319,8 +320,8 @@ public final class HistoryCopier {
       private final long after;
       private long lackingThrough;
       private int asked;
-      private boolean isAnySilent;
-      private boolean isDiscarded;
+      private int silent;
+      private int discarders;
 
       Inquiry(Request.HistoryCopy request, Ranges.Range range) {
         this.request = request;
@@ -332,7 +333,7 @@ public final class HistoryCopier {
         if (asked < peers.size()) {
           long deadlineNanos = clock.nanos() + PAGE_NANOS;
           sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
-        } else if (isAnySilent) {
+        } else if (silent > 0 && !(discarders > silent && history.wouldBeginAfter(after))) {
           skipThrough(lackingThrough);
         } else {
           history.salvage(after, lackingThrough, this::onSalvaged);
@@ -347,7 +348,7 @@ public final class HistoryCopier {
           onCopied();
           return;
         } else if (outcome == HistoryPage.Outcome.MISSING) {
-          history.onLackingEverywhere(after, lackingThrough, isDiscarded);
+          history.onLackingEverywhere(after, lackingThrough, discarders > 0);
         }
         skipThrough(lackingThrough);
       }
@@ -364,9 +365,9 @@ public final class HistoryCopier {
         }
         if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {
           lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
-          isDiscarded |= lacking.isGone();
+          discarders += lacking.isGone() ? 1 : 0;
         } else if (!board.isWorking() || !isGivenUp.test(peers.get(asked))) {
-          isAnySilent = true;
+          silent++;
         }
         asked++;
         askNext();

@@ -274,6 +274,11 @@ public final class EditHistory {
         events.stream().map(it -> ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it)).toList());
   }
 
+  /** Returns whether no edit up to this ordinal is kept or awaited. */
+  public boolean wouldBeginAfter(long ordinal) {
+    return ordinal < stream.first();
+  }
+
   /** Stops keeping, and asking for, the edits up to this ordinal. */
   public void discardThrough(long ordinal) {
     stream.raiseFloor(ordinal);
@@ -284,7 +289,7 @@ public final class EditHistory {
    * them, and a member has discarded them for their age or for room.
    */
   public void onLackingEverywhere(long after, long last, boolean isDiscarded) {
-    if (isDiscarded && after < stream.first()) {
+    if (isDiscarded && wouldBeginAfter(after)) {
       discardThrough(last);
     } else {
       stream.markLost(Ranges.of(after, last));

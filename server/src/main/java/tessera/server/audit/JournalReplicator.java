@@ -96,7 +96,7 @@ final class JournalReplicator implements Links.Receiver {
   boolean isOneDiskEnoughFor(AdminAction.Minimum minimum) {
     return switch (minimum) {
       case TWO_SERVERS -> false;
-      case ONE_DISK_IF_ANY_IS_FULL -> store.isShortOfRoom() || fleet.isAnyDiskFull().getAsBoolean();
+      case ONE_DISK_IF_ANY_IS_FULL -> store.isDiskFull() || fleet.isAnyDiskFull().getAsBoolean();
       case ONE_DISK -> true;
     };
   }

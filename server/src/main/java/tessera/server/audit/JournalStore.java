@@ -131,6 +131,10 @@ final class JournalStore {
     run(() -> files.page(from), false, done);
   }
 
+  boolean isDiskFull() {
+    return reservedBytes > 0;
+  }
+
   /** Returns whether the disk is full, and half of the reserve is in use too. */
   boolean isShortOfRoom() {
     return reservedBytes >= JournalReserve.BYTES / 2;

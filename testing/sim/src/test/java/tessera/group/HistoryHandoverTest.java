@@ -77,6 +77,25 @@ final class HistoryHandoverTest extends HistoryScenario {
   }
 
   @Test
+  void aCopyDoesNotWaitForADeadMemberOverEditsThatTheOthersHaveCut() {
+    beginWithALongHistory();
+    for (var server : List.of(D, E, F)) {
+      var folder = fleet.server(server).disk().archive();
+      folder.allow(folder.usedBytes() / 2);
+    }
+    fleet.runFor(ofMinutes(1));
+    assertThat(read(D, 0)).hasFieldOrPropertyWithValue("reason", Answer.Invalid.Reason.GONE);
+    fleet.crash(F);
+
+    fleet.order(new Command.Resize(board.name(), 5), A, 3);
+    fleet.runFor(ofMinutes(2));
+
+    assertThat(board.roster()).hasSizeGreaterThan(3);
+    assertThat(status().copying()).isEmpty();
+    assertThat(status().lostHistory()).isEmpty();
+  }
+
+  @Test
   void aCopyWaitsForTheOnlyHolderThoughAnotherPeerHasCutThoseEdits() {
     beginWithALongHistory();
     var folder = fleet.server(D).disk().archive();
