@@ -418,6 +418,7 @@ final class ReplicatedAuditLogTest {
     network.runUntil(() -> a.started.contains("north"), 2_500);
 
     Files.createDirectory(a.folder);
+    Files.createDirectory(b.folder);
     network.runMillis(2_000);
     a.ask(new AdminAction("ines", "create", "east", ""), DONE);
     network.runUntil(() -> a.started.contains("east"), 2_500);
