@@ -3,24 +3,35 @@ package tessera.discovery;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.base.ServerId;
+import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
+import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 import tessera.runtime.Clock;
 
 /**
- * Stops a sole seed from going on alone on a disk from before the directory grew. Such a replica is
- * a quorum by itself, and makes boards that the real directory never lists.
+ * Stops a sole seed from going on alone on a disk from before the directory grew. If an operator
+ * has vouched for it, it is a quorum by itself, and makes boards that the real directory never
+ * lists.
  *
  * <p>The evidence is a roster, and not a {@code seq}. A sound replica may be behind a mirror while
  * it replays its log, and an old one may overtake the directory with edits of its own. But no
  * roster can follow a roster of one unless its member has logged it.
  */
 public final class OldDiskCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(OldDiskCheck.class);
+
+  /** A sole member that needs no operator works by then. */
+  private static final long EXPLAINING_NANOS = SECONDS.toNanos(10);
+
   /** A mirror that merely lags has caught up by then. */
   private static final long ASKING_NANOS = SECONDS.toNanos(1);
 
@@ -45,6 +56,17 @@ public final class OldDiskCheck {
     this.clock = clock;
     this.asker = clock.timer(this::askWhileOutgrown);
     boards.addCloseListener(this::onClosed);
+    clock.timer(() -> explainWait(boards.get(DirectoryApp.GROUP))).setAfter(EXPLAINING_NANOS);
+  }
+
+  private void explainWait(@Nullable Board own) {
+    if (own != null
+        && own.group().roster().servers().equals(List.of(self))
+        && own.group().status() == Group.Status.CATCHING_UP) {
+      LOG.warn(
+          "This server is the directory's only member, so nobody can tell whether its disk is an old copy. If it is not, run `tessera board vouch .directory --server {} --yes`",
+          self);
+    }
   }
 
   /**

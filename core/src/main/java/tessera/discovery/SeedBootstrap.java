@@ -11,6 +11,7 @@ import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryMirror;
 import tessera.group.ServerIdentity;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
@@ -28,6 +29,7 @@ public final class SeedBootstrap {
   private final ServerIdentity identity;
   private final SeedList seeds;
   private final ClusterPin pin;
+  private final DirectoryMirror mirror;
   private final ReplicaManager groups;
   private final BoardTable boards;
   private final Clock clock;
@@ -38,6 +40,7 @@ public final class SeedBootstrap {
       ServerIdentity identity,
       SeedList seeds,
       ClusterPin pin,
+      DirectoryMirror mirror,
       ReplicaManager groups,
       BoardTable boards,
       Clock clock,
@@ -46,6 +49,7 @@ public final class SeedBootstrap {
     this.identity = identity;
     this.seeds = seeds;
     this.pin = pin;
+    this.mirror = mirror;
     this.groups = groups;
     this.boards = boards;
     this.clock = clock;
@@ -69,6 +73,9 @@ public final class SeedBootstrap {
       return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, self + " " + objection.get());
     }
     Board replica = boards.get(DirectoryApp.GROUP);
+    if (replica != null && isInterruptedAlone(replica.group())) {
+      replica.group().vouch(); // The request would have founded a cluster on an empty disk too.
+    }
     if (replica != null && replica.isCreated()) {
       Roster roster = replica.group().roster();
       return new Report.Location(
@@ -88,6 +95,13 @@ public final class SeedBootstrap {
       groups.foundUnanimously(DirectoryApp.GROUP, seeds.founders());
     }
     return new Answer.Created(false);
+  }
+
+  /** Whether a sole seed has rebooted during the founding. It can take no command yet. */
+  private boolean isInterruptedAlone(Group group) {
+    return mirror.directory().cluster() == 0
+        && group.roster().equals(new Roster(List.of(self)))
+        && group.status() == Group.Status.CATCHING_UP;
   }
 
   /** Says why another cluster may still count on this seed, if it may. */

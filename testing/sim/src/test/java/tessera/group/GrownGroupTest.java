@@ -157,8 +157,22 @@ final class GrownGroupTest {
   }
 
   @Test
+  void anOldDiskFromWhenItsServerWasAloneDeliversNothingNew() {
+    Program founder = startCutOffOn(foundAndGrow());
+    founder.group().multicast("stray".getBytes(UTF_8));
+    runSeconds(20);
+    assertThat(founder.text).isEmpty();
+
+    cutOff = "";
+    runSeconds(30);
+
+    assertThat(founder.text).isEqualTo("old");
+  }
+
+  @Test
   void anOldDiskFromWhenItsServerWasAloneIsSetAsideOnceItMeetsTheGroup() {
     Program founder = startCutOffOn(foundAndGrow());
+    founder.group().vouch();
     founder.group().multicast("stray".getBytes(UTF_8));
     runSeconds(2);
 
@@ -173,6 +187,7 @@ final class GrownGroupTest {
   @Test
   void whatSuchADiskDeliversAloneReachesNoOtherMemberAndStaysInItsCopy() {
     Program founder = startCutOffOn(foundAndGrow());
+    founder.group().vouch();
     founder.group().multicast("stray".getBytes(UTF_8));
     requireNonNull(running.get("b")).group().multicast(" rightful".getBytes(UTF_8));
     runSeconds(2);

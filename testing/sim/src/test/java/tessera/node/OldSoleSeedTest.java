@@ -1,6 +1,7 @@
 package tessera.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.node.Machines.name;
 
@@ -21,7 +22,10 @@ import tessera.directory.DirectoryApp;
 import tessera.group.api.SetAsideCopy;
 import tessera.sim.world.SimulatedDisk;
 
-/** Six servers have one seed, s1, which comes back on a disk from before the directory grew. */
+/**
+ * Six servers have one seed, s1, which comes back on a disk from before the directory grew. An
+ * operator vouches for it by mistake.
+ */
 final class OldSoleSeedTest {
   private static final Answer CREATED = new Answer.Created(true);
   private static final int[] ALL = {1, 2, 3, 4, 5, 6};
@@ -34,6 +38,7 @@ final class OldSoleSeedTest {
     assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(CREATED);
     machines.cutOff(2, 3);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.runSeconds(5);
 
     for (int attempt = 0; attempt < 4; attempt++) {
@@ -61,6 +66,7 @@ final class OldSoleSeedTest {
     }
     machines.cutOff(1);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.awaitReady(1);
     for (int board = 0; story.contains("dozen") && board < 12; board++) {
       machines.get(1).create("stray" + board, 1, 4, 5);
@@ -87,10 +93,12 @@ final class OldSoleSeedTest {
     found();
     assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(CREATED);
     machines.restart(1);
+    vouchForSeed();
     machines.awaitReady(ALL);
     resizeDirectory();
     for (int restarts = 0; restarts < 5; restarts++) {
       machines.restart(1);
+      vouchForSeed();
       machines.runSeconds(restarts);
     }
 
@@ -173,6 +181,7 @@ final class OldSoleSeedTest {
     SimulatedDisk.Image alone = found();
     if (hasSeedRestarted) {
       machines.restart(1);
+      vouchForSeed();
       machines.awaitReady(ALL);
     }
     machines.cutOff(4, 5);
@@ -182,6 +191,7 @@ final class OldSoleSeedTest {
     machines.await("it has grown", () -> machines.get(6).node.directory().roster().size() == 3);
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.awaitReady(1, 4, 5);
     assertThat(machines.get(4).create("south", 1, 2, 4)).isEqualTo(CREATED);
     assertThat(machines.get(4).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
@@ -206,9 +216,12 @@ final class OldSoleSeedTest {
     machines.await("it has grown", () -> machines.get(6).node.directory().roster().size() == 3);
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.runSeconds(10);
-    if (!machines.get(1).lastWords.isEmpty()) {
+    while (!machines.get(1).lastWords.isEmpty()) {
       machines.restart(1); // A mirror that is ahead of it has listed its former process.
+      vouchForSeed();
+      machines.runSeconds(10);
     }
     machines.awaitReady(1);
     for (int board = 0; board < 5; board++) {
@@ -238,6 +251,7 @@ final class OldSoleSeedTest {
     assertThat(machines.get(2).book("south", "real")).isInstanceOf(Answer.Confirmed.class);
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.runSeconds(30);
     assertThat(machines.get(1).create("south", 4, 5, 6)).isEqualTo(CREATED);
     assertThat(machines.get(4).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
@@ -294,6 +308,7 @@ final class OldSoleSeedTest {
     assertThat(machines.get(2).create("north", 2, 3, 6)).isEqualTo(CREATED);
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.awaitReady(1, 4, 5);
     machines.restart(5);
     machines.awaitReady(5);
@@ -318,6 +333,7 @@ final class OldSoleSeedTest {
     assertThat(machines.get(2).create("north", 2, 3, 6)).isEqualTo(CREATED);
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.runSeconds(30);
     for (int absent : List.of(2, 3, 6)) {
       assertThat(machines.get(1).ask(new Command.Remove(name(absent)))).isInstanceOf(Report.class);
@@ -408,14 +424,18 @@ final class OldSoleSeedTest {
   private void makeSouthOn(SimulatedDisk.Image alone) {
     machines.cutOff(1, 4, 5);
     machines.restartOn(alone, 1);
+    vouchForSeed();
     machines.awaitReady(1, 4, 5);
     assertThat(machines.get(1).create("south", 1, 4, 5)).isEqualTo(CREATED);
   }
 
   /** Returns a copy of the seed's disk from when it was the directory's only member. */
   private SimulatedDisk.Image found() {
-    machines.startEmpty(List.of(1), ALL);
+    machines.startEmpty(List.of(1), 1);
     assertThat(machines.get(1).init()).isEqualTo(CREATED);
+    machines.restart(1); // The process that has founded the directory would grow it at once.
+    vouchForSeed();
+    machines.startEmpty(List.of(1), 2, 3, 4, 5, 6);
     machines.awaitReady(ALL);
     machines.runSeconds(1);
     return machines.get(1).copyDisk();
@@ -426,6 +446,10 @@ final class OldSoleSeedTest {
     resizeDirectory();
     awaitGrowth(ALL);
     return alone;
+  }
+
+  private void vouchForSeed() {
+    requireNonNull(machines.get(1).node.boards().get(DirectoryApp.GROUP)).group().vouch();
   }
 
   private void resizeDirectory() {

@@ -10,9 +10,10 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
@@ -27,9 +28,10 @@ final class SoleSeedProofTest {
   private final SimulatedFleet fleet = SimulatedFleet.unchecked(7, FleetLayout.of(4).withSeeds(1));
   private final SimulatedServer seed = fleet.server(A);
 
-  @Test
-  void itDeniesNoBoardIfItsMachineHasSeenTheLaterDisk() {
-    growAndGoBack(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itDeniesNoBoard(boolean staysBooted) {
+    growAndGoBack(staysBooted);
 
     assertThat(seed.isReady()).isFalse();
     assertThat(readNorth()).isInstanceOf(Answer.Refused.class);
@@ -39,26 +41,64 @@ final class SoleSeedProofTest {
     assertThat(readNorth()).isInstanceOf(Answer.Found.class);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a sole member without a boot mark takes its disk for current",
-      withExceptions = AssertionFailedError.class)
-  void itIsNotReadyAfterARebootEither() {
-    growAndGoBack(false);
-
-    assertThat(seed.isReady()).isFalse();
-  }
-
-  @Test
-  void aDirectoryThatNeverGrewGoesOnFromTheOldDiskOnlyAtAnOperatorsWord() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDirectoryThatNeverGrewGoesOnFromTheOldDiskOnlyAtAnOperatorsWord(boolean staysBooted) {
     SimulatedFolder.Image early = found();
+    seed.stayBooted(true);
+    fleet.restart(A);
+    startOthers();
     fleet.createBoard("north", B, C, D);
-    goBackTo(early, true);
-    assertThat(fleet.directory().hasView(A)).isFalse();
 
+    goBackTo(early, staysBooted);
+    assertThat(fleet.directory().hasView(A)).isFalse();
     fleet.ask(new Command.Vouch(A, DirectoryApp.NAME, true), A);
 
     fleet.runUntil(() -> fleet.directory().hasView(A));
+  }
+
+  @Test
+  void aRestartWithoutARebootNeedsNoOperator() {
+    found();
+    seed.stayBooted(true);
+
+    fleet.restart(A);
+
+    fleet.runUntil(seed::isReady);
+  }
+
+  @Test
+  void theDirectoryGrowsByItselfSoThatARebootNeedsNoOperator() {
+    fleet.foundCluster();
+    fleet.createBoard("north", B, C, D);
+    fleet.runFor(ofSeconds(5));
+    assertThat(fleet.directory().roster()).hasSize(3);
+
+    fleet.restart(A, B, C, D);
+
+    fleet.runUntil(() -> fleet.servers().stream().allMatch(SimulatedServer::isReady));
+    assertThat(readNorth()).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void aRebootAtAnyMomentOfTheFoundingLeavesACommandThatEndsIt() {
+    for (int steps = 0; ; steps++) {
+      var alone = SimulatedFleet.unchecked(7, FleetLayout.of(1).withSeeds(1));
+      SimulatedServer server = alone.server(A);
+      alone.requestInit();
+      alone.runUntil(() -> server.isRunning() && server.metric("replicas") > 0);
+      var left = new AtomicInteger(steps);
+      alone.runUntil(() -> left.getAndDecrement() <= 0);
+      if (server.isReady()) {
+        return;
+      }
+
+      alone.restart(A);
+      alone.runFor(ofSeconds(10));
+      alone.ask(new Command.Vouch(A, DirectoryApp.NAME, true), A);
+
+      alone.foundCluster();
+    }
   }
 
   private Answer readNorth() {
@@ -71,14 +111,20 @@ final class SoleSeedProofTest {
 
   private SimulatedFolder.Image found() {
     fleet.expectRivalOrders();
+    fleet.crash(B, C, D);
     fleet.foundCluster();
     fleet.runFor(ofSeconds(2));
     return seed.image();
   }
 
+  private void startOthers() {
+    fleet.restart(B, C, D);
+    fleet.runUntil(() -> fleet.servers().stream().allMatch(SimulatedServer::isReady));
+  }
+
   private void growAndGoBack(boolean staysBooted) {
     SimulatedFolder.Image early = found();
-    fleet.ask(new Command.Resize(DirectoryApp.NAME, 3), A);
+    startOthers();
     fleet.runUntil(() -> fleet.directory().roster().size() == 3);
     fleet.createBoard("north", B, C, D);
     fleet.runFor(ofSeconds(2));

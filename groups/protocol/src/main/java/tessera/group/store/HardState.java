@@ -272,10 +272,11 @@ public final class HardState {
    * Whether this is a sole survivor that has restarted. It is a quorum by itself, so nobody would
    * contradict it if its disk were an old copy from before the group grew again, or if the group
    * had meanwhile been forced to go on without it. Only an operator can rule that out. Any other
-   * sole member waits if its disk is known to be old.
+   * sole member waits unless the boot mark shows its disk to be current.
    */
   public boolean awaitsOperator() {
-    boolean isDoubted = roster.era() > 0 || placeOfProof == WITH_A_LATER_DISK;
+    boolean isDoubted =
+        roster.era() > 0 || placeOfProof == WITH_A_LATER_DISK || (intact && !hasProof());
     return roster.size() == 1 && isDoubted && !proven && !isStarter;
   }
 
