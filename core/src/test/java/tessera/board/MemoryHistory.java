@@ -170,6 +170,17 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public void keepImage() {}
+
+  @Override
+  public void endBatch() {}
+
+  @Override
+  public boolean hasImages() {
+    return false;
+  }
+
+  @Override
   public int format() {
     return Formats.DISK.newest();
   }
@@ -242,6 +253,11 @@ final class MemoryHistory implements Log, Ledger {
 
   @Override
   public void takeOver(Ledger source, byte[] state) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void copyFrom(Ledger source) {
     throw new UnsupportedOperationException();
   }
 

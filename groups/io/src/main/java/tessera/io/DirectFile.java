@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import tessera.runtime.Disk;
 
@@ -36,11 +37,20 @@ final class DirectFile implements SectorReader.Source, Closeable {
 
   /** Returns whether the device fails to give this sector, and false if it cannot be asked. */
   static boolean failsAt(Path path, int sector) {
+    return errorAt(path, sector).filter(DirectFile::isErrorOfDevice).isPresent();
+  }
+
+  /** Returns whether the device of this file can be asked. */
+  static boolean isPossible(Path path) {
+    return errorAt(path, 0).map(DirectFile::isErrorOfDevice).orElse(true);
+  }
+
+  private static Optional<IOException> errorAt(Path path, int sector) {
     try (var file = new DirectFile(path)) {
       file.read(ByteBuffer.allocate(Disk.SECTOR_BYTES), sector);
-      return false;
+      return Optional.empty();
     } catch (IOException e) {
-      return isErrorOfDevice(e);
+      return Optional.of(e);
     }
   }
 

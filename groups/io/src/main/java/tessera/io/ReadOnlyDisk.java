@@ -8,23 +8,37 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import tessera.runtime.Disk;
+import tessera.runtime.UnwritableDisk;
 
-/**
- * A {@link Disk} for reading a stopped server's segments without changing them. The repairs that
- * recovery starts never complete, as on a stalled disk.
- */
-public final class ReadOnlyDisk implements Disk {
+/** A {@link Disk} for reading a stopped server's segments without changing them. */
+public final class ReadOnlyDisk implements UnwritableDisk {
   private final List<byte[]> marks = new ArrayList<>();
   private final SortedMap<Long, Path> files;
   private final TreeMap<Long, SectorReader> readers = new TreeMap<>();
+  private final SectorReader.Device device;
+  private final boolean waits;
+
+  private ReadOnlyDisk(SortedMap<Long, Path> files, SectorReader.Device device) {
+    this.files = files;
+    this.device = device;
+    this.waits = false;
+    marks.addAll(Collections.nCopies(MARK_SLOTS, new byte[0]));
+  }
+
+  /** See {@link tessera.runtime.LogImages#open}. */
+  static ReadOnlyDisk ofImage(SortedMap<Long, Path> files, SectorReader.Device device) {
+    return new ReadOnlyDisk(files, device);
+  }
 
   public ReadOnlyDisk(Path directory) throws IOException {
+    this.device = (path, channel) -> channel::read;
+    this.waits = true;
     // They are read first, so that they are not ahead of the segments if the server is running.
     for (int slot = 0; slot < MARK_SLOTS; slot++) {
       marks.add(MarkFile.read(directory, slot));
@@ -49,7 +63,8 @@ public final class ReadOnlyDisk implements Disk {
   @Override
   public byte[] readNow(long segment, int offset, int length) {
     try {
-      return readerOf(segment).read(offset, length);
+      SectorReader reader = readerOf(segment);
+      return waits ? reader.read(offset, length) : reader.readWithoutWaiting(offset, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -65,7 +80,7 @@ public final class ReadOnlyDisk implements Disk {
     SectorReader.Source file =
         (target, position) -> {
           try (FileChannel channel = FileChannel.open(path, READ)) {
-            return channel.read(target, position);
+            return device.open(path, channel).read(target, position);
           }
         };
     return readers.computeIfAbsent(
@@ -76,18 +91,6 @@ public final class ReadOnlyDisk implements Disk {
   public byte[] readMarkCopy(int slot) {
     return marks.get(slot);
   }
-
-  @Override
-  public void create(long segment, int bytes, Consumer<Boolean> done) {}
-
-  @Override
-  public void write(long segment, int offset, byte[] bytes, Runnable synced) {}
-
-  @Override
-  public void read(long segment, int offset, int length, Consumer<byte[]> done) {}
-
-  @Override
-  public void delete(long segment, Runnable done) {}
 
   private Path pathOf(long segment) {
     return Objects.requireNonNull(files.get(segment), "no such segment");

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -22,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * the same error. But a bad sector is one server's loss, which its peers repair, while shared
  * storage fails on all of them together and loses nothing.
  *
- * <p>A sector counts as bad only if it fails every try for ten seconds, although most of its file
- * can be read, and the device gives a sector past the page cache. Any other failure is waited out
- * for as long, and is then thrown. Any thread may read.
+ * <p>A sector counts as bad only if it fails every try for ten seconds, although the device gives
+ * another sector of its file past the page cache. A large area must stay the same for over a
+ * minute. Any other failure is thrown after ten seconds. Even a bad sector may recover, which
+ * {@link tessera.runtime.LogImages} allows for. Any thread may read.
  */
 final class SectorReader {
   private static final Logger LOG = LoggerFactory.getLogger(SectorReader.class);
@@ -33,21 +36,26 @@ final class SectorReader {
   private static final int CHUNK_BYTES = 256 << 10;
 
   /** A power loss can spoil the sectors of the largest batch, and those of its marks. */
-  private static final int MAX_BAD_SECTORS = 260;
+  private static final int FEW_SECTORS = 260;
 
   /** The pauses between the tries double from the first to the last. */
   private static final long FIRST_PAUSE_MILLIS = 10;
 
   private static final long LAST_PAUSE_MILLIS = 5_120;
+  private static final long LAST_PAUSE_FOR_AREA_MILLIS = 8 * LAST_PAUSE_MILLIS;
 
   /** A file, its device, and the passing of time there. */
   interface Source {
-    /** Works like {@link java.nio.channels.FileChannel#read(ByteBuffer, long)}. */
+    /** Works like {@link FileChannel#read(ByteBuffer, long)}. */
     int read(ByteBuffer target, long position) throws IOException;
 
     /** Returns whether the device fails at a sector that the page cache may have. */
     default boolean failsPastCache(Path path, int sector) {
       return DirectFile.failsAt(path, sector);
+    }
+
+    default boolean canReadPastCache(Path path) {
+      return DirectFile.isPossible(path);
     }
 
     default void pause(long millis) throws InterruptedIOException {
@@ -58,6 +66,15 @@ final class SectorReader {
         throw new InterruptedIOException();
       }
     }
+  }
+
+  /** Carries out the reads of open files. */
+  interface Device {
+    Source open(Path path, FileChannel channel);
+  }
+
+  private interface SectorRead {
+    byte[] at(int sector) throws IOException;
   }
 
   private final Path path;
@@ -81,6 +98,24 @@ final class SectorReader {
    * @throws UnreadableFileException if anything else cannot be read
    */
   byte[] read(int offset, int length) throws IOException {
+    return read(offset, length, this::readSector);
+  }
+
+  /** Takes every sector that fails for a bad one. That is for callers who destroy nothing. */
+  byte[] readWithoutWaiting(int offset, int length) throws IOException {
+    return read(offset, length, this::readSectorOrZeros);
+  }
+
+  private byte[] readSectorOrZeros(int sector) throws IOException {
+    try {
+      return readOnce(sector, SECTOR_BYTES);
+    } catch (UnreadableFileException e) {
+      everBad.add(sector);
+      return new byte[SECTOR_BYTES];
+    }
+  }
+
+  private byte[] read(int offset, int length, SectorRead afterError) throws IOException {
     try {
       return readOnce(offset, length);
     } catch (UnreadableFileException e) {
@@ -89,7 +124,7 @@ final class SectorReader {
         int from = offset + bytes.position();
         int inSector = from % SECTOR_BYTES;
         int count = Math.min(SECTOR_BYTES - inSector, bytes.remaining());
-        bytes.put(readSector(from - inSector), inSector, count);
+        bytes.put(afterError.at(from - inSector), inSector, count);
       }
       return bytes.array();
     }
@@ -135,16 +170,22 @@ final class SectorReader {
   /** Returns once the sector has been read, or counts as bad. */
   private void awaitVerdict(int sector, UnreadableFileException failure) throws IOException {
     List<Integer> suspects = failingSectors();
-    boolean isOutage = suspects.size() > maxBadSectors();
-    for (long millis = FIRST_PAUSE_MILLIS; millis <= LAST_PAUSE_MILLIS; millis *= 2) {
+    int count = suspects.size();
+    boolean isArea = count > fewSectors();
+    boolean isOutage =
+        isArea && ((long) count * SECTOR_BYTES >= size || !file.canReadPastCache(path));
+    for (long millis = FIRST_PAUSE_MILLIS;
+        millis <= (isArea && !isOutage ? LAST_PAUSE_FOR_AREA_MILLIS : LAST_PAUSE_MILLIS);
+        millis *= 2) {
       file.pause(millis);
       if (canRead(sector, SECTOR_BYTES)) {
         return;
       }
       isOutage = isOutage || isRestOnlyCached(suspects);
       suspects = isOutage ? List.of() : stillFailing(suspects);
+      isOutage |= isArea && suspects.size() < count;
     }
-    if (!suspects.contains(sector)) {
+    if (isOutage || !suspects.contains(sector)) {
       throw failure;
     }
     LOG.warn("{} has {} bad sectors, from offset {} on", path, suspects.size(), suspects.get(0));
@@ -153,21 +194,20 @@ final class SectorReader {
   }
 
   /** Recovery can do without the marks, so all of their small file may be bad. */
-  private int maxBadSectors() {
-    return Math.min(MAX_BAD_SECTORS, Math.max(MARK_SLOTS, size / SECTOR_BYTES / 3));
+  private int fewSectors() {
+    return Math.min(FEW_SECTORS, Math.max(MARK_SLOTS, size / SECTOR_BYTES / 3));
   }
 
   private boolean isRestOnlyCached(List<Integer> suspects) {
     return IntStream.iterate(0, sector -> sector < size, sector -> sector + SECTOR_BYTES)
-        .filter(sector -> !suspects.contains(sector))
+        .filter(sector -> Collections.binarySearch(suspects, sector) < 0)
         .limit(1)
         .anyMatch(sector -> file.failsPastCache(path, sector));
   }
 
-  /** Reads the whole file, or until more sectors have failed than can be bad. */
   private List<Integer> failingSectors() throws IOException {
     var failing = new ArrayList<Integer>();
-    for (int from = 0; from < size && failing.size() <= maxBadSectors(); from += CHUNK_BYTES) {
+    for (int from = 0; from < size; from += CHUNK_BYTES) {
       int end = Math.min(size, from + CHUNK_BYTES);
       if (!canRead(from, end - from)) {
         for (int sector = from; sector < end; sector += SECTOR_BYTES) {

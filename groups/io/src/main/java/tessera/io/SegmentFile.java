@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
@@ -124,13 +123,6 @@ final class SegmentFile implements Closeable {
     return PageCacheRepair.repair(path(), cached, unreadableSectors(), channel);
   }
 
-  /** Writes all that can be read again. A power loss meanwhile may harm what was synced. */
-  void rewriteInPlace() throws IOException {
-    byte[] cached = read(0, size);
-    PageCacheRepair.writeDifferences(
-        cached, ByteBuffer.allocate(0), Set.copyOf(unreadableSectors()), channel);
-  }
-
   boolean hasSlotFor(Disk.Mark mark) {
     return mark.offset() < size;
   }
@@ -140,12 +132,7 @@ final class SegmentFile implements Closeable {
     int length = bytes.remaining();
     byte[] start = new byte[Math.min(SAMPLE_BYTES, length)];
     bytes.get(bytes.position(), start);
-    SegmentFiles.writeFully(channel, bytes, offset);
-    if (mark != null && hasSlotFor(mark)) {
-      SegmentFiles.writeFully(channel, MarkFile.sectorOf(mark), mark.offset());
-    }
-    channel.force(false);
-
+    writeAndSync(offset, bytes, mark);
     var written = new Sample(offset, ByteBuffer.wrap(start));
     boolean replacesLatest = latest.overlaps(offset, length);
     if (!replacesLatest && lacks(latest)) {
@@ -158,6 +145,26 @@ final class SegmentFile implements Closeable {
       first = written;
     }
     return isWholeAtPath() || isSound();
+  }
+
+  /** A write that fails is blanked, or the page cache would show it to the next start as synced. */
+  private void writeAndSync(int offset, ByteBuffer bytes, Disk.@Nullable Mark mark)
+      throws IOException {
+    int length = bytes.remaining();
+    try {
+      SegmentFiles.writeFully(channel, bytes, offset);
+      if (mark != null && hasSlotFor(mark)) {
+        SegmentFiles.writeFully(channel, MarkFile.sectorOf(mark), mark.offset());
+      }
+      channel.force(false);
+    } catch (IOException failure) {
+      try {
+        SegmentFiles.writeFully(channel, ByteBuffer.allocate(length), offset);
+      } catch (IOException also) {
+        failure.addSuppressed(also);
+      }
+      throw failure;
+    }
   }
 
   /**

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a sound segment fail. It has two writes, with a 1 and a 2. */
 final class FailedReadsTest {
@@ -68,14 +67,12 @@ final class FailedReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "over 1 MiB of bad sectors counts as an outage, which a running log waits out for ever",
-      withExceptions = UnreadableFileException.class)
   void aLargeAreaThatStaysBadOnAWorkingDeviceIsGivenUp() throws IOException {
     device.fail(SECTOR_BYTES, SIZE / 2);
 
     assertThat(files.read(1, SECTOR_BYTES, 1)).containsExactly(0);
+    restart();
+    assertThat(files.read(1, 0, SIZE)).startsWith(1).doesNotContain(2);
   }
 
   @Test
@@ -161,7 +158,7 @@ final class FailedReadsTest {
   }
 
   private SegmentFiles open() throws IOException {
-    return SegmentFiles.open(folder, channel -> device.reading(channel::read));
+    return SegmentFiles.open(folder, (path, channel) -> device.reading(channel::read));
   }
 
   private void restart() throws IOException {

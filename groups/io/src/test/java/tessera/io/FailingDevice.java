@@ -55,6 +55,11 @@ final class FailingDevice {
       }
 
       @Override
+      public boolean canReadPastCache(Path path) {
+        return true;
+      }
+
+      @Override
       public void pause(long millis) {
         pass(millis);
       }

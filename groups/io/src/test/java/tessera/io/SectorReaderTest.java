@@ -40,6 +40,14 @@ final class SectorReaderTest {
   }
 
   @Test
+  void aLargeAreaThatFailsForAMinuteIsWaitedFor() throws IOException {
+    device.failFor(60_000, BAD, SIZE);
+
+    assertThat(reader.read(BAD, 20)).containsOnly(1);
+    assertThat(reader.badSectors()).isEmpty();
+  }
+
+  @Test
   void storageThatKeepsFailingHasNoBadSectors() throws IOException {
     device.failAll();
 

@@ -9,6 +9,7 @@ import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.replica.ReplicaManager;
+import tessera.group.store.ImageRecovery;
 import tessera.link.DatagramLinks;
 import tessera.liveness.DiskHealth;
 import tessera.liveness.FailureDetector;
@@ -66,6 +67,7 @@ public final class GroupNode {
     this.log = SegmentedLog.recover(disk, config.build(), config.log(), clock, random, metrics);
     this.format = new ActiveFormat(config.build(), this::stop);
     metrics.gauge("format", "The format that it writes.", Metrics.Merge.MIN, format::number);
+    new ImageRecovery(log, wallMillis).takeBack(log.readImages(config.build()), this::takeBack);
     this.identity = new ServerIdentity(log, name);
     // A server that holds nothing may yet join another cluster than the one whose format it heard.
     if (identity.cluster() != 0 || !log.ledgers(Log.Namespace.GROUP).isEmpty()) {
@@ -84,6 +86,12 @@ public final class GroupNode {
     this.groups =
         new ReplicaManager(
             self, lineage, links, liveness, log, config.groups(), clock, random, metrics);
+  }
+
+  private void takeBack(Log image) {
+    if (ServerIdentity.takeBack(log, image, self.server())) {
+      format.raiseTo(image.format());
+    }
   }
 
   /** Starts a turn. */

@@ -1,5 +1,7 @@
 package tessera.group;
 
+import static java.util.Objects.requireNonNull;
+
 import tessera.base.ClusterId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -59,6 +61,19 @@ public final class ServerIdentity {
       Formats.requireReadable("the server's identity", format);
       return new Head(format, ServerId.read(in), in.fixed64());
     }
+  }
+
+  /**
+   * Takes the identity from an image of the log, if damage has left the log without a cluster.
+   * Returns whether both are of one cluster then.
+   */
+  static boolean takeBack(Log log, Log image, ServerId self) {
+    var then = new ServerIdentity(image, self);
+    var now = new ServerIdentity(log, self);
+    if (now.cluster() == 0 && then.cluster() != 0) {
+      now.ledger.putState(requireNonNull(then.ledger.state()));
+    }
+    return then.cluster() != 0 && (now.cluster() == 0 || now.cluster() == then.cluster());
   }
 
   /** The name of the server that first wrote to this log. */

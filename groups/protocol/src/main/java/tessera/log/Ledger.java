@@ -129,6 +129,14 @@ public interface Ledger {
    */
   void takeOver(Ledger source, byte[] state);
 
+  /**
+   * Atomically replaces the checkpoint and the records by those of a ledger of another log, and
+   * keeps the state. This blocks on that log's disk.
+   *
+   * @throws UnreadableLogException if the source cannot be read. Nothing has changed then
+   */
+  void copyFrom(Ledger source);
+
   /** Returns the space that the checkpoint and the records after it take. */
   long contentBytes();
 

@@ -15,7 +15,10 @@ public interface Log {
     SERVER,
     /** A group's entries. */
     GROUP,
-    /** Dispensable records. They need no checkpoint, and are deleted with their segment. */
+    /**
+     * Dispensable records. They need no checkpoint, and are deleted with their segment. A ledger
+     * with a group's number describes what the application keeps beside that group's entries.
+     */
     HISTORY,
     /** The tombstone of a group that this server was removed from. */
     TOMBSTONE
@@ -95,6 +98,18 @@ public interface Log {
    * waiting keeps its place and runs only once.
    */
   void afterRoom(Runnable action);
+
+  /**
+   * Keeps what is synced now for a later start, which may be able to read more of it. Call this
+   * before giving up anything unreadable that has no other copy.
+   */
+  void keepImage();
+
+  /** Returns whether a later start may take back ledgers that are damaged or missing now. */
+  boolean hasImages();
+
+  /** Makes the next change begin in a new sector. That costs a sync. */
+  void endBatch();
 
   /** Returns the format that new batches name. At first it is that of the last batch found. */
   int format();

@@ -3,7 +3,11 @@ package tessera.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +26,25 @@ import tessera.log.Log.Namespace;
  * depends on nothing, or from where an earlier recovery found the same flaw and {@linkplain
  * Kind#RESUME resumed} with the same content. A history ledger does the reverse, and keeps what
  * comes after the flaw.
+ *
+ * <p>A flaw can vanish, if a bad sector recovers. What was written since builds on the content
+ * without the skipped changes, so the log is then read {@linkplain #secondPass again}.
  */
 final class LogRecovery implements LogScanner.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+  /**
+   * The changes of a ledger between these positions were skipped by an earlier recovery. That is
+   * void if a later recovery has skipped the record of it.
+   */
+  private record Skipped(long after, long before) {}
 
   /** The state of one ledger, up to the point to which the log has been read. */
   final class Recovered {
     private final long key;
     private LedgerContents contents = new LedgerContents();
     private long lastChange = LogOffset.NONE;
+    private long lastSeen = LogOffset.NONE;
     private boolean flawed;
 
     private Recovered(long key) {
@@ -50,6 +64,11 @@ final class LogRecovery implements LogScanner.Listener {
       return lastChange;
     }
 
+    /** The position of the last change that was found, even if it was skipped. */
+    long lastSeen() {
+      return lastSeen;
+    }
+
     /** Returns whether the ledger has damage that no earlier recovery has recorded. */
     boolean isFlawed() {
       return flawed;
@@ -61,8 +80,13 @@ final class LogRecovery implements LogScanner.Listener {
 
     private void onChange(List<LedgerOperation> parts, long position) {
       LedgerOperation first = parts.get(0);
+      lastSeen = position;
       if (first.kind().isPiece()) {
         contents.apply(first, position); // Like its base, it depends on nothing before it.
+        return;
+      }
+      if (isSecondPass && wasSkipped(position)) {
+        flawed = true;
         return;
       }
       if (first.kind().opensBase()) {
@@ -80,6 +104,10 @@ final class LogRecovery implements LogScanner.Listener {
         flawed = false;
       } else if (first.kind() == Kind.RESUME) {
         flawed = first.index() != lastChange;
+        hasFlawVanished |= first.index() < lastChange;
+        Set<Skipped> ranges = skipped.computeIfAbsent(key, unused -> new HashSet<>());
+        ranges.removeIf(range -> range.before() > first.index() && range.before() < position);
+        ranges.add(new Skipped(first.index(), position));
       }
       if (!flawed || isHistory()) {
         for (LedgerOperation part : parts) {
@@ -94,6 +122,11 @@ final class LogRecovery implements LogScanner.Listener {
         }
         lastChange = position;
       }
+    }
+
+    private boolean wasSkipped(long position) {
+      return skipped.getOrDefault(key, Set.of()).stream()
+          .anyMatch(range -> range.after() < position && position < range.before());
     }
 
     /** The source's damage is this ledger's too. Its base is gone if this one has a later base. */
@@ -141,9 +174,25 @@ final class LogRecovery implements LogScanner.Listener {
   private int blindFlaws;
   private boolean headMissing;
   private boolean tornTail;
+  private final Map<Long, Set<Skipped>> skipped;
+  private final boolean isSecondPass;
+  private boolean hasFlawVanished;
 
   LogRecovery(List<Long> segments) {
-    this.segments = Set.copyOf(segments);
+    this(Set.copyOf(segments), new HashMap<>());
+  }
+
+  private LogRecovery(Set<Long> segments, Map<Long, Set<Skipped>> skipped) {
+    this.segments = segments;
+    this.skipped = skipped;
+    this.isSecondPass = !skipped.isEmpty();
+  }
+
+  /** Returns the recovery to read the log with again, if this one has applied skipped changes. */
+  Optional<LogRecovery> secondPass() {
+    return hasFlawVanished && !isSecondPass
+        ? Optional.of(new LogRecovery(segments, skipped))
+        : Optional.empty();
   }
 
   @Override
@@ -233,6 +282,10 @@ final class LogRecovery implements LogScanner.Listener {
       ledgers.put(key, ledger);
     }
     return ledger;
+  }
+
+  boolean hasMetFlaw() {
+    return flaws + blindFlaws > 0;
   }
 
   /** Reports what was found, and returns the ledgers, oldest base first. */

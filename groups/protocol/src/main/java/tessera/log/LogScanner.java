@@ -52,6 +52,8 @@ final class LogScanner {
   private boolean manifestIsKnown;
   private long judgedSerial = -1;
   private long floor;
+  private long lastSynced = -1;
+  private long flawsEnd = LogOffset.NONE;
 
   /** The batch that is waiting to be classified. */
   private @Nullable ScannedBatch latest;
@@ -179,6 +181,7 @@ final class LogScanner {
       reportBlindFlaw();
     }
     if (judgedSerial < next.serial() - 1) {
+      flawsEnd = Math.max(flawsEnd, syncedThrough);
       salvage(next.manifest(), syncedThrough, checksum);
     }
     judgedSerial = next.serial() - 1;
@@ -251,22 +254,35 @@ final class LogScanner {
         each ->
             each >= LogOffset.segment(syncedThrough)
                 && (each <= LogOffset.segment(last.position()) || !isBlank(each, 0));
-    if (unreadable.size() > (last.isWhole() ? 1 : 0)
-        && !marks.ruleOutTwoAfter(judgedSerial, mayHoldEnd)
-        && mayHaveBatchFrom(position)) {
+    long foundSerial = judgedSerial;
+    lastSynced = Math.max(foundSerial, marks.begun() - 1);
+    if (!unreadableFrom(syncedThrough, header.segmentBytes()).isEmpty()) {
+      // Only a loss of power can have torn them, and that also takes the boot mark.
+      lastSynced = Math.max(lastSynced, disk.bootMark().batch() > 0 ? disk.bootMark().batch() : -1);
+    }
+    boolean isLossProven = lastSynced > judgedSerial;
+    boolean mayHidePair =
+        unreadable.size() > (last.isWhole() ? 1 : 0)
+            && !marks.ruleOutTwoAfter(judgedSerial, mayHoldEnd)
+            && mayHaveBatchFrom(position);
+    if (mayHidePair || (isLossProven && !unreadable.isEmpty())) {
       // The sectors may be readable again later, so no serial number in them may be used again.
       long resumed = LogOffset.of(Math.max(sound, segmentAfter(unreadable)), 0);
       reportBlindFlaw();
       judgedSerial = Math.max(judgedSerial + resumed - position, marks.begun());
       position = resumed;
-    } else if (sound > LogOffset.segment(position) || marks.proveLossAfter(judgedSerial)) {
+    } else if (sound > LogOffset.segment(position) || isLossProven) {
       // The skipped serial number shows this flaw to later recoveries, which will see a different
       // tail.
       reportBlindFlaw();
       judgedSerial = Math.max(judgedSerial + 1, marks.begun());
       position = Math.max(position, LogOffset.of(sound, 0));
     }
+    if (judgedSerial > foundSerial) {
+      flawsEnd = Long.MAX_VALUE;
+    }
     if (last.isWhole() && header.floor() < oldestSegment()) {
+      flawsEnd = Math.max(flawsEnd, LogOffset.of(oldestSegment(), 0));
       listener.onHeadMissing();
     }
     long resumedAt = position;
@@ -282,6 +298,7 @@ final class LogScanner {
     long segment = LogOffset.segment(position);
     int offset = LogOffset.offset(position);
     return !isBlank(segment, offset + Math.floorMod(-offset, disk.sectorBytes()))
+        || !isBlank(segment, offset + Math.floorMod(-offset, disk.writeUnitBytes()))
         || segments.stream().anyMatch(later -> later > segment && !isBlank(later, 0));
   }
 
@@ -296,12 +313,23 @@ final class LogScanner {
     return spoiledAhead;
   }
 
+  /** Returns a position after which nothing is lost. */
+  long flawsEnd() {
+    return flawsEnd;
+  }
+
+  /** Returns how many batches are known to have been synced, whether or not they were found. */
+  long syncedBatches() {
+    return lastSynced + 1;
+  }
+
   /** Returns the format that the last batch names, or the oldest that can still be written. */
   int lastFormat() {
     return Math.max(newest == null ? 0 : newest.header().format(), Formats.OLDEST_WRITTEN);
   }
 
-  private List<Long> unreadableFrom(long position, int segmentBytes) {
+  /** Returns the positions of the bad sectors from this one on, but for those of the marks. */
+  List<Long> unreadableFrom(long position, int segmentBytes) {
     return segments.stream()
         .flatMap(each -> disk.unreadableSectors(each).stream().map(at -> LogOffset.of(each, at)))
         .filter(sector -> sector >= position && LogOffset.offset(sector) < segmentBytes)

@@ -1,9 +1,14 @@
 package tessera.log;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -14,6 +19,7 @@ import tessera.base.Metrics;
 import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
+import tessera.runtime.LogImages.Bounds;
 
 /**
  * The implementation of {@link Log} that stores segments on a {@link Disk}. Its owner calls {@link
@@ -31,6 +37,7 @@ public final class SegmentedLog implements Log {
   private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
   private final Disk disk;
+  private final long salt;
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
   private final LogReader reader;
@@ -42,16 +49,22 @@ public final class SegmentedLog implements Log {
   private boolean isHeldBack;
   private boolean isStuck;
 
+  /** For each ledger that this recovery was the first to find damaged, its last change. */
+  private final Map<Long, Long> lastOfDamaged = new HashMap<>();
+
+  private long flawsEnd;
+
   private SegmentedLog(
       Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
     this.format = () -> lastFormat;
     this.settings = settings;
     this.disk = disk;
+    this.salt = tail.salt();
     var survey =
         new MoveSurvey(
             inOrder,
             pins,
-            () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.sectorBytes()));
+            () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.writeUnitBytes()));
     segments = new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
     writer =
         new GroupCommitWriter(
@@ -101,6 +114,12 @@ public final class SegmentedLog implements Log {
     var recovery = new LogRecovery(disk.segments());
     var scanner = new LogScanner(disk, build, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
+    Optional<LogRecovery> again = recovery.secondPass();
+    if (again.isPresent()) {
+      recovery = again.get();
+      scanner = new LogScanner(disk, build, recovery);
+      tail = scanner.scan(tail.salt(), tail.segmentBytes());
+    }
     for (long sector : scanner.spoiledAhead()) {
       // A batch may end within the sector, and the kernel would then have to read the rest.
       int offset = LogOffset.offset(sector);
@@ -108,8 +127,67 @@ public final class SegmentedLog implements Log {
       disk.write(LogOffset.segment(sector), offset, zeros, () -> {});
     }
     var log = new SegmentedLog(disk, tail, scanner.lastFormat(), settings, clock, metrics);
-    log.start(recovery.finish(metrics));
+    List<Recovered> recovered = recovery.finish(metrics);
+    if (log.needsImage(recovered, recovery.hasMetFlaw(), scanner, tail)) {
+      log.keepImage(tail.position(), scanner.syncedBatches());
+    }
+    log.flawsEnd = scanner.flawsEnd();
+    log.start(recovered);
     return log;
+  }
+
+  /**
+   * A new bad sector may hide a ledger that has left no trace. And once there is an image, any new
+   * damage needs another, or the earlier one would pass for the ledger's latest content.
+   */
+  private boolean needsImage(
+      List<Recovered> recovered, boolean hasMetFlaw, LogScanner scanner, LogTail tail) {
+    long keptEnd = disk.images().all().stream().mapToLong(LogImage::endOf).max().orElse(0);
+    boolean isDamageNew = recovered.stream().anyMatch(Recovered::isFlawed);
+    List<Long> bad = scanner.unreadableFrom(isDamageNew ? 0 : keptEnd, tail.segmentBytes());
+    return (isDamageNew && hasImages())
+        || (hasMetFlaw && bad.stream().anyMatch(sector -> sector < tail.position()));
+  }
+
+  @Override
+  public void keepImage() {
+    keepImage(writer.syncedThrough(), syncedBatch() + 1);
+  }
+
+  private void keepImage(long end, long batches) {
+    disk.images()
+        .add(new Bounds(segments.oldest(), LogOffset.segment(end), LogOffset.offset(end), batches));
+  }
+
+  @Override
+  public boolean hasImages() {
+    return !disk.images().all().isEmpty();
+  }
+
+  /** Reads the images, newest first. This blocks on the disk, so only a start may call it. */
+  public List<LogImage> readImages(Build build) {
+    Function<Disk, SegmentedLog> recover =
+        image -> recover(image, build, settings, new Clock(), () -> 0, new Metrics());
+    return disk.images().all().stream()
+        .sorted(Comparator.comparingLong(LogImage::endOf).thenComparing(Bounds::batches).reversed())
+        .map(bounds -> LogImage.read(disk, bounds, salt, recover))
+        .toList();
+  }
+
+  /** Removes an image, once all that has been taken from it is synced. */
+  public void removeImage(LogImage image) {
+    Bounds bounds = image.bounds();
+    afterSync(() -> disk.images().remove(bounds));
+  }
+
+  /** Returns whether this recovery may have missed changes that the ledger had after an image. */
+  public boolean mayLackChangesAfter(LogImage earlier, Namespace namespace, int number) {
+    long last = lastOfDamaged.getOrDefault(LedgerKey.of(namespace, number), LogOffset.NONE);
+    return Math.max(last, flawsEnd) > LogImage.endOf(earlier.bounds());
+  }
+
+  long salt() {
+    return salt;
   }
 
   private void start(List<Recovered> recovered) {
@@ -119,10 +197,16 @@ public final class SegmentedLog implements Log {
     writer.start(pins.oldestSegment());
     for (Recovered found : recovered) {
       if (found.isFlawed()) {
+        lastOfDamaged.put(found.key(), found.lastSeen());
         ledger(found.key()).recordDamage(found.lastChange());
       }
     }
     reclaimer.wake();
+  }
+
+  @Override
+  public void endBatch() {
+    writer.endBatch();
   }
 
   @Override

@@ -260,6 +260,17 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
+  public void copyFrom(Ledger source) {
+    var checkpoints = new ArrayList<byte[]>();
+    var records = new ArrayList<byte[]>();
+    source.replay(checkpoints::add, records::add);
+    long index = source.lastIndex() - records.size();
+    openBase(Kind.ERASE, state(), wasDamaged());
+    checkpoints.forEach(checkpoint -> write(Kind.CHECKPOINT, 0, index, checkpoint));
+    closeBase(index, records);
+  }
+
+  @Override
   public long contentBytes() {
     return carrier.cursorOver(contents).remainingBytes();
   }

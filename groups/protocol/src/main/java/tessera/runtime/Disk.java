@@ -36,9 +36,17 @@ public interface Disk {
    */
   record Mark(int slot, int offset, byte[] bytes) {}
 
-  /** The unit in which the device writes. Every segment begins at the start of a sector. */
+  /** The unit in which reads fail. Every segment begins at the start of a sector. */
   default int sectorBytes() {
     return SECTOR_BYTES;
+  }
+
+  /**
+   * The unit in which the device writes, which is a whole number of sectors. It may differ from one
+   * start to the next.
+   */
+  default int writeUnitBytes() {
+    return sectorBytes();
   }
 
   /**
@@ -85,8 +93,8 @@ public interface Disk {
   }
 
   /**
-   * Writes and syncs. A power loss before {@code synced} runs may leave anything in every sector
-   * that the write touches, also in place of bytes that were synced earlier.
+   * Writes and syncs. A power loss before {@code synced} runs may leave anything in every unit that
+   * the write touches, also in place of bytes that were synced earlier.
    */
   void write(long segment, int offset, byte[] bytes, Runnable synced);
 
@@ -131,6 +139,10 @@ public interface Disk {
     return BootMark.forgetful(BootMark.NOWHERE);
   }
 
-  /** Durably removes a segment. */
+  default LogImages images() {
+    return LogImages.NONE;
+  }
+
+  /** Durably removes a segment from the log. */
   void delete(long segment, Runnable done);
 }

@@ -25,6 +25,7 @@ import tessera.board.Salvage;
 import tessera.board.machine.MissingAppException;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.SetAsideCopy;
+import tessera.group.store.SetAsideParts;
 import tessera.log.Log;
 import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
@@ -87,7 +88,7 @@ final class SalvageCommand implements Callable<Integer> {
       for (Disk disk : server.disks()) {
         Log log = recover(disk);
         int offset = highest; // Each lane numbers its copies from 1.
-        for (SetAsideCopy copy : SetAsideCopy.allIn(log)) {
+        for (SetAsideCopy copy : new SetAsideParts(log).allCopies()) {
           int shown = offset + copy.number();
           if (number != null && number == shown) {
             export(copy, log);

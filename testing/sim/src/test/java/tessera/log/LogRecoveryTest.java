@@ -219,6 +219,14 @@ final class LogRecoveryTest {
   }
 
   @Test
+  void aDeviceThatWritesFourSectorsAtOnceTearsNothingThatWasSynced() {
+    rig.disk.writeAtOnce(4);
+    rig.restart();
+
+    aTornWriteHarmsNothingThatWasSyncedBeforeIt();
+  }
+
+  @Test
   void aFlippedBitInThePaddingBetweenBatchesIsNoDamage() {
     appendAndSync(1, "first");
     appendAndSync(1, "second");

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.base.Build;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
 import tessera.group.SetAsideReader;
@@ -25,9 +26,9 @@ import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.PrefixSummary;
+import tessera.group.store.ImageRecovery;
 import tessera.group.store.SetAsideCopies;
 import tessera.group.store.SetAsideParts;
-import tessera.sim.check.Violation;
 
 /** Tests that a copy which is set aside needs little heap and disk, however large it is. */
 final class SetAsideCopiesTest {
@@ -256,9 +257,6 @@ final class SetAsideCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both descriptions of an undivided copy are written to one sector",
-      withExceptions = Violation.class)
   void aCopyOutlivesTheSectorOfItsDescription() {
     writeReplica(1);
     setAside(1);
@@ -271,8 +269,37 @@ final class SetAsideCopiesTest {
     rig.disk.spoilSector(LogOffset.segment(description), LogOffset.offset(description));
     restart();
 
-    List<SetAsideCopy> found = SetAsideCopy.allIn(rig.log);
-    Violation.require(!found.isEmpty(), "one bad sector hides no copy", "%s", found);
+    assertThat(salvage(onlyCopy())).containsAll(edits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aCopyIsWholeAgainOnceItsSectorsRecover(boolean isDivided, boolean failsAtStart) {
+    writeReplica(1);
+    setAside(1);
+    if (isDivided) {
+      goRound();
+    }
+    rig.runFor(SECONDS.toNanos(1));
+    long edit = rig.find("edit 100;");
+    rig.disk.spoilSector(LogOffset.segment(edit), LogOffset.offset(edit));
+    if (failsAtStart) {
+      restart();
+    }
+    goRound();
+    assertThat(isCalledWhole(onlyCopy())).isFalse();
+
+    rig.disk.recoverSectors();
+    for (int crashes = 0; crashes < 5; crashes++) {
+      restartWithImages();
+      rig.runFor(MILLISECONDS.toNanos(rig.random.nextInt(50)));
+    }
+    restartWithImages();
+    goRound();
+    restart();
+
+    assertWhole(onlyCopy());
+    assertThat(rig.log.hasImages()).isFalse();
   }
 
   @Test
@@ -342,7 +369,8 @@ final class SetAsideCopiesTest {
   }
 
   private void goRound() {
-    for (int i = 0; rig.disk.segments().get(0) < 100; i++) {
+    long end = rig.disk.segments().get(0) + 100;
+    for (int i = 0; rig.disk.segments().get(0) < end; i++) {
       assertThat(i).as("records written to free the first segments").isLessThan(5_000);
       writeHistory();
       rig.runFor(MILLISECONDS.toNanos(10));
@@ -356,6 +384,12 @@ final class SetAsideCopiesTest {
 
   private void restart() {
     rig.restart();
+    copies = open();
+  }
+
+  private void restartWithImages() {
+    rig.restart();
+    new ImageRecovery(rig.log, 0).takeBack(rig.log.readImages(Build.named("")), unused -> {});
     copies = open();
   }
 

@@ -104,6 +104,21 @@ public record SetAsideCopy(
         coveringEra);
   }
 
+  public SetAsideCopy numbered(int other) {
+    return new SetAsideCopy(
+        other,
+        group,
+        name,
+        cause,
+        wallMillis,
+        hour,
+        bytes,
+        isPacked,
+        parts,
+        wasIntact,
+        coveringEra);
+  }
+
   public SetAsideCopy named(String other) {
     return new SetAsideCopy(
         number,

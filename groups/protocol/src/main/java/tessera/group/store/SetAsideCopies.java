@@ -67,6 +67,7 @@ public final class SetAsideCopies {
   private long lostBytes;
   private long hour;
   private long hourBeganNanos;
+  private boolean isGapUnsynced;
 
   public SetAsideCopies(Log log, Clock clock, Metrics metrics) {
     this.log = log;
@@ -175,9 +176,7 @@ public final class SetAsideCopies {
             0,
             isIntact,
             0);
-    // Only this record leads to the frames, so it is written twice.
-    SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
-    SetAsideCopy.ledgerOf(number, log).takeOver(replica, describe(copy));
+    takeOver(replica, copy);
     track(copy);
     added.increment();
     LOG.info("The replica of board {} is set aside ({})", name, cause);
@@ -185,6 +184,21 @@ public final class SetAsideCopies {
     if (cause == SetAsideCopy.Cause.DECLARED_LOST) {
       lostListener.accept(copy);
     }
+  }
+
+  /**
+   * Only this record leads to the frames, so it is written twice, to two sectors. Copies that will
+   * expire do without the gap if they come in a crowd, which would hold up the log.
+   */
+  private void takeOver(Ledger replica, SetAsideCopy copy) {
+    Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
+    ledger.takeOver(replica, describe(copy));
+    if (!isGapUnsynced || (copy.cause() == SetAsideCopy.Cause.DECLARED_LOST && log.hasRoom())) {
+      log.endBatch();
+      isGapUnsynced = true;
+      log.afterSync(() -> isGapUnsynced = false);
+    }
+    ledger.takeOver(replica, describe(copy));
   }
 
   private void track(SetAsideCopy copy) {
@@ -246,7 +260,7 @@ public final class SetAsideCopies {
     }
   }
 
-  private static byte[] describe(SetAsideCopy copy) {
+  static byte[] describe(SetAsideCopy copy) {
     var out = new Encoder();
     copy.write(out);
     return out.toBytes();

@@ -5,11 +5,13 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Decoder;
@@ -45,6 +47,9 @@ public final class SetAsideParts {
   /** The ledgers in use, counted from the first. */
   private final BitSet used = new BitSet();
 
+  /** The copies of which this process has kept an image, before it gave up a part. */
+  private final Set<Owner> imaged = new HashSet<>();
+
   /** Finds the parts that are in the log, and changes nothing. */
   public SetAsideParts(Log log) {
     this.log = log;
@@ -54,6 +59,7 @@ public final class SetAsideParts {
       if (isOfParts(number) && state != null && ledger.lastIndex() > 0) {
         var in = new Decoder(state);
         partsOf(new Owner(in.int31(), in.fixed64())).put(in.int31(), new Part(number, in.flag()));
+        used.set(number - FIRST_LEDGER);
       }
     }
   }
@@ -65,6 +71,20 @@ public final class SetAsideParts {
 
   public Ledger ledgerOf(Part part) {
     return log.ledger(Log.Namespace.SERVER, part.ledgerNumber());
+  }
+
+  /** Returns the copies in the log, with those that have lost their description. */
+  public List<SetAsideCopy> allCopies() {
+    var copies = new ArrayList<>(SetAsideCopy.allIn(log));
+    copies.addAll(copiesWithoutDescription());
+    return copies;
+  }
+
+  /** Returns whether recovery has found all that was set aside. */
+  boolean isWhole(SetAsideCopy copy) {
+    return copy.parts() == 0
+        ? !SetAsideCopy.ledgerOf(copy.number(), log).wasDamaged()
+        : IntStream.range(0, copy.parts()).allMatch(index -> find(copy, index).isPresent());
   }
 
   /**
@@ -88,6 +108,7 @@ public final class SetAsideParts {
     Set<Owner> divided =
         copies.stream().filter(copy -> copy.parts() > 0).map(Owner::of).collect(Collectors.toSet());
     parts.keySet().retainAll(divided);
+    used.clear();
     parts.forEach((owner, own) -> own.forEach((index, part) -> track(owner, index, part)));
     for (int number : log.ledgers(Log.Namespace.SERVER)) {
       if (isOfParts(number) && !used.get(number - FIRST_LEDGER)) {
@@ -101,11 +122,25 @@ public final class SetAsideParts {
     for (int index = 0; index < extents.size(); index++) {
       Extent extent = extents.get(index);
       var part = new Part(FIRST_LEDGER + used.nextClearBit(0), extent.isOfCheckpoint());
-      var state = new Encoder().number(owner.number()).fixed64(owner.wallMillis());
-      ledgerOf(part).referTo(extent, state.number(index).flag(part.isOfCheckpoint()).toBytes());
+      ledgerOf(part).referTo(extent, describe(owner, index, part));
       partsOf(owner).put(index, part);
       track(owner, index, part);
     }
+  }
+
+  /** Adds a part whose bytes are not in the log yet. */
+  void put(SetAsideCopy copy, int index, byte[] bytes, boolean isOfCheckpoint) {
+    Owner owner = Owner.of(copy);
+    var part = new Part(FIRST_LEDGER + used.nextClearBit(0), isOfCheckpoint);
+    ledgerOf(part).reduceTo(describe(owner, index, part));
+    ledgerOf(part).replace(1, bytes, List.of());
+    partsOf(owner).put(index, part);
+    track(owner, index, part);
+  }
+
+  private static byte[] describe(Owner owner, int index, Part part) {
+    var state = new Encoder().number(owner.number()).fixed64(owner.wallMillis());
+    return state.number(index).flag(part.isOfCheckpoint()).toBytes();
   }
 
   void erase(SetAsideCopy copy) {
@@ -122,6 +157,9 @@ public final class SetAsideParts {
   /** A part that cannot be moved would keep the log from freeing any segment. */
   private void onUnreadable(Owner owner, int index, Part part) {
     LOG.error("A copy that was set aside is damaged; only what comes before can be salvaged");
+    if (imaged.add(owner)) {
+      log.keepImage();
+    }
     partsOf(owner).remove(index);
     erase(part);
   }

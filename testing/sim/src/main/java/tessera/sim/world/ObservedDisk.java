@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import tessera.base.ServerId;
 import tessera.runtime.BootMark;
 import tessera.runtime.Disk;
+import tessera.runtime.LogImages;
 
 /**
  * Wraps a disk for one server process. Writes are reported to the observers, and completion
@@ -49,6 +50,11 @@ final class ObservedDisk implements Disk {
   @Override
   public int sectorBytes() {
     return disk.sectorBytes();
+  }
+
+  @Override
+  public int writeUnitBytes() {
+    return disk.writeUnitBytes();
   }
 
   @Override
@@ -133,6 +139,11 @@ final class ObservedDisk implements Disk {
   @Override
   public void onLoss(LongConsumer listener) {
     disk.onLoss(segment -> inbox.accept(() -> listener.accept(segment)));
+  }
+
+  @Override
+  public LogImages images() {
+    return disk.images();
   }
 
   @Override

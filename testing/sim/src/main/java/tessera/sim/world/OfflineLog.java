@@ -2,7 +2,6 @@ package tessera.sim.world;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import tessera.base.Build;
 import tessera.base.Metrics;
 import tessera.log.Log;
@@ -10,6 +9,7 @@ import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
+import tessera.runtime.UnwritableDisk;
 
 /** Reads a server's log without changing its disk, as {@code tessera salvage} does. */
 public final class OfflineLog {
@@ -31,7 +31,7 @@ public final class OfflineLog {
         new Metrics());
   }
 
-  private record ReadOnly(Disk disk) implements Disk {
+  private record ReadOnly(Disk disk) implements UnwritableDisk {
     @Override
     public List<Long> segments() {
       return disk.segments();
@@ -46,17 +46,5 @@ public final class OfflineLog {
     public byte[] readNow(long segment, int offset, int length) {
       return disk.readNow(segment, offset, length);
     }
-
-    @Override
-    public void create(long segment, int bytes, Consumer<Boolean> done) {}
-
-    @Override
-    public void write(long segment, int offset, byte[] bytes, Runnable synced) {}
-
-    @Override
-    public void read(long segment, int offset, int length, Consumer<byte[]> done) {}
-
-    @Override
-    public void delete(long segment, Runnable done) {}
   }
 }

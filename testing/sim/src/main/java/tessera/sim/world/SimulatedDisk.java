@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,8 @@ import tessera.archive.SharedRoom;
 import tessera.group.GroupNode;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
+import tessera.runtime.LogImages;
+import tessera.runtime.UnwritableDisk;
 
 /**
  * An in-memory disk with the worst behaviour that the {@link Disk} contract allows. On request it
@@ -40,6 +43,8 @@ public final class SimulatedDisk implements Disk {
     private final TreeMap<Long, File> files = new TreeMap<>();
     private final Map<Integer, byte[]> marks = new TreeMap<>();
     private final Map<String, byte[]> archive = new TreeMap<>();
+    private final TreeMap<Long, File> deleted = new TreeMap<>();
+    private final List<LogImages.Bounds> logImages = new ArrayList<>();
     private final Extent lastWrite;
     private final Set<Long> damaged;
 
@@ -86,10 +91,16 @@ public final class SimulatedDisk implements Disk {
   private long extraNanos;
   private boolean full;
   private boolean alwaysGarbles;
+  private int sectorsPerWrite = 1;
   private long capacityBytes = 1L << 40;
 
   /** The segments that a fault has changed, and that the log has not deleted since. */
   private final Set<Long> damaged = new TreeSet<>();
+
+  private final Set<LogImages.Bounds> logImages = new LinkedHashSet<>();
+
+  /** The segments that the log has deleted, and that one of its images includes. */
+  private final TreeMap<Long, File> deleted = new TreeMap<>();
 
   public SimulatedDisk(RandomGenerator random, Scheduler scheduler, LogSettings log) {
     this.random = random;
@@ -100,6 +111,16 @@ public final class SimulatedDisk implements Disk {
   @Override
   public int sectorBytes() {
     return sectorBytes;
+  }
+
+  @Override
+  public int writeUnitBytes() {
+    return sectorsPerWrite * sectorBytes;
+  }
+
+  /** Makes this a device that writes, and so tears, several sectors at once. */
+  public void writeAtOnce(int sectors) {
+    sectorsPerWrite = sectors;
   }
 
   /** It belongs to the machine, so nothing that happens to the disk changes it. */
@@ -220,7 +241,7 @@ public final class SimulatedDisk implements Disk {
     File file = file(segment);
     invariant(offset + bytes.length <= file.size, "a write stays inside its segment");
     file.written.set(offset, offset + bytes.length);
-    for (int sector : List.copyOf(file.unreadable.subSet(offset, offset + bytes.length))) {
+    for (int sector : List.copyOf(file.unreadable.subMap(offset, offset + bytes.length).keySet())) {
       invariant(sector + sectorBytes <= offset + bytes.length, "a bad sector is written whole");
       file.unreadable.remove(sector);
     }
@@ -267,9 +288,10 @@ public final class SimulatedDisk implements Disk {
 
   /** Fills most of the sectors that overlap the range with noise or zeros, from end to end. */
   private void garbleSectors(File file, int from, int to) {
-    for (int start = from - from % sectorBytes; start < to; start += sectorBytes) {
+    int unit = writeUnitBytes();
+    for (int start = from - from % unit; start < to; start += unit) {
       if (alwaysGarbles || random.nextInt(4) > 0) {
-        byte[] garbage = new byte[Math.min(sectorBytes, file.size - start)];
+        byte[] garbage = new byte[Math.min(unit, file.size - start)];
         if (random.nextBoolean()) {
           random.nextBytes(garbage);
         }
@@ -295,8 +317,66 @@ public final class SimulatedDisk implements Disk {
   }
 
   private void unlink(long segment) {
-    files.remove(segment);
+    File file = files.remove(segment);
+    if (file != null && isInLogImage(segment)) {
+      deleted.put(segment, file);
+    }
     damaged.remove(segment);
+  }
+
+  private boolean isInLogImage(long segment) {
+    return logImages.stream().anyMatch(image -> image.includes(segment));
+  }
+
+  @Override
+  public LogImages images() {
+    return new LogImages() {
+      @Override
+      public List<Bounds> all() {
+        return List.copyOf(logImages);
+      }
+
+      @Override
+      public void add(Bounds image) {
+        logImages.add(image);
+      }
+
+      @Override
+      public Disk open(Bounds image) {
+        var own = new TreeMap<>(deleted);
+        own.putAll(files);
+        own.keySet().removeIf(segment -> !image.includes(segment));
+        return new SomeFiles(own, sectorBytes);
+      }
+
+      @Override
+      public void remove(Bounds image) {
+        logImages.remove(image);
+        deleted.keySet().removeIf(segment -> !isInLogImage(segment));
+      }
+    };
+  }
+
+  private record SomeFiles(Map<Long, File> files, int sectorBytes) implements UnwritableDisk {
+    @Override
+    public List<Long> segments() {
+      return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public int sizeOf(long segment) {
+      return Objects.requireNonNull(files.get(segment)).size;
+    }
+
+    @Override
+    public byte[] readNow(long segment, int offset, int length) {
+      return Objects.requireNonNull(files.get(segment)).get(offset, length);
+    }
+
+    @Override
+    public List<Integer> unreadableSectors(long segment) {
+      return List.copyOf(Objects.requireNonNull(files.get(segment)).unreadable.keySet());
+    }
   }
 
   /** Cuts the power: work under way is left half done, and its callbacks never run. */
@@ -477,13 +557,38 @@ public final class SimulatedDisk implements Disk {
   public void spoilSector(long segment, int offset) {
     damaged.add(segment);
     int start = offset - offset % sectorBytes;
+    file(segment).unreadable.putIfAbsent(start, readNow(segment, start, sectorBytes));
     file(segment).put(start, new byte[sectorBytes], 0, sectorBytes);
-    file(segment).unreadable.add(start);
+  }
+
+  /** Makes the sectors unreadable that lie between these fractions of those with batches. */
+  public void spoilContent(double from, double to) {
+    var used = new ArrayList<Extent>();
+    files.forEach(
+        (segment, file) -> {
+          for (int at = 0; at < file.trailerStart; at += sectorBytes) {
+            if (!Arrays.equals(file.get(at, sectorBytes), new byte[sectorBytes])) {
+              used.add(new Extent(segment, at, sectorBytes));
+            }
+          }
+        });
+    used.subList((int) Math.ceil(from * used.size()), (int) Math.ceil(to * used.size()))
+        .forEach(sector -> spoilSector(sector.segment(), sector.offset()));
+  }
+
+  /** Gives each unreadable sector the content back that it had. */
+  public void recoverSectors() {
+    for (Map<Long, File> some : List.of(files, deleted)) {
+      for (File file : some.values()) {
+        file.unreadable.forEach((sector, bytes) -> file.put(sector, bytes, 0, bytes.length));
+        file.unreadable.clear();
+      }
+    }
   }
 
   @Override
   public List<Integer> unreadableSectors(long segment) {
-    return List.copyOf(file(segment).unreadable);
+    return List.copyOf(file(segment).unreadable.keySet());
   }
 
   /** Removes a segment without the log's knowledge. */
@@ -526,6 +631,8 @@ public final class SimulatedDisk implements Disk {
   public Image image() {
     var image = new Image(files, lastWrite, damaged);
     image.marks.putAll(marks);
+    image.logImages.addAll(logImages);
+    deleted.forEach((number, file) -> image.deleted.put(number, file.copy()));
     image.archive.putAll(archive.image());
     return image;
   }
@@ -535,6 +642,8 @@ public final class SimulatedDisk implements Disk {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
     marks.putAll(image.marks);
+    logImages.addAll(image.logImages);
+    image.deleted.forEach((number, file) -> deleted.put(number, file.copy()));
     archive.restore(image.archive);
     lastWrite = image.lastWrite;
     damaged.clear();
@@ -545,6 +654,8 @@ public final class SimulatedDisk implements Disk {
   public void wipe() {
     crash();
     files.clear();
+    deleted.clear();
+    logImages.clear();
     archive.restore(Map.of());
     marks.clear();
     damaged.clear();
@@ -619,7 +730,10 @@ public final class SimulatedDisk implements Disk {
     int size;
     int syncedEnd;
     final BitSet written = new BitSet();
-    final TreeSet<Integer> unreadable = new TreeSet<>();
+
+    /** What each bad sector had. */
+    final TreeMap<Integer, byte[]> unreadable = new TreeMap<>();
+
     private final Int2ObjectHashMap<byte[]> pages = new Int2ObjectHashMap<>();
 
     File(int size, int trailerStart) {
@@ -658,7 +772,7 @@ public final class SimulatedDisk implements Disk {
       var copy = new File(size, trailerStart);
       copy.syncedEnd = syncedEnd;
       copy.written.or(written);
-      copy.unreadable.addAll(unreadable);
+      copy.unreadable.putAll(unreadable);
       copy.pages.putAll(pages);
       return copy;
     }

@@ -1,0 +1,93 @@
+package tessera.group.store;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.group.api.GroupId;
+import tessera.log.Ledger;
+import tessera.log.Log;
+import tessera.log.LogImage;
+import tessera.log.SegmentedLog;
+import tessera.log.UnreadableLogException;
+
+/**
+ * Takes back, at a start, what earlier processes could not read and nobody has replaced. See {@link
+ * tessera.runtime.LogImages}. A crash may interrupt it anywhere, since the images go last.
+ */
+public final class ImageRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ImageRecovery.class);
+
+  private final SegmentedLog log;
+  private final long wallMillis;
+
+  public ImageRecovery(SegmentedLog log, long wallMillis) {
+    this.log = log;
+    this.wallMillis = wallMillis;
+  }
+
+  /**
+   * Goes through the images, newest first.
+   *
+   * @param others takes from an image what is not of a group
+   */
+  public void takeBack(List<LogImage> images, Consumer<Log> others) {
+    var finished = new ArrayList<LogImage>();
+    for (int i = 0; i < images.size(); i++) {
+      LogImage image = images.get(i);
+      if (takeBack(image, images.subList(0, i), others) && image.isFullyRead()) {
+        finished.add(0, image);
+      } else {
+        finished.clear(); // The later ones must go on showing what is out of date in this one.
+      }
+    }
+    finished.forEach(log::removeImage);
+  }
+
+  /** Returns false if a read has failed. */
+  private boolean takeBack(LogImage image, List<LogImage> later, Consumer<Log> others) {
+    SegmentedLog source = image.log();
+    if (source == null) {
+      return true;
+    }
+    try {
+      others.accept(source);
+      var copies = new ImagedCopies(log, source, wallMillis);
+      copies.takeBack(image.isFullyRead());
+      takeBackTombstones(source);
+      var replicas = new ImagedReplicas(log, source, image.isFullyRead(), copies);
+      for (int number : source.ledgers(Log.Namespace.GROUP)) {
+        var id = new GroupId(number);
+        if (hasIntact(image, id) && later.stream().noneMatch(other -> hasIntact(other, id))) {
+          replicas.takeBack(id, later.stream().allMatch(other -> continues(other, image, id)));
+        }
+      }
+      return true;
+    } catch (UnreadableLogException | UncheckedIOException e) {
+      LOG.warn("An image of the log cannot be read yet: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private static boolean hasIntact(LogImage image, GroupId id) {
+    return image.log() != null && ImagedReplicas.isIntact(id, image.log());
+  }
+
+  /** Returns whether an image has all that a replica has logged since an earlier one. */
+  private static boolean continues(LogImage later, LogImage earlier, GroupId id) {
+    return later.log() != null
+        && !later.log().mayLackChangesAfter(earlier, Log.Namespace.GROUP, id.number());
+  }
+
+  private void takeBackTombstones(Log source) {
+    for (int number : source.ledgers(Log.Namespace.TOMBSTONE)) {
+      byte[] state = source.ledger(Log.Namespace.TOMBSTONE, number).state();
+      Ledger target = log.ledger(Log.Namespace.TOMBSTONE, number);
+      if (state != null && target.wasDamaged() && target.state() == null) {
+        target.putState(state);
+      }
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package tessera.group.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.message.LogTrust;
+import tessera.group.message.Standing;
+import tessera.log.Ledger;
+import tessera.log.Lineage;
+import tessera.log.Log;
+import tessera.runtime.BootMark;
+
+/**
+ * Takes replicas back from an image of the log. A replica that has lost data counts in no quorum
+ * until a flush has made it intact. If that has not happened, it can return to what it had, like a
+ * server that was down meanwhile. It keeps the promises that it has made since.
+ */
+final class ImagedReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(ImagedReplicas.class);
+
+  /** A replica that is taken back is intact, but inherits no proof. */
+  private static final Lineage NO_HEIR = new Lineage(-1, BootMark.NOWHERE, false);
+
+  private final Log log;
+  private final Log image;
+  private final boolean isFullyRead;
+  private final TombstoneStore tombstones;
+  private final ImagedCopies copies;
+
+  /**
+   * @param isFullyRead whether no later start will read this image. Only then is anything taken
+   *     back that may have been erased on purpose, or it would return at every start
+   */
+  ImagedReplicas(Log log, Log image, boolean isFullyRead, ImagedCopies copies) {
+    this.log = log;
+    this.image = image;
+    this.isFullyRead = isFullyRead;
+    this.tombstones = new TombstoneStore(log);
+    this.copies = copies;
+  }
+
+  /** Returns whether the image has a replica that had lost nothing. */
+  static boolean isIntact(GroupId id, Log image) {
+    Ledger source = image.ledger(Log.Namespace.GROUP, id.number());
+    return stateIn(source).filter(then -> then.trust() != LogTrust.NONE).isPresent();
+  }
+
+  /**
+   * Takes back a replica that is intact in the image and in no later one, unless its group has made
+   * up for it. If it cannot vote again, its entries become a kept copy.
+   *
+   * @param isLatest whether the later images show that it has not been intact in between either
+   */
+  void takeBack(GroupId id, boolean isLatest) {
+    Ledger source = image.ledger(Log.Namespace.GROUP, id.number());
+    Ledger target = log.ledger(Log.Namespace.GROUP, id.number());
+    HardState then = stateIn(source).orElseThrow();
+    Optional<HardState> now = stateIn(target);
+    Roster roster = tombstones.of(id, now.orElse(then).roster()).roster();
+    // Another identity comes from damage to the whole state, or else from an erasure.
+    boolean isSameLog = now.filter(it -> standing(it).copy() == standing(then).copy()).isPresent();
+    boolean wasErased =
+        !isSameLog && (roster.epoch() > then.roster().epoch() || copies.hasLaterCopyOf(id));
+    boolean wasLossAccepted =
+        !roster.isOfSameChain(then.roster()) || (wasErased && copies.hasLaterKeptCopyOf(id));
+    boolean isLacking =
+        !wasErased
+            && now.map(it -> hasCountedNowhereSince(then, it))
+                .orElse(target.wasDamaged() || isFullyRead);
+    if (isLacking && isLatest && !wasLossAccepted) {
+      putBack(id, then, now);
+    } else if ((isLacking || wasLossAccepted) && isFullyRead && source.lastIndex() > 0) {
+      copies.addReplica(id, source);
+    }
+  }
+
+  private static boolean hasCountedNowhereSince(HardState then, HardState now) {
+    return now.trust() == LogTrust.NONE
+        && !now.isDeclaredLost()
+        && standing(now).flushedView() <= standing(then).flushedView();
+  }
+
+  private static Standing standing(HardState state) {
+    return state.asVoter(false).standing();
+  }
+
+  /** The state comes last, so that after a crash the replica is not intact, and all is redone. */
+  private void putBack(GroupId id, HardState then, Optional<HardState> since) {
+    since.ifPresent(
+        now -> {
+          then.observeView(now.promise());
+          then.adopt(now.admissions());
+          then.learn(now.roster(), false);
+          if (now.isFrozen()) {
+            then.setSuccessor(now.successor());
+          }
+        });
+    then.log(then.admissions());
+    Ledger source = image.ledger(Log.Namespace.GROUP, id.number());
+    Ledger target = log.ledger(Log.Namespace.GROUP, id.number());
+    target.copyFrom(source);
+    Ledger beside = image.ledger(Log.Namespace.HISTORY, id.number());
+    byte[] history = beside.state();
+    if (history != null && !beside.wasDamaged()) {
+      log.ledger(Log.Namespace.HISTORY, id.number()).putState(history);
+    }
+    target.putState(requireNonNull(source.state()));
+    LOG.warn("The log of group {} can be read again, and is taken back", id);
+  }
+
+  private static Optional<HardState> stateIn(Ledger ledger) {
+    return HardState.rosterIn(ledger)
+        .map(roster -> new HardState(ledger, new Tombstone(roster, 0, 0), 0, NO_HEIR));
+  }
+}
