@@ -28,6 +28,8 @@ public sealed interface BackupRequest extends Request {
       case 9 -> new Retire(in.list(Decoder::string));
       case 10 -> new Enter(BoardSpec.read(in), in.fixed64(), in.int31());
       case 11 -> new Retain(in.string(), in.int31());
+      case 12 -> new ReadHistory(in.string(), in.number(), in.int31());
+      case 13 -> new LoadHistory(in.string(), in.fixed64(), in.number(), in.bytes());
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -67,6 +69,26 @@ public sealed interface BackupRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.number(11).string(board).number(days);
+    }
+  }
+
+  /** Stands for a {@link Request.History} likewise. Its answer has the edits' times. */
+  record ReadHistory(String board, long after, int limit) implements BackupRequest {
+    public static final int MAX_EDITS = 1_000;
+
+    public ReadHistory {
+      if (after < 0 || limit < 1) {
+        throw new MalformedException("no history has such a page");
+      }
+    }
+
+    public Request.History asHistory() {
+      return new Request.History(board, after, Math.min(limit, MAX_EDITS));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(12).string(board).number(after).number(limit);
     }
   }
 
@@ -211,6 +233,17 @@ public sealed interface BackupRequest extends Request {
       if (heapBytes != 0) {
         out.number(heapBytes);
       }
+    }
+  }
+
+  /**
+   * Appends a piece of the board's length-prefixed {@link HistoryItem}s, if it is the next one. The
+   * answers are those of a {@link Load}.
+   */
+  record LoadHistory(String board, long origin, long offset, byte[] piece) implements Import {
+    @Override
+    public void write(Encoder out) {
+      out.number(13).string(board).fixed64(origin).number(offset).bytes(piece);
     }
   }
 

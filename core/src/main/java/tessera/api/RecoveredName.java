@@ -1,8 +1,10 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,23 @@ public final class RecoveredName {
     String original = KeptCopyName.originalIn(name);
     int last = name.length() - (original.isEmpty() ? 1 : original.length() + 2);
     return name.substring(0, last) + (name.charAt(last) == '0' ? "1." : "0.") + original;
+  }
+
+  /**
+   * Works like {@link #restored(String)}, and changes the end of the number if that name is taken,
+   * as it is when a kept copy returns to a cluster that was restored with it.
+   */
+  public static String restored(String name, Predicate<String> isTaken) {
+    String usual = restored(name);
+    int dot = usual.indexOf('.');
+    Stream<String> others =
+        IntStream.range(1_000, mayMatch(usual) && dot > PREFIX.length() + 3 ? 2_000 : 0)
+            .mapToObj(n -> Integer.toString(n).substring(1))
+            .map(digits -> usual.substring(0, dot - 3) + digits + usual.substring(dot));
+    return Stream.concat(Stream.of(usual), others)
+        .filter(it -> !isTaken.test(it) && !KeptCopyName.matches(it))
+        .findFirst()
+        .orElse(usual);
   }
 
   /**

@@ -116,6 +116,10 @@ public final class ArchiveStream {
     archive.add(id, ordinal, millis, content.buffer(), 0, content.size());
   }
 
+  public long last() {
+    return last;
+  }
+
   /** Says which ordinal is the last, when the owner's state has been replaced. */
   public void endAt(long ordinal) {
     markReplaced(Ranges.of(ordinal, last));

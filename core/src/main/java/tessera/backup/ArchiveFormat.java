@@ -15,9 +15,15 @@ public final class ArchiveFormat {
   /** The state of a user's app may be a replay log. No earlier server hands one over. */
   private static final int WITH_REPLAY_LOGS = 10;
 
+  /** An earlier release would take a backup that lacks boards for a whole one. */
+  private static final int INCOMPLETE = 12;
+
   private ArchiveFormat() {}
 
   public static int of(BackupManifest manifest, IntFunction<byte[]> records) {
+    if (!manifest.missing().isEmpty()) {
+      return INCOMPLETE;
+    }
     boolean hasReplayLog =
         manifest.boards().stream()
             .map(board -> ArchiveRecords.copyIn(records.apply(board.records().get(0))))

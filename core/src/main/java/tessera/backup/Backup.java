@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +19,6 @@ import java.util.function.ToIntFunction;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.KeptCopyName;
-import tessera.api.RecoveredName;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BoardBackup.Move;
@@ -41,6 +42,9 @@ import tessera.backup.BoardBackup.Move;
  *
  * <p>Closing terminates however fast moves arrive. It adds only moves that precede a move inside
  * the marks, and there are finitely many of those, because all moves fit one timestamp order.
+ *
+ * <p>A board that cannot be read is given up, and the manifest lists it as missing. The cut of the
+ * others stays consistent, since each move names all of its boards.
  */
 public final class Backup {
   /**
@@ -54,13 +58,18 @@ public final class Backup {
   private final ClusterClient cluster;
   private final ToIntFunction<byte[]> archive;
   private final int width;
-  private final Consumer<BackupManifest> done;
   private final TreeMap<String, BoardBackup> boardBackups = new TreeMap<>();
 
   /** For each board, the moves inside the cut that have yet to be found in its history. */
   private TreeMap<String, List<Move>> sought = new TreeMap<>();
 
   private final Map<String, Integer> retainDays = new TreeMap<>();
+  private final Map<String, String> missing = new TreeMap<>();
+  private Consumer<BackupManifest> done = unused -> {};
+
+  /** The name in the cluster of each board in the manifest, which differs for a kept copy. */
+  private final Map<String, String> sources = new HashMap<>();
+
   private int rounds;
 
   private long clusterId;
@@ -75,18 +84,14 @@ public final class Backup {
    * @param archive stores a record and returns its number
    * @param width how many boards are queried concurrently
    */
-  public Backup(
-      ClusterClient cluster,
-      ToIntFunction<byte[]> archive,
-      int width,
-      Consumer<BackupManifest> done) {
+  public Backup(ClusterClient cluster, ToIntFunction<byte[]> archive, int width) {
     this.cluster = cluster;
     this.archive = archive;
     this.width = width;
-    this.done = done;
   }
 
-  public void start() {
+  public void start(Consumer<BackupManifest> done) {
+    this.done = done;
     // These first marks only serve to find out which boards are busy.
     list(
         () ->
@@ -127,6 +132,8 @@ public final class Backup {
                 board.spec().name(),
                 boardBackup != null ? boardBackup : new BoardBackup(board.spec()));
           }
+          missing.keySet().retainAll(boardBackups.keySet());
+          boardBackups.keySet().removeAll(missing.keySet());
           then.run();
         });
   }
@@ -229,23 +236,51 @@ public final class Backup {
     cluster.ask(
         new BackupRequest.Retain(board, 0),
         answer -> {
-          if (!(answer instanceof Answer.Invalid invalid)) {
+          if (answer instanceof Answer.Refused || answer instanceof Answer.Unknown) {
+            giveUp(board, answer);
+          } else if (!(answer instanceof Answer.Invalid invalid)) {
             retainDays.put(
                 board, expect(Report.Retention.class, answer, "board " + board).retainDays());
           } else if (invalid.reason() != Answer.Invalid.Reason.MALFORMED) {
-            retainDays.put(RecoveredName.restored(board), Request.Retention.DEFAULT_DAYS);
+            retainDays.put(board, Request.Retention.DEFAULT_DAYS);
           }
           next.run();
         });
   }
 
   private void finish(List<String> retired) {
-    done.accept(
+    var manifest =
         new BackupManifest(
             boardBackups.values().stream().map(BoardBackup::toEntry).toList(),
             clusterId,
             retired.stream().filter(name -> !boardBackups.containsKey(name)).toList(),
-            retainDays));
+            retainDays);
+    Iterator<String> names = boardBackups.keySet().iterator();
+    manifest.boards().forEach(board -> sources.put(board.spec().name(), names.next()));
+    done.accept(manifest.lacking(missing));
+  }
+
+  /**
+   * Adds the boards' histories to the manifest that this backup has made. That takes far longer
+   * than the states, so the caller should make those safe first.
+   */
+  public void addHistories(
+      BackupManifest manifest, ToIntFunction<byte[]> archive, Consumer<BackupManifest> done) {
+    var histories = new TreeMap<String, BackupManifest.History>();
+    BoundedTaskRunner.run(
+        manifest.boards(),
+        width,
+        (board, next) -> {
+          String name = board.spec().name();
+          Consumer<BackupManifest.History> onSaved =
+              history -> {
+                histories.put(name, history);
+                next.run();
+              };
+          String source = sources.getOrDefault(name, name);
+          new HistoryBackup(cluster, source, board.seq(), archive, onSaved).readAfter(0);
+        },
+        () -> done.accept(manifest.with(histories)));
   }
 
   private void seek(
@@ -278,6 +313,9 @@ public final class Backup {
     while (!entered.isEmpty()) {
       Move move = entered.remove();
       for (String board : move.boards()) {
+        if (missing.containsKey(board)) {
+          continue;
+        }
         BoardBackup boardBackup = boardBackups.get(board);
         if (boardBackup == null) {
           retryReason = "an edit named board " + board + ", which was made or deleted meanwhile";
@@ -356,10 +394,26 @@ public final class Backup {
             copyAgain(
                 boardBackup, "no replica of " + boardBackup.name() + " had kept enough history");
             failed.run();
+          } else if (isBoardsOwnFailure(answer)) {
+            giveUp(boardBackup.name(), answer);
+            failed.run();
           } else {
             then.accept(expect(kind, answer, describe(boardBackup.name())));
           }
         });
+  }
+
+  /** A lack of rights, in contrast, would be the same for every board. */
+  private static boolean isBoardsOwnFailure(Answer answer) {
+    return answer instanceof Answer.Invalid invalid
+        ? invalid.reason() == Answer.Invalid.Reason.APP_FAILED
+            || invalid.reason() == Answer.Invalid.Reason.NOT_POSSIBLE
+        : answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
+  }
+
+  private void giveUp(String board, Answer failure) {
+    boardBackups.remove(board);
+    missing.put(board, BackupException.explain(failure, describe(board)));
   }
 
   private static String describe(String board) {

@@ -1,12 +1,15 @@
 package tessera.backup;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import tessera.api.KeptCopyName;
 import tessera.api.RestoreImage;
 import tessera.api.StateDigest;
 import tessera.app.App;
@@ -27,13 +30,14 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   }
 
   /**
-   * Returns this archive as if those boards had been deleted just before the cut. Their names are
-   * retired, since a new board would use their numbers again.
+   * Returns this archive as if those boards, and the missing ones, had been deleted just before the
+   * cut. Their names are retired, since a new board would use their numbers again.
    *
    * @throws BackupException if it has no such board
    */
   public BackupArchive without(Set<String> names) {
     var absent = new TreeSet<>(names);
+    absent.removeAll(manifest.missing().keySet());
     var kept = new ArrayList<BackupManifest.Entry>();
     for (BackupManifest.Entry board : manifest.boards()) {
       if (!absent.remove(board.spec().name())) {
@@ -44,11 +48,21 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
       throw new BackupException("the backup has no board " + absent.first());
     }
     List<String> retired =
-        Stream.concat(manifest.retired().stream(), names.stream()).sorted().toList();
+        Stream.of(manifest.retired(), names, manifest.missing().keySet())
+            .flatMap(Collection::stream)
+            .filter(name -> !KeptCopyName.matches(name))
+            .distinct()
+            .sorted()
+            .toList();
     return new BackupArchive(
-        new BackupManifest(kept, manifest.cluster(), retired, manifest.retainDays()),
+        new BackupManifest(kept, manifest.cluster(), retired, manifest.retainDays())
+            .with(manifest.histories()),
         records,
         apps);
+  }
+
+  public BackupArchive withoutHistory() {
+    return new BackupArchive(manifest.with(Map.of()), records, apps);
   }
 
   /**

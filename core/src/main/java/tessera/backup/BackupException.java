@@ -19,13 +19,18 @@ public class BackupException extends RuntimeException {
   static <T extends Answer> T expect(Class<T> kind, Answer answer, String subject) {
     if (kind.isInstance(answer)) {
       return kind.cast(answer);
-    } else if (answer instanceof Answer.Invalid invalid) {
-      throw new BackupException(invalid.message());
-    } else if (answer instanceof Answer.Refused refused) {
-      throw new BackupException("gave up waiting for " + subject + ": " + refused.message());
-    } else if (answer instanceof Answer.Unknown unknown) {
-      throw new BackupException("gave up waiting for " + subject + ": " + unknown.message());
     }
-    throw new BackupException(subject + " gave an unexpected answer: " + answer);
+    throw new BackupException(explain(answer, subject));
+  }
+
+  static String explain(Answer failure, String subject) {
+    if (failure instanceof Answer.Invalid invalid) {
+      return invalid.message();
+    } else if (failure instanceof Answer.Refused refused) {
+      return "gave up waiting for " + subject + ": " + refused.message();
+    } else if (failure instanceof Answer.Unknown unknown) {
+      return "gave up waiting for " + subject + ": " + unknown.message();
+    }
+    return subject + " gave an unexpected answer: " + failure;
   }
 }

@@ -39,10 +39,12 @@ public final class Restore {
    * @param shrunk how many boards have fewer replicas than before, for want of servers
    * @param unpinned how many were pinned on servers that this cluster lacks
    * @param unretained the boards whose retention the servers were too old to take
+   * @param withoutHistory how many may lack history that they had when they were saved
    */
-  public record Summary(int boards, int shrunk, int unpinned, Set<String> unretained) {
+  public record Summary(
+      int boards, int shrunk, int unpinned, Set<String> unretained, int withoutHistory) {
     public Summary(int boards, int shrunk, int unpinned) {
-      this(boards, shrunk, unpinned, Set.of());
+      this(boards, shrunk, unpinned, Set.of(), boards);
     }
   }
 
@@ -62,6 +64,7 @@ public final class Restore {
   private boolean isUnfinished;
   private int shrunk;
   private int unpinned;
+  private int withoutHistory;
 
   /**
    * Prepares a restore. A failure is thrown as a {@link BackupException} from within an answer's
@@ -116,6 +119,11 @@ public final class Restore {
     var heapBytes = new TreeMap<String, Integer>();
     for (BackupManifest.Entry board : archive.manifest().boards()) {
       heapBytes.put(board.spec().name(), archive.rehearse(board));
+      archive
+          .manifest()
+          .historyOf(board.spec().name())
+          .records()
+          .forEach(record -> HistoryRecords.bytesIn(archive.records().apply(record)));
     }
     return new Rehearsal(archive, heapBytes);
   }
@@ -235,7 +243,17 @@ public final class Restore {
   private void load(BackupManifest.Entry board, Runnable next) {
     RestoreImage cut = archive.imageOf(board);
     var image = new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged());
-    send(board.spec().name(), image.toBytes(), 0, next);
+    String name = board.spec().name();
+    send(name, image.toBytes(), 0, () -> sendHistory(name, next));
+  }
+
+  private void sendHistory(String board, Runnable next) {
+    Consumer<Boolean> onSent =
+        isTaken -> {
+          withoutHistory += isTaken && archive.manifest().historyOf(board).isWhole() ? 0 : 1;
+          next.run();
+        };
+    new HistoryRestore(cluster, archive, board, origin, onSent).sendFrom(0);
   }
 
   private void send(String board, byte[] image, int offset, Runnable next) {
@@ -273,7 +291,9 @@ public final class Restore {
                     next.run(); // An admin may have changed the retention since.
                   }
                 }),
-        () -> done.accept(new Summary(boards().size(), shrunk, unpinned, unretained)));
+        () ->
+            done.accept(
+                new Summary(boards().size(), shrunk, unpinned, unretained, withoutHistory)));
   }
 
   private void setRetention(String board, Runnable next) {

@@ -66,6 +66,14 @@ final class BoardInitializer {
     return !holder.isEmpty() || upload != null;
   }
 
+  /** Returns the {@code seq} that the history has reached, also while it is being uploaded. */
+  long lastSeq() {
+    if (!holder.isEmpty()) {
+      return holder.machine().content().seq();
+    }
+    return upload == null ? 0 : upload.history().lastSeq();
+  }
+
   /** Returns the memory that the board would take on another server, or 0 if that is not known. */
   long neededBytes() {
     return isBegun() ? account.bytesToMove() : Math.max(0, firstBytes);
@@ -172,13 +180,23 @@ final class BoardInitializer {
       account.onUploaded(upload.heapBytes());
       return answer;
     }
+    UploadedHistory past = requireNonNull(upload).history();
+    if (step instanceof BackupRequest.LoadHistory load) {
+      past.load(load, history.jumps(), history::addRestored);
+      return new Answer.Reached(past.size());
+    }
     holder.replace(requireNonNull(upload).open(resources.apps(), publisher, participant::onTurn));
     if (holder.isEmpty()) {
       return new Answer.Invalid(
           Answer.Invalid.Reason.MALFORMED,
           "board " + step.board() + " was not loaded whole; restore it again");
     }
-    history.startAt(holder.machine().content().seq());
+    if (!past.continueAt(lastSeq(), history.jumps())) {
+      if (past.size() > 0) {
+        history.erase();
+      }
+      history.startAt(lastSeq());
+    }
     onBegun.run();
     return new Answer.Created(true);
   }

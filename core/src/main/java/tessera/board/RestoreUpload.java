@@ -41,6 +41,7 @@ public final class RestoreUpload {
   private final String board;
   private final String app;
   private final long origin;
+  private final UploadedHistory history = new UploadedHistory();
   private UploadedImage image = new UploadedImage();
   private int announcedBytes;
 
@@ -82,6 +83,10 @@ public final class RestoreUpload {
     return isOpen ? new Answer.Created(false) : null;
   }
 
+  UploadedHistory history() {
+    return history;
+  }
+
   long heapBytes() {
     return Math.max(announcedBytes, image.size());
   }
@@ -93,7 +98,7 @@ public final class RestoreUpload {
       if (load.offset() == image.size()) {
         after = Math.max(load.heapBytes(), (long) image.size() + load.piece().length);
       }
-    } else if (announcedBytes == 0) {
+    } else if (step instanceof BackupRequest.Open && announcedBytes == 0) {
       BoardStateMachine trial = build(apps, BoardContent.Observer.NONE, unused -> {});
       after = trial == null ? 0 : BoardAccount.bytesOf(trial.content().state(), trial.dedupTable());
     }
@@ -143,7 +148,12 @@ public final class RestoreUpload {
   /** Returns the last section of a snapshot. */
   ByteSource openSnapshot() {
     var head = new Encoder().string(board).string(app).fixed64(origin).number(image.size());
-    var tail = announcedBytes == 0 ? new Encoder() : new Encoder().number(announcedBytes);
+    var tail = new Encoder();
+    if (history.size() > 0) {
+      history.write(tail.number(announcedBytes));
+    } else if (announcedBytes > 0) {
+      tail.number(announcedBytes);
+    }
     return ByteSource.of(head).followedBy(image.open()).followedBy(ByteSource.of(tail));
   }
 
@@ -155,6 +165,9 @@ public final class RestoreUpload {
     var upload = new RestoreUpload(in.string(), in.string(), in.fixed64());
     upload.image.append(in.bytes());
     upload.announcedBytes = in.remaining() > 0 ? in.int31() : 0;
+    if (in.remaining() > 0) {
+      upload.history.read(in);
+    }
     return upload;
   }
 

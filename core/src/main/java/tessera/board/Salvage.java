@@ -152,7 +152,8 @@ public final class Salvage {
       jumps = EditHistory.skip(in, format);
       begin(restored);
     } else {
-      upload = RestoreUpload.readUncreated(in, format);
+      jumps = EditHistory.skip(in, format);
+      upload = RestoreUpload.read(in);
     }
   }
 
@@ -192,8 +193,14 @@ public final class Salvage {
     }
     if (step instanceof BackupRequest.Load load) {
       requireNonNull(upload).load(load);
+    } else if (step instanceof BackupRequest.LoadHistory load) {
+      requireNonNull(upload).history().load(load, jumps, unused -> {});
     } else {
-      begin(requireNonNull(upload).open(apps, observer, unused -> {}));
+      BoardStateMachine opened = requireNonNull(upload).open(apps, observer, unused -> {});
+      if (opened != null) {
+        upload.history().continueAt(opened.content().seq(), jumps);
+      }
+      begin(opened);
     }
   }
 

@@ -268,4 +268,8 @@ final class ClusterInspector {
   long cluster() {
     return mirror.directory().cluster();
   }
+
+  boolean hasFormat(int format) {
+    return mirror.directory().format() >= format;
+  }
 }

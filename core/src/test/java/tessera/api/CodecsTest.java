@@ -122,6 +122,8 @@ class CodecsTest {
             new BackupRequest.Load("north", -5, 7, JSON, 1 << 20),
             new BackupRequest.ListBoards("north", true),
             new BackupRequest.Retire(List.of("north", "south")),
+            new BackupRequest.ReadHistory("north", 7, 100),
+            new BackupRequest.LoadHistory("north", 5, 1L << 40, new byte[] {1, 2}),
             new BackupRequest.Open("north", -5),
             new Command.Status(),
             new Command.ListBoards(),

@@ -37,9 +37,12 @@ final class ArchivedEdit {
   }
 
   static Entry toEntry(long ordinal, Event.Edit edit) {
+    return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.view(), partOf(edit));
+  }
+
+  static EditPart partOf(Event.Edit edit) {
     var id = new EditId(edit.subject(), edit.client(), edit.n());
-    var part = new EditPart(id, edit.opsJson(), edit.with(), 0);
-    return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.view(), part);
+    return new EditPart(id, edit.opsJson(), edit.with(), 0);
   }
 
   static Event.Edit toEvent(Entry entry, String board, long seq) {

@@ -3,9 +3,11 @@ package tessera.board.history;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.HistoryItem;
 import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.archive.ArchiveStream;
@@ -100,6 +102,23 @@ public final class EditHistory {
     }
   }
 
+  /** Adds the next item of a backup's history. The edits that it passes over are missing. */
+  public void addRestored(HistoryItem item) {
+    long held = stream.last();
+    long reached = jumps.ordinalOf(item.after());
+    if (held == 0) {
+      stream.raiseFloor(reached);
+    }
+    if (reached > held) {
+      stream.want(Ranges.of(held, reached));
+      stream.endAt(reached);
+    }
+    if (item instanceof HistoryItem.Applied applied) {
+      Event.Edit edit = applied.edit();
+      onApplied(edit.seq(), edit.timeMillis(), edit.hash(), edit.view(), ArchivedEdit.partOf(edit));
+    }
+  }
+
   /** Begins the history after the {@code seq} to which the board was restored or has jumped. */
   public void startAt(long seq) {
     stream.raiseFloor(jumps.ordinalOf(seq));
@@ -143,9 +162,13 @@ public final class EditHistory {
     stream.want(Ranges.of(lastTrusted, OPEN_END));
   }
 
-  /** Reads the history's part of a snapshot at this {@code seq}. */
-  public void restore(Decoder in, long format, long seq) {
+  /** Reads the history's part of a snapshot. The result must then be told the snapshot's seq. */
+  public LongConsumer restore(Decoder in, long format) {
     OpenBatch old = read(in, format, jumps);
+    return seq -> onRestored(seq, old);
+  }
+
+  private void onRestored(long seq, @Nullable OpenBatch old) {
     long ordinal = jumps.ordinalOf(seq);
     if (stream.missing().contains(OPEN_END) && stream.lineage() != lineage()) {
       // After a loss, the same ordinals may be those of other edits, from that loss's jump on.

@@ -20,7 +20,12 @@ public final class SeqJumps {
   /** Oldest first. Nearly all boards share the empty list, which is thus in the CPU cache. */
   private List<Jump> jumps = List.of();
 
-  void add(long keptSeq, long nextSeq) {
+  /** Forgets the gaps of a history that a restore has not uploaded to its end. */
+  public void clear() {
+    jumps = List.of();
+  }
+
+  public void add(long keptSeq, long nextSeq) {
     jumps = Stream.concat(jumps.stream(), Stream.of(new Jump(keptSeq, nextSeq))).toList();
   }
 

@@ -57,6 +57,9 @@ public final class Formats {
   /** A lane stores the number of its newest history file, and a history its replaced edits. */
   public static final int HISTORY_SUCCESSION = 12;
 
+  /** A restore can upload a board's history. */
+  public static final int RESTORED_HISTORY = 12;
+
   /** A yes of {@code ok-to-stop} is made known to the directory's members. */
   public static final int STOP_CLAIMS = 12;
 

@@ -101,6 +101,7 @@ public record AdminAction(
       String details = "set-aside=" + adopt.setsAside() + " servers=" + names(adopt.servers());
       action = new AdminAction(subject, "adopt", "", details);
     } else if (request instanceof BackupRequest.ListBoards
+        || request instanceof BackupRequest.ReadHistory
         || request instanceof BackupRequest.Export) {
       action = new AdminAction(subject, BACKUP, "", "");
     } else if (request instanceof BackupRequest.Retire retire) {

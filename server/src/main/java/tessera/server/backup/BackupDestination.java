@@ -18,6 +18,11 @@ public sealed interface BackupDestination {
 
   void publish(Path draft) throws IOException;
 
+  /** Returns the place for a backup that lacks boards, which must not replace a whole one. */
+  default BackupDestination ofIncomplete() {
+    return this;
+  }
+
   /**
    * Returns the standard output for {@code -}, and otherwise the file that the path leads to.
    *
@@ -57,6 +62,11 @@ public sealed interface BackupDestination {
         path = folder.resolve(Files.readSymbolicLink(file));
       }
       throw new BackupException(given + " is a loop of symbolic links");
+    }
+
+    @Override
+    public BackupDestination ofIncomplete() {
+      return new RegularFile(folder, file.resolveSibling(file.getFileName() + ".incomplete"));
     }
 
     @Override

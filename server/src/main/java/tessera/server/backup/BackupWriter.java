@@ -20,15 +20,23 @@ import tessera.server.backup.BackupFile.Span;
 
 /** Writes a {@link BackupFile} as a draft, which reaches its destination only when it is whole. */
 public final class BackupWriter implements Closeable {
+  private static final long SPARED_BYTES = 2L << 30;
+
   private final BackupDestination destination;
   private final Path draft;
   private final FileChannel channel;
   private final DataOutputStream out;
   private final List<Span> records = new ArrayList<>();
   private long end = BackupFile.HEADER_BYTES;
+  private boolean isIncomplete;
+  private long sparedBytes;
 
   public BackupWriter(Path target) throws IOException {
-    this.destination = BackupDestination.of(target);
+    this(BackupDestination.of(target));
+  }
+
+  private BackupWriter(BackupDestination destination) throws IOException {
+    this.destination = destination;
     this.draft = destination.newDraft();
     draft.toFile().deleteOnExit();
     this.channel = FileChannel.open(draft, READ, WRITE).position(end);
@@ -38,12 +46,31 @@ public final class BackupWriter implements Closeable {
   }
 
   public BackupDestination destination() {
-    return destination;
+    return isIncomplete ? destination.ofIncomplete() : destination;
+  }
+
+  /**
+   * Begins another draft with the same records. What is added to it is dispensable, so it fails
+   * before it has filled a disk that a server may be using too.
+   */
+  public BackupWriter continued() throws IOException {
+    var next = new BackupWriter(destination);
+    next.sparedBytes = Math.min(SPARED_BYTES, next.draft.toFile().getUsableSpace() / 2);
+    try {
+      records.forEach(record -> next.append(record.readFrom(channel)));
+    } catch (UncheckedIOException e) {
+      next.close();
+      throw e;
+    }
+    return next;
   }
 
   /** Appends a record, and returns its number. */
   public int append(byte[] record) {
     try {
+      if (sparedBytes > 0 && draft.toFile().getUsableSpace() < sparedBytes) {
+        throw new IOException("its disk is nearly full");
+      }
       out.writeInt(record.length);
       out.write(record);
     } catch (IOException e) {
@@ -59,6 +86,7 @@ public final class BackupWriter implements Closeable {
    * depends on the records.
    */
   public BackupFile finish(BackupManifest manifest) throws IOException {
+    isIncomplete = !manifest.missing().isEmpty();
     append(manifest.toBytes());
     out.flush();
     channel.position(0);
@@ -74,7 +102,7 @@ public final class BackupWriter implements Closeable {
 
   /** Hands the finished draft to the destination, and returns its size. */
   public long publish() throws IOException {
-    destination.publish(draft);
+    destination().publish(draft);
     return channel.size();
   }
 

@@ -52,6 +52,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   /** So many of a board's own servers are tried before the entrance, which is known to answer. */
   private static final int DIRECT_TRIES = 2;
 
+  private static final Duration LATER_PATIENCE = Duration.ofSeconds(10);
+
   private final URI entrance;
   private final String path;
   private final Map<ServerId, URI> urls;
@@ -61,6 +63,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   private final UploadWindow window = new UploadWindow(READ_MILLIS);
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, List<ServerId>> rosters = new HashMap<>();
+  private volatile boolean hasGivenUp;
 
   /** The queue's length is at most the number of requests in flight, which the caller bounds. */
   private final BlockingQueue<Runnable> answers = new LinkedBlockingQueue<>();
@@ -136,7 +139,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   private Answer sendWithRetries(BackupRequest request, List<URI> choices) {
     var body = new Encoder();
     request.write(body);
-    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    long deadlineNanos = System.nanoTime() + patienceFor(request).toNanos();
     long pauseMillis = FIRST_PAUSE_MILLIS;
     boolean hasTriedEntrance = false;
     for (int attempt = 0; ; attempt++) {
@@ -159,12 +162,15 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
         if (window.isSilentFor(patience.plusMillis(READ_MILLIS), System.nanoTime())) {
           return new Answer.Unknown("no server has answered for " + patience.toSeconds() + " s");
         }
-        answer = attempt(url, bytes, readMillis, request instanceof BackupRequest.Retain);
+        answer = attempt(url, bytes, readMillis, isOptional(request));
       } finally {
         window.release(bytes.length);
       }
       boolean mayPass = answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
       if (!mayPass || (hasTriedEntrance && System.nanoTime() - deadlineNanos > 0)) {
+        if (mayPass) {
+          hasGivenUp = true;
+        }
         return answer;
       }
       try {
@@ -174,6 +180,21 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       }
       pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 3 / 2);
     }
+  }
+
+  private static boolean isOptional(BackupRequest request) {
+    return request instanceof BackupRequest.Retain
+        || request instanceof BackupRequest.ReadHistory
+        || request instanceof BackupRequest.LoadHistory;
+  }
+
+  /**
+   * A backup goes on without a board. Those that are stuck together have had their time by then.
+   */
+  private Duration patienceFor(BackupRequest request) {
+    boolean isRead =
+        request instanceof BackupRequest.Export || request instanceof BackupRequest.ReadHistory;
+    return isRead && hasGivenUp ? Collections.min(List.of(patience, LATER_PATIENCE)) : patience;
   }
 
   private boolean isAvoided(URI url) {

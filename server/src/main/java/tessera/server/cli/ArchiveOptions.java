@@ -23,6 +23,11 @@ final class ArchiveOptions {
       description = "How long to wait for a board that does not answer; 120.")
   int waitSeconds = 120;
 
+  // The history can be thousands of times the size of the states. This is off because history is
+  // confirmed data. Turn it on if time or room is short. See journal/history-in-backups.md.
+  @Option(names = "--without-history", description = "Only the states, which is much faster.")
+  boolean isWithoutHistory;
+
   static Map<ServerId, URI> urlsOf(RemoteOptions remote) throws InterruptedException {
     return urlsIn(remote.get("/v1/cluster"), remote);
   }

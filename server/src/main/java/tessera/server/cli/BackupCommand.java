@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +13,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.app.App;
 import tessera.backup.Backup;
-import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.server.apps.AppLoader;
@@ -25,10 +25,18 @@ import tessera.server.runtime.StartupException;
 @Command(
     name = "backup",
     description = "Copies all boards into one file, as one cut, while edits go on.",
+    footer = {
+      "If some boards cannot be saved, it writes the others to FILE.incomplete, leaves",
+      "FILE as it is, and exits with 3."
+    },
     sortOptions = false)
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 final class BackupCommand implements Callable<Integer> {
+  static final int INCOMPLETE = 3;
+
+  private record Published(BackupManifest manifest, long bytes) {}
+
   @Parameters(
       paramLabel = "FILE",
       description = "Replaced only once the new backup is whole; - is the standard output.")
@@ -48,14 +56,10 @@ final class BackupCommand implements Callable<Integer> {
     List<App> apps = AppLoader.with(appJars);
     try (var writer = new BackupWriter(file);
         HttpCluster cluster = options.connect(remote)) {
-      BackupManifest manifest =
-          cluster.await(done -> new Backup(cluster, writer::append, options.width, done).start());
-      int unchecked;
-      try (BackupFile written = writer.finish(manifest)) {
-        unchecked = rebuildAllKnown(written.archive(apps));
-      }
-      report(manifest, unchecked, writer.publish(), writer.destination());
-      return 0;
+      var backup = new Backup(cluster, writer::append, options.width);
+      BackupManifest states = finishChecked(cluster.await(backup::start), writer, apps);
+      report(publish(states, backup, cluster, writer), apps, writer.destination());
+      return states.missing().isEmpty() ? 0 : INCOMPLETE;
     } catch (BackupException e) {
       throw new StartupException("no backup was made: " + e.getMessage());
     } catch (IOException | UncheckedIOException e) {
@@ -63,26 +67,67 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Rebuilds each board as a check, and returns how many were skipped because their app is not
-   * loaded.
-   */
-  private static int rebuildAllKnown(BackupArchive archive) {
-    List<BackupManifest.Entry> all = archive.manifest().boards();
-    all.forEach(archive::requireRestorable);
-    return (int) all.stream().filter(board -> !archive.hasAppOf(board)).count();
+  /** Rebuilds each board from the file, and gives up those that could not be restored. */
+  private static BackupManifest finishChecked(
+      BackupManifest manifest, BackupWriter writer, List<App> apps) throws IOException {
+    var flawed = new TreeMap<String, String>();
+    try (BackupFile written = writer.finish(manifest)) {
+      for (BackupManifest.Entry board : manifest.boards()) {
+        try {
+          written.archive(apps).requireRestorable(board);
+        } catch (BackupException e) {
+          flawed.put(board.spec().name(), String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    BackupManifest sound = manifest.lacking(flawed);
+    if (!flawed.isEmpty()) {
+      writer.finish(sound).close();
+    }
+    return sound;
   }
 
-  private void report(
-      BackupManifest manifest, int unchecked, long bytes, BackupDestination destination) {
+  /** A file gets the states at once, and keeps them whatever then becomes of the history. */
+  private Published publish(
+      BackupManifest states, Backup backup, HttpCluster cluster, BackupWriter writer)
+      throws IOException, InterruptedException {
+    boolean isFile = writer.destination() instanceof BackupDestination.RegularFile;
+    long bytes = isFile ? writer.publish() : 0;
+    boolean isPublishing = false;
+    if (!options.isWithoutHistory) {
+      try (BackupWriter longer = writer.continued()) {
+        BackupManifest all =
+            cluster.await(done -> backup.addHistories(states, longer::append, done));
+        longer.finish(all).close();
+        isPublishing = true;
+        return new Published(all, longer.publish());
+      } catch (IOException | UncheckedIOException e) {
+        if (isPublishing) {
+          throw e;
+        }
+        System.err.println("The history is left out, because it cannot be written: " + e);
+      }
+    }
+    return new Published(states, isFile ? bytes : writer.publish());
+  }
+
+  private void report(Published published, List<App> apps, BackupDestination destination) {
+    BackupManifest manifest = published.manifest;
+    long bytes = published.bytes;
     int boards = manifest.boards().size();
+    List<String> known = apps.stream().map(App::name).toList();
+    long unchecked =
+        manifest.boards().stream().filter(board -> !known.contains(board.spec().app())).count();
+    long withoutHistory = manifest.boardsWithoutHistory();
     long unretained = manifest.boardsWithoutRetention();
 
     remote.say(
         RemoteOptions.object()
             .put("boards", boards)
             .put("unchecked", unchecked)
-            .put("bytes", bytes),
+            .put("bytes", bytes)
+            .put("withoutHistory", withoutHistory)
+            .putPOJO("missing", manifest.missing()),
         "Backed up %d boards to %s, in %,d bytes.".formatted(boards, destination, bytes)
             + (unchecked == 0
                 ? " Each was rebuilt from the file, and has its hash."
@@ -91,6 +136,12 @@ final class BackupCommand implements Callable<Integer> {
                 ? ""
                 : " "
                     + unretained
-                    + " lack their retainDays, because their servers run an earlier release."));
+                    + " lack their retainDays, because their servers run an earlier release.")
+            + (withoutHistory == 0
+                ? ""
+                : " " + withoutHistory + " lack some or all of their history.")
+            + (manifest.missing().isEmpty()
+                ? ""
+                : " The backup is INCOMPLETE, and " + manifest.describeMissing()));
   }
 }

@@ -68,11 +68,16 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Leaves out a board that cannot be rebuilt, as if deleted; may be repeated.")
   Set<String> leftOut = new TreeSet<>();
 
+  @Option(
+      names = "--allow-incomplete",
+      description = "Takes a backup that lacks boards, and treats those as deleted.")
+  boolean allowsIncomplete;
+
   @Override
   public Integer call() throws InterruptedException {
     var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
     try (BackupFile backup = BackupFile.open(file)) {
-      BackupArchive archive = backup.archive(AppLoader.with(appJars)).without(leftOut);
+      BackupArchive archive = select(backup.archive(AppLoader.with(appJars)));
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
       int lineage = ClusterId.lineageOf(archive.manifest().cluster());
       String begin = "/v1/init?restore=" + lineage;
@@ -89,6 +94,14 @@ final class RestoreCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new StartupException("cannot read " + file + ": " + e);
     }
+  }
+
+  private BackupArchive select(BackupArchive all) {
+    if (!allowsIncomplete && !leftOut.containsAll(all.manifest().missing().keySet())) {
+      throw new BackupException(
+          "the backup needs --allow-incomplete, because it " + all.manifest().describeMissing());
+    }
+    return (options.isWithoutHistory ? all.withoutHistory() : all).without(leftOut);
   }
 
   /** A restore of other boards is another restore, and must not continue this one. */
@@ -151,6 +164,9 @@ final class RestoreCommand implements Callable<Integer> {
           unretained
               + " keep their history for 7 days, because an earlier release could not pass on their retainDays; see `tessera board retain`.");
     }
+    if (summary.withoutHistory() > 0) {
+      lines.add(summary.withoutHistory() + " lack some or all of their history.");
+    }
     if (!leftOut.isEmpty()) {
       lines.add("Left out, with their names retired: " + String.join(", ", leftOut) + ".");
     }
@@ -161,7 +177,8 @@ final class RestoreCommand implements Callable<Integer> {
         RemoteOptions.object()
             .put("boards", summary.boards())
             .put("shrunk", summary.shrunk())
-            .put("unpinned", summary.unpinned()),
+            .put("unpinned", summary.unpinned())
+            .put("withoutHistory", summary.withoutHistory()),
         String.join(System.lineSeparator(), lines));
   }
 }

@@ -71,6 +71,11 @@ final class VerifyCommand implements Callable<Integer> {
       if (remote.json) {
         listStates(archive, json.putObject("states"));
       }
+      if (!archive.manifest().missing().isEmpty()) {
+        json.putPOJO("missing", archive.manifest().missing());
+        remote.say(json, path + " is sound, but " + archive.manifest().describeMissing());
+        return BackupCommand.INCOMPLETE;
+      }
       remote.say(json, path + " is whole, and each of its " + boards + " boards has its hash.");
       return 0;
     }

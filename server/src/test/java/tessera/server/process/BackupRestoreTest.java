@@ -58,6 +58,7 @@ class BackupRestoreTest {
       for (String move : firstMoves.values()) {
         assertThat(http.insist("POST", "/v1/edits", move).field("reason")).isEqualTo("settled");
       }
+      assertThat(historiesOn(http)).contains("\"client\":\"ship-0\"", "\"time\":");
       seqsGoOnBeyondAllThatWereGiven(http);
       String audit = succeed(run(fresh, "audit"));
       // What init prints does not show this: after a timeout it finds its own cluster founded.
@@ -108,6 +109,44 @@ class BackupRestoreTest {
       assertThat(toFile.exitCode()).isZero();
       assertThat(toFile.out()).contains("Backed up 1 boards");
     }
+  }
+
+  @Test
+  void aStalledBoardLeavesTheLastWholeBackupAndTheOthersAreSavedBesideIt(@TempDir Path dir)
+      throws Exception {
+    Path file = dir.resolve("fleet.backup");
+    String rest = file + ".incomplete";
+    try (var old = new ProcessCluster(Files.createDirectory(dir.resolve("old")), 5)) {
+      old.found();
+      Http http = old.server("s1").http;
+      for (var board : Map.of("sound", "'s2','s3'", "stalled", "'s4','s5'").entrySet()) {
+        String pinned = "{'app':'json','servers':['s1'," + board.getValue() + "],'init':{}}";
+        assertThat(http.insist("PUT", "/v1/boards/" + board.getKey(), pinned).code())
+            .isIn(200, 201);
+      }
+      succeed(run(old, "backup", file.toString()));
+      byte[] whole = Files.readAllBytes(file);
+      old.server("s4").kill();
+      old.server("s5").kill();
+
+      assertThat(run(old, "backup", file.toString(), "--wait=10").exitCode()).isEqualTo(3);
+
+      assertThat(file).hasBinaryContent(whole);
+      LaunchedProcess verify = LaunchedProcess.in(dir, "verify", "--backup=" + rest);
+      assertThat(verify.exitCode()).isEqualTo(3);
+      assertThat(verify.out()).contains("lacks 1 of 2 boards", "stalled");
+      LaunchedProcess restore = run(old, "restore", rest);
+      assertThat(restore.exitCode()).isOne();
+      assertThat(restore.err()).contains("--allow-incomplete");
+    }
+  }
+
+  private static String historiesOn(Http http) throws Exception {
+    var pages = new StringBuilder();
+    for (int board = 0; board < BOARDS; board++) {
+      pages.append(http.insist("GET", "/v1/boards/b" + board + "/history?after=0", "").json());
+    }
+    return pages.toString();
   }
 
   private static void seqsGoOnBeyondAllThatWereGiven(Http http) throws Exception {

@@ -8,7 +8,6 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.sim.check.Violation;
@@ -18,9 +17,6 @@ import tessera.sim.fleet.SimulatedOperator;
 /** Tests the backup of a cluster in which one board cannot be copied. */
 final class SpoiltBoardTest {
   @Test
-  @ExpectedToFail(
-      value = "the first board that fails ends the whole backup",
-      withExceptions = Violation.class)
   void theOtherBoardsAreSaved() {
     var fleet = SimulatedFleet.withSeed(1);
     fleet.createBoard("sound", A, B, C);
@@ -42,12 +38,8 @@ final class SpoiltBoardTest {
                 });
 
     var saved = new ArrayList<String>();
-    new Backup(
-            cluster,
-            record -> 0,
-            1,
-            manifest -> manifest.boards().forEach(board -> saved.add(board.spec().name())))
-        .start();
+    new Backup(cluster, record -> 0, 1)
+        .start(manifest -> manifest.boards().forEach(board -> saved.add(board.spec().name())));
     fleet.runFor(ofSeconds(30));
 
     assertThat(failures).allMatch(failure -> failure.toString().contains("spoilt"));

@@ -31,14 +31,14 @@ final class BackupOfFleet {
               records.add(record);
               return records.size() - 1;
             },
-            2,
+            2)
+        .start(
             manifest ->
                 taken.add(
                     new BackupArchive(
                         BackupManifest.fromBytes(manifest.toBytes()),
                         records::get,
-                        List.of(new BerthPlanApp()))))
-        .start();
+                        List.of(new BerthPlanApp()))));
     return taken;
   }
 

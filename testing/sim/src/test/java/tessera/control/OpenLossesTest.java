@@ -1,6 +1,5 @@
 package tessera.control;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -11,10 +10,8 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
-import tessera.api.Request;
 import tessera.backup.BackupArchive;
 import tessera.backup.SalvagedBoard;
 import tessera.base.ClusterId;
@@ -29,20 +26,6 @@ import tessera.sim.world.OfflineLog;
 
 /** Shows what backups, losses and removals still drop. Only each test's last check may fail. */
 final class OpenLossesTest extends TwoDirectoriesScenario {
-  @Test
-  @ExpectedToFail(value = "a backup holds only states", withExceptions = Violation.class)
-  void aRestoredBoardHasItsHistory() {
-    BackupArchive backup = backUpNorth();
-    assertThat(hasEdits(firstEditVia(A))).isTrue();
-
-    beginUnchecked(FleetLayout.of(3));
-    BackupOfFleet.restore(backup, fleet);
-    assertThat(stateVia(A)).contains("first");
-
-    Answer page = firstEditVia(A);
-    Violation.require(hasEdits(page), "history lasts for its retention", "%s", page);
-  }
-
   @Test
   void aSalvagedBoardNamesItsClusterSoThatAPinCanRefuseIt() {
     int lineage = ClusterId.lineageOf(backUpNorth().manifest().cluster());
@@ -95,13 +78,5 @@ final class OpenLossesTest extends TwoDirectoriesScenario {
     fleet.createBoard("north", A, B, C);
     confirm("first", A);
     return BackupOfFleet.take(fleet);
-  }
-
-  private Answer firstEditVia(ServerId server) {
-    return ask(new Request.History("north", 0, 1), server);
-  }
-
-  private static boolean hasEdits(Answer answer) {
-    return answer instanceof Answer.Edits page && !page.events().isEmpty();
   }
 }

@@ -357,15 +357,12 @@ final class WhichClusterTest {
     var made = new ArrayList<BackupManifest>();
     var backup =
         new Backup(
-            (request, answer) -> answer.accept(machines.get(2).ask(request)),
-            record -> 0,
-            1,
-            made::add);
+            (request, answer) -> answer.accept(machines.get(2).ask(request)), record -> 0, 1);
 
-    assertThatThrownBy(backup::start).hasMessageContaining("being restored");
+    assertThatThrownBy(() -> backup.start(made::add)).hasMessageContaining("being restored");
 
     machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0));
-    backup.start();
+    backup.start(made::add);
     assertThat(made).hasSize(1);
   }
 

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
+import tessera.api.BackupRequest;
 import tessera.api.Reply;
 import tessera.base.Encoder;
 import tessera.server.gateway.json.JsonWriter;
@@ -53,9 +54,13 @@ public final class HttpResponses {
   }
 
   /** Builds a response with an answer in the binary encoding that backups and restores use. */
-  static FullHttpResponse encoded(Answer answer) {
+  static FullHttpResponse encoded(BackupRequest request, Answer answer) {
     var out = new Encoder();
-    AnswerCodec.writeForBackup(answer, out);
+    if (request instanceof BackupRequest.ReadHistory) {
+      AnswerCodec.write(answer, out);
+    } else {
+      AnswerCodec.writeForBackup(answer, out);
+    }
     return response(
         HttpResponseStatus.OK, "application/octet-stream", Unpooled.wrappedBuffer(out.toBytes()));
   }

@@ -380,6 +380,7 @@ public final class HttpRoutes {
               : asked;
       changesNothing =
           request instanceof BackupRequest.ListBoards
+              || request instanceof BackupRequest.ReadHistory
               || request instanceof BackupRequest.Export
               || (request instanceof BackupRequest.Retain retain && retain.days() == 0);
       if (!changesNothing) {
@@ -387,9 +388,10 @@ public final class HttpRoutes {
       }
       ClientRequest message = fromUrl();
       RequestValidator.timeoutMillis(message); // A callback must not throw this error.
-      Function<Reply, FullHttpResponse> show = reply -> HttpResponses.encoded(reply.answer());
+      Function<Reply, FullHttpResponse> show =
+          reply -> HttpResponses.encoded(request, reply.answer());
       if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
-        respond(HttpResponses.encoded(BackupRequest.Mark.COMMAND_TOO_OLD));
+        respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
       } else {
         inNamedCluster(show, () -> administer(bearer, request, message, show));
       }

@@ -59,13 +59,13 @@ public final class SimulatedOperator implements ClusterClient {
               records.add(record);
               return records.size() - 1;
             },
-            width,
+            width)
+        .start(
             manifest -> {
               var archive = new BackupArchive(manifest, records::get, List.of(new BerthPlanApp()));
               checker.onBackupEnded(imagesIn(archive));
               done.accept(archive);
-            })
-        .start();
+            });
   }
 
   public static Map<String, RestoreImage> imagesIn(BackupArchive archive) {

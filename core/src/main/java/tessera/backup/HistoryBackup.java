@@ -1,0 +1,121 @@
+package tessera.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.BackupRequest.ReadHistory;
+import tessera.api.Event;
+import tessera.api.HistoryItem;
+import tessera.api.Report;
+
+/** Saves one board's history up to its cut, a page at a time. No answer makes it fail a backup. */
+final class HistoryBackup {
+  private final ClusterClient cluster;
+  private final String board;
+  private final long cutSeq;
+  private final ToIntFunction<byte[]> archive;
+  private final Consumer<BackupManifest.History> done;
+  private final List<Integer> records = new ArrayList<>();
+
+  HistoryBackup(
+      ClusterClient cluster,
+      String board,
+      long cutSeq,
+      ToIntFunction<byte[]> archive,
+      Consumer<BackupManifest.History> done) {
+    this.cluster = cluster;
+    this.board = board;
+    this.cutSeq = cutSeq;
+    this.archive = archive;
+    this.done = done;
+  }
+
+  void readAfter(long seq) {
+    if (seq >= cutSeq) {
+      finish(true);
+      return;
+    }
+    cluster.ask(
+        new ReadHistory(board, seq, (int) Math.min(ReadHistory.MAX_EDITS, cutSeq - seq)),
+        answer -> {
+          if (answer instanceof Answer.Edits page) {
+            readAfter(save(seq, page.events()));
+          } else if (isGone(answer)) {
+            skipWhatIsGoneAfter(seq);
+          } else {
+            finish(false);
+          }
+        });
+  }
+
+  /** Returns the {@code seq} that the page leads to. A page passes over a jump without a word. */
+  private long save(long seq, List<Event.Edit> page) {
+    var items = new ArrayList<HistoryItem>();
+    long reached = seq;
+    for (Event.Edit edit : page.stream().filter(it -> it.seq() <= cutSeq).toList()) {
+      if (edit.seq() - 1 > reached) {
+        items.add(new HistoryItem.Jump(reached, edit.seq() - 1));
+      }
+      items.add(new HistoryItem.Applied(edit));
+      reached = edit.seq();
+    }
+    if (items.isEmpty()) {
+      items.add(new HistoryItem.Jump(seq, cutSeq));
+      reached = cutSeq;
+    }
+    append(items);
+    return reached;
+  }
+
+  private void skipWhatIsGoneAfter(long seq) {
+    cluster.ask(
+        new BackupRequest.Retain(board, 0),
+        answer -> {
+          if (answer instanceof Report.Retention kept && kept.oldestSeq() - 1 > seq) {
+            records.clear(); // Those edits have expired meanwhile.
+            readAfter(kept.oldestSeq() - 1);
+          } else {
+            findEndOfGap(seq, cutSeq, 1);
+          }
+        });
+  }
+
+  /** Searches in doubling steps, so that a later gap does not hide the edits before it. */
+  private void findEndOfGap(long gone, long kept, long step) {
+    if (kept - gone <= 1) {
+      readAfter(kept);
+      return;
+    }
+    long probe = gone + Math.min(step, (kept - gone) / 2);
+    cluster.ask(
+        new ReadHistory(board, probe, 1),
+        answer -> {
+          if (isGone(answer)) {
+            findEndOfGap(probe, kept, 2 * (probe - gone));
+          } else if (answer instanceof Answer.Edits) {
+            findEndOfGap(gone, probe, step);
+          } else {
+            finish(false);
+          }
+        });
+  }
+
+  private static boolean isGone(Answer answer) {
+    return answer instanceof Answer.Invalid invalid
+        && invalid.reason() == Answer.Invalid.Reason.GONE;
+  }
+
+  private void append(List<HistoryItem> items) {
+    records.add(archive.applyAsInt(HistoryRecords.of(items)));
+  }
+
+  private void finish(boolean isWhole) {
+    if (!records.isEmpty()) {
+      append(List.of(new HistoryItem.End(cutSeq)));
+    }
+    done.accept(new BackupManifest.History(List.copyOf(records), isWhole));
+  }
+}

@@ -1,0 +1,43 @@
+package tessera.backup;
+
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import tessera.api.HistoryItem;
+
+/** Encodes a page of {@link HistoryItem}s as a record: the bytes that a restore sends, deflated. */
+final class HistoryRecords {
+  /** Several times the largest page. */
+  private static final int MAX_BYTES = 32 << 20;
+
+  private HistoryRecords() {}
+
+  static byte[] of(List<HistoryItem> items) {
+    var record = new ByteArrayOutputStream();
+    try (var out =
+        new DataOutputStream(new BufferedOutputStream(new DeflaterOutputStream(record)))) {
+      for (HistoryItem item : items) {
+        byte[] bytes = item.toBytes();
+        out.writeInt(bytes.length);
+        out.write(bytes);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return record.toByteArray();
+  }
+
+  static byte[] bytesIn(byte[] record) {
+    try (var in = new InflaterInputStream(new ByteArrayInputStream(record))) {
+      return in.readNBytes(MAX_BYTES);
+    } catch (IOException e) {
+      throw new BackupException("a page of history is damaged; restore --without-history");
+    }
+  }
+}

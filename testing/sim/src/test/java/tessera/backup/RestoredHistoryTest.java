@@ -1,0 +1,243 @@
+package tessera.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedOperator;
+
+/** Tests that a board's history goes through a backup and a restore. It needs several pieces. */
+final class RestoredHistoryTest {
+  private static final int EDITS = 150;
+
+  private SimulatedFleet fleet = SimulatedFleet.withSeed(3, FleetLayout.of(3));
+  private final List<Event.Edit> past = live();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredBoardHasItsHistory(boolean keepsSeqs) {
+    restore(backUp(UnaryOperator.identity()), keepsSeqs);
+    assertHistory(past);
+
+    editAsNewClient("first");
+    fleet.restart(A, B, C);
+    List<Event.Edit> longer = historyAfter(0);
+    assertThat(longer).hasSize(EDITS + 1);
+
+    restore(backUp(UnaryOperator.identity()), keepsSeqs);
+    restore(backUp(UnaryOperator.identity()), keepsSeqs);
+    assertHistory(longer);
+  }
+
+  @Test
+  void editsThatHadExpiredOrWereLostAreNotPassedOverInSilence() {
+    var gone = new Answer.Invalid(Answer.Invalid.Reason.GONE, "");
+    restore(
+        backUp(
+            cluster ->
+                (request, then) -> {
+                  if (!(request instanceof BackupRequest.ReadHistory read)) {
+                    cluster.ask(request, then);
+                    return;
+                  }
+                  boolean isGone = read.after() < 20 || (read.after() >= 50 && read.after() < 70);
+                  var page = new BackupRequest.ReadHistory(read.board(), read.after(), 10);
+                  cluster.ask(page, answer -> then.accept(isGone ? gone : answer));
+                }),
+        false);
+    fleet.runFor(Duration.ofMinutes(1));
+
+    assertThat(ask(new Request.History("north", 19, 1))).isInstanceOf(Answer.Invalid.class);
+    assertThat(ask(new Request.History("north", 49, 1))).isInstanceOf(Answer.Edits.class);
+    assertThat(ask(new Request.History("north", 50, 1))).isInstanceOf(Answer.Invalid.class);
+    assertThat(historyAfter(70)).hasSize(EDITS - 70);
+    assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory())
+        .containsExactly(new Report.Gap("north", 51, 70));
+  }
+
+  @Test
+  void aHistoryThatCannotBeReadCostsNoState() {
+    BackupArchive archive =
+        backUp(
+            cluster ->
+                (request, then) ->
+                    cluster.ask(
+                        request,
+                        request instanceof BackupRequest.ReadHistory
+                            ? unused -> then.accept(new Answer.Unknown("late"))
+                            : then));
+
+    assertThat(restore(archive, true).withoutHistory()).isOne();
+    assertThat(editAsNewClient("next"))
+        .isEqualTo(new Answer.Confirmed(Map.of("north", EDITS + 1L)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void everyReplicaEndsWithItThoughServersFailDuringTheUpload(int seed) {
+    BackupArchive archive = backUp(UnaryOperator.identity());
+    found(seed);
+    RandomGenerator random = fleet.world().newRandom();
+
+    for (int pieces = 1; pieces <= 2; pieces++) {
+      restorePartly(archive, pieces);
+      switch (random.nextInt(3)) {
+        case 0 -> fleet.restart(A, B, C);
+        case 1 -> fleet.wipe(fleet.serverIds().get(random.nextInt(3)));
+        default -> fleet.crash(fleet.serverIds().get(random.nextInt(3)));
+      }
+      fleet.heal();
+      fleet.runFor(Duration.ofSeconds(30));
+    }
+    finishRestore(archive, false);
+    fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.isReady()));
+
+    for (ServerId server : List.of(A, B, C)) {
+      fleet.network().partition(List.of(server));
+    }
+    for (ServerId server : List.of(A, B, C)) {
+      var page = (Answer.Edits) askOnce(new Request.History("north", 0, EDITS), server);
+      assertThat(page.events()).usingRecursiveComparison().isEqualTo(past);
+    }
+  }
+
+  @Test
+  void aRestoreCanGiveUpTheHistoryHalfWay() {
+    BackupArchive archive = backUp(UnaryOperator.identity());
+    found(1);
+    restorePartly(archive, 1);
+
+    finishRestore(archive.withoutHistory(), false);
+
+    assertThat(ask(new Request.History("north", 0, 1))).isInstanceOf(Answer.Invalid.class);
+    long seq = requireNonNull(((Answer.Confirmed) editAsNewClient("next")).seqs().get("north"));
+    assertThat(historyAfter(seq - 1)).hasSize(1);
+  }
+
+  private List<Event.Edit> live() {
+    var north = fleet.createBoard("north", A, B, C);
+    String[] ops = {Ops.book("c", "B1", 0, 5), Ops.annotate("c", 3_500), Ops.cancel("c")};
+    for (int i = 0; i < EDITS; i++) {
+      fleet.runUntil(fleet.planner("ines").submit(north, ops)::isConfirmed);
+    }
+    return historyAfter(0);
+  }
+
+  private BackupArchive backUp(UnaryOperator<ClusterClient> filter) {
+    var records = new ArrayList<byte[]>();
+    ToIntFunction<byte[]> file =
+        record -> {
+          records.add(record);
+          return records.size() - 1;
+        };
+    var made = new ArrayList<BackupManifest>();
+    var backup = new Backup(filter.apply(new SimulatedOperator(fleet, 1)), file, 2);
+    backup.start(states -> backup.addHistories(states, file, made::add));
+    fleet.runUntil(() -> !made.isEmpty());
+    var manifest = BackupManifest.fromBytes(made.get(0).toBytes());
+    return new BackupArchive(manifest, records::get, List.of(new BerthPlanApp()));
+  }
+
+  private void found(long seed) {
+    long nowMillis = fleet.server(A).wallMillis() + 1_000;
+    fleet = SimulatedFleet.withSeed(seed, new FleetLayout(3, 3, seed % 2 == 0));
+    fleet.servers().forEach(server -> server.setClock(nowMillis - server.wallMillis()));
+    fleet.foundCluster();
+  }
+
+  private Restore.Summary restore(BackupArchive archive, boolean keepsSeqs) {
+    found(1);
+    return finishRestore(archive, keepsSeqs);
+  }
+
+  private Restore.Summary finishRestore(BackupArchive archive, boolean keepsSeqs) {
+    var done = new ArrayList<Restore.Summary>();
+    OptionalLong firstSeq = keepsSeqs ? OptionalLong.empty() : seqBeyond(archive);
+    new Restore(new SimulatedOperator(fleet, 1), archive, 1, firstSeq, 2, done::add).start();
+    fleet.runUntil(() -> !done.isEmpty());
+    return done.get(0);
+  }
+
+  /** Kills the command when it has sent so many pieces of history. */
+  private void restorePartly(BackupArchive archive, int pieces) {
+    var operator = new SimulatedOperator(fleet, 1);
+    var sent = new ArrayList<BackupRequest>();
+    ClusterClient mortal =
+        (request, then) -> {
+          if (request instanceof BackupRequest.LoadHistory) {
+            sent.add(request);
+          }
+          if (sent.size() <= pieces) {
+            operator.ask(request, then);
+          }
+        };
+    new Restore(mortal, archive, 1, seqBeyond(archive), 2, unused -> {}).start();
+    fleet.runUntil(() -> sent.size() > pieces);
+  }
+
+  private static OptionalLong seqBeyond(BackupArchive archive) {
+    return OptionalLong.of(archive.manifest().boards().get(0).seq() + 1_000_000);
+  }
+
+  private Answer editAsNewClient(String client) {
+    var part = new Request.Part("north", ("[" + Ops.addBerth(client) + "]").getBytes(UTF_8));
+    return ask(new Request.Edit("s", client, 1, fleet.server(A).wallMillis(), 0, List.of(part)));
+  }
+
+  private void assertHistory(List<Event.Edit> expected) {
+    assertThat(historyAfter(0)).isNotEmpty().usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  private List<Event.Edit> historyAfter(long seq) {
+    var edits =
+        new ArrayList<>(((Answer.Edits) ask(new Request.History("north", seq, 100))).events());
+    if (!edits.isEmpty()) {
+      edits.addAll(historyAfter(edits.get(edits.size() - 1).seq()));
+    }
+    return edits;
+  }
+
+  private Answer ask(Request request) {
+    Answer answer = askOnce(request, A);
+    for (int left = 100;
+        left > 0 && (answer instanceof Answer.Refused || answer instanceof Answer.Unknown);
+        left--) {
+      fleet.runFor(Duration.ofMillis(100));
+      answer = askOnce(request, A);
+    }
+    return answer;
+  }
+
+  private Answer askOnce(Request request, ServerId via) {
+    var answers = new ArrayList<Answer>();
+    fleet.server(via).connect(() -> {}).orElseThrow().submitUnseen(request, SECONDS, answers::add);
+    fleet.runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
+  }
+}
