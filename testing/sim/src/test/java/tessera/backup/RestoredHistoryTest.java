@@ -123,7 +123,7 @@ final class RestoredHistoryTest {
     }
     for (ServerId server : List.of(A, B, C)) {
       var page = (Answer.Edits) askOnce(new Request.History("north", 0, EDITS), server);
-      assertThat(page.events()).usingRecursiveComparison().isEqualTo(past);
+      assertThat(textOf(page.events())).isEqualTo(textOf(past));
     }
   }
 
@@ -211,7 +211,14 @@ final class RestoredHistoryTest {
   }
 
   private void assertHistory(List<Event.Edit> expected) {
-    assertThat(historyAfter(0)).isNotEmpty().usingRecursiveComparison().isEqualTo(expected);
+    assertThat(textOf(historyAfter(0))).isNotEmpty().isEqualTo(textOf(expected));
+  }
+
+  private static List<String> textOf(List<Event.Edit> edits) {
+    return edits.stream()
+        .map(
+            it -> it.toString().replaceFirst("opsJson=[^,]*", "") + new String(it.opsJson(), UTF_8))
+        .toList();
   }
 
   private List<Event.Edit> historyAfter(long seq) {
