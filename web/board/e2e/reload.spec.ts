@@ -1,7 +1,7 @@
 /** A reload loses nothing without a warning. */
 
 import { expect } from "@playwright/test";
-import { createQuay, edit, expectCall, hour } from "./cluster.ts";
+import { createBoard, createQuay, edit, expectCall, hour } from "./cluster.ts";
 import { test } from "./planner.ts";
 import { SocketProxy } from "./socket-proxy.ts";
 
@@ -67,4 +67,52 @@ test("a note that is rejected after a reload comes back, with the vessel's name"
   await expect(ada.form.getByRole("status")).toContainText("Two tugs");
   await ada.button("Save").click();
   await expectCall(board, "a", { note: "Needs a pilot", start: hour(5) });
+});
+
+test("a field that a colleague has removed does not come back unasked", async ({ open }) => {
+  const board = await createQuay("late-field");
+  await edit(
+    board,
+    [{ op: "amend", id: "a", set: { fields: { Agent: "x", Hold: "customs" } } }],
+    "ben",
+  );
+  const proxy = new SocketProxy();
+  const ada = await open("ada", [board], { prepare: proxy.prepare });
+  await ada.select("Aurora");
+  await ada.form.getByLabel("Agent").fill("Ada");
+  proxy.delayEdits();
+  await ada.button("Save").click();
+  await expect.poll(() => ada.stored()).toBe(1);
+  await edit(board, [{ op: "amend", id: "a", set: { fields: { Agent: "Ada" } } }], "ben");
+
+  const address = ada.page.url();
+  await ada.page.goto("about:blank");
+  const release = proxy.delayEdits();
+  await ada.page.goto(address);
+  release();
+
+  await ada.button("Unsaved: Aurora").click();
+  await expect(ada.form.locator(".clashes")).toContainText("Hold");
+  await expect(ada.button("Save")).toBeDisabled();
+});
+
+test("typing that begins during a move returns with the ship", async ({ open }) => {
+  const [home, away] = [await createQuay("home"), await createBoard("away", [])];
+  const proxy = new SocketProxy();
+  const ada = await open("ada", [home, away], { prepare: proxy.prepare });
+  await ada.select("Aurora");
+  const release = proxy.delayEdits();
+  await ada.button("Move to Away").click();
+  await expect(ada.ship("Aurora", 1)).toBeVisible();
+  await ada.form.getByLabel("Note").fill("Needs a pilot");
+  const other = { id: "a", vessel: "Other", berth: "B1", start: hour(0), end: hour(48) };
+  await edit(away, [{ op: "book", call: other }], "ben");
+
+  release();
+
+  await expect(ada.saving).toHaveText("Nothing pending");
+  await ada.button("Unsaved: Aurora").click();
+  await expect(ada.form.getByLabel("Note")).toHaveValue("Needs a pilot");
+  await ada.button("Save").click();
+  await expectCall(home, "a", { note: "Needs a pilot" });
 });

@@ -6,6 +6,7 @@ import type { TokenSupply } from "./account.ts";
 const KEY = "tessera.token";
 
 let onPasted = () => {};
+let signOuts: BroadcastChannel | undefined;
 
 export const pastedTokens: TokenSupply = {
   kind: "pasted",
@@ -13,6 +14,7 @@ export const pastedTokens: TokenSupply = {
     const token = sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "";
     if (token === spent || parseToken(token) === undefined) return undefined;
     sessionStorage.setItem(KEY, token);
+    signOuts ??= followSignOuts();
     return token;
   },
   signedIn: () =>
@@ -20,10 +22,22 @@ export const pastedTokens: TokenSupply = {
       onPasted = resolve;
     }),
   async signOut() {
+    signOuts?.postMessage(sessionStorage.getItem(KEY));
     forgetPasted();
     location.reload();
   },
 };
+
+/** A user who signs out in one tab is signed out in all that have the same token. */
+function followSignOuts(): BroadcastChannel {
+  const channel = new BroadcastChannel(KEY);
+  channel.onmessage = ({ data }) => {
+    if (data !== sessionStorage.getItem(KEY)) return;
+    sessionStorage.removeItem(KEY);
+    location.reload();
+  };
+  return channel;
+}
 
 /** Each tab keeps its own user; a new tab starts as the latest. */
 export function paste(token: string): void {

@@ -15,6 +15,9 @@ test("days and hours follow the wall clock when it changes", () => {
 test("a typed time that is skipped or repeated is still one moment", () => {
   expect(amsterdam.fromField("2027-03-28T02:30")).toBe(at("2027-03-28T03:30+02:00"));
   expect(amsterdam.fromField("2027-10-31T02:30")).toBe(at("2027-10-31T02:30+02:00"));
+  const secondPass = at("2027-10-31T02:30+01:00");
+  expect(amsterdam.fromField("2027-10-31T02:45", secondPass)).toBe(at("2027-10-31T02:45+01:00"));
+  expect(amsterdam.fromField("2027-10-31T01:45", secondPass)).toBe(at("2027-10-31T01:45+02:00"));
   expect(amsterdam.fromField("2027-10-31T03:00")).toBe(at("2027-10-31T03:00+01:00"));
 });
 

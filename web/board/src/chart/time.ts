@@ -74,8 +74,11 @@ export class Zone {
     return this.#wall(time).toJSON()?.slice(0, 16) ?? "";
   }
 
-  fromField(value: string): number {
-    return this.#timeAt(Date.parse(`${value}Z`) / 1000);
+  /** In an hour that is repeated, the time keeps the offset of the one that the field `had`. */
+  fromField(value: string, had?: number): number {
+    const wall = Date.parse(`${value}Z`) / 1000;
+    const offset = had === undefined ? Number.NaN : this.#offset(had);
+    return this.#offset(wall - offset) === offset ? wall - offset : this.#timeAt(wall);
   }
 
   /** Returns the midnights from the last one before `from` to the first one after `to`. */

@@ -13,7 +13,7 @@ export function TimeField(props: {
   const { zone, draft, edge } = props;
 
   function change(text: string) {
-    const time = zone.fromField(text);
+    const time = zone.fromField(text, draft.call[edge]);
     // A year passes through 0002 as it is typed, and an hour that the clocks skip reads back as another.
     const isTime = /^2\d{3}-/.test(text) && zone.toField(time) === text;
     props.onChange(timeTypedInto(draft, edge, isTime ? time : text));

@@ -57,15 +57,18 @@ export class Drafts {
       boards.find(({ id }) => id === part?.board),
     );
     if (!leaving || !arriving || !from || !to) return;
-    const left = this.find(from.id, (leaving.ops[0] as PlanOp & { op: "cancel" }).id);
+    const { id } = leaving.ops[0] as PlanOp & { op: "cancel" };
+    const left = this.find(from.id, id);
     const booked = wantedBy(arriving.ops as PlanOp[], to.current().state);
-    if (!left || left.isSaving || !booked) return;
+    if (left?.isSaving || !booked) return;
 
-    this.#replace(left, draftFor(to.id, to.current(), { ...booked, version: -move.id }));
+    if (left) this.#replace(left, draftFor(to.id, to.current(), { ...booked, version: -move.id }));
     const { status } = await move.outcome;
     const arrived = this.find(to.id, booked.id);
-    if (status === "confirmed" || !arrived) return;
-    this.#replace(arrived, left);
+    const stayed = from.current().state.calls.get(id);
+    const home = left ?? (stayed && draftFor(from.id, from.current(), stayed));
+    if (status === "confirmed" || !arrived || !home) return;
+    this.#replace(arrived, home);
     this.follow(from);
   }
 

@@ -52,8 +52,11 @@ function draftOf(board: string, view: PlanView, ops: readonly PlanOp[]): Draft |
     Object.entries(stored).filter(([name, value]) => name in set && value),
   );
   const { detail } = describeEdit([{ ...op, set: replaced }], [], String, zoneOf(view.state));
+  // An edit carries all fields, so one that differs may be a colleague's change or removal.
+  const unsure = op.ifVersion === stored.version ? [] : Object.keys(set.fields ?? {});
+  const clashes = unsure.map((name) => `field ${name}` as const);
   return {
-    ...typedInto(draftFor(board, view, stored), { ...set, fields }),
+    ...typedInto({ ...draftFor(board, view, stored), clashes }, { ...set, fields }),
     remarks: [
       `This was not saved before the page closed.${detail && ` Saving it replaces: ${detail}.`}`,
       ...((berth ?? cranes) ? [CHECK_QUAY] : []),

@@ -223,3 +223,13 @@ test("after a renumbering that leaves the list as it was, a booking gets the nam
   expect([copy.state(), copy.hash()]).toEqual([seen, hash]);
   expect(copy.check(booking)).toBeUndefined();
 });
+
+test("a name that nobody has touched keeps its spaces", () => {
+  const plan = berthPlan
+    .load({ berths: ["B2 "], cranes: [], calls: { a: call("a", "B2 ", []) } })
+    .state();
+
+  const ops = opsFor({ ...draftOf(plan), timeZone: "UTC" }, plan, plan);
+
+  expect(ops).toEqual([{ op: "equip", timeZone: "UTC", ifTimeZone: "" }]);
+});

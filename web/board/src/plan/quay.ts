@@ -29,7 +29,10 @@ export function draftOf({ berths, cranes, timeZone = "" }: Plan): QuayDraft {
   return { berths: rows(berths), cranes: rows(cranes), timeZone };
 }
 
-const namesOf = (rows: readonly Row[]) => rows.map(({ name }) => name.trim());
+/** Only a name that has been typed is trimmed. */
+const savedName = ({ was, name }: Row) => (name === was ? name : name.trim());
+
+const namesOf = (rows: readonly Row[]) => rows.map(savedName);
 
 /** Returns what must be put right before the draft can be saved, if anything. */
 export function problemWith(draft: QuayDraft): string | undefined {
@@ -100,10 +103,10 @@ function listFor(
   // No name is this long, so a new row cannot be mistaken for something in the plan.
   const idOf = ({ was, key }: Row) => was ?? String(key).padStart(65);
   const ids = mergeLists(base, rows.map(idOf), now);
-  const isRenamedInVain = ({ was, name }: Row) =>
-    was !== undefined && was !== name.trim() && !now.includes(was);
+  const isRenamedInVain = (row: Row) =>
+    row.was !== undefined && row.was !== savedName(row) && !now.includes(row.was);
   if (!ids || rows.some(isRenamedInVain)) return undefined;
-  const nameOf = renaming(rows.map((row) => ({ ...row, was: idOf(row) })));
+  const nameOf = renaming(rows, idOf);
   const names = ids.map(nameOf);
   const reused = names.filter((name, index) => name !== ids[index] && now.includes(name));
   // The servers would not notice that a berth with calls is removed if another takes its name.
@@ -111,8 +114,8 @@ function listFor(
   return new Set(names).size === names.length ? { names, reused } : undefined;
 }
 
-function renaming(rows: readonly Row[]): (name: string) => string {
-  const names = new Map(rows.map(({ was, name }) => [was, name.trim()]));
+function renaming(rows: readonly Row[], idOf = (row: Row) => row.was): (name: string) => string {
+  const names = new Map(rows.map((row) => [idOf(row), savedName(row)]));
   return (name) => names.get(name) ?? name;
 }
 
