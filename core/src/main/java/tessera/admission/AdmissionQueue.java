@@ -25,8 +25,8 @@ import tessera.runtime.Clock;
  * The fair queue in which clients' edits wait until the server has room.
  *
  * <ul>
- *   <li>A turn admits a bounded number of edits. The subjects of access tokens take turns, and each
- *       subject's edits start in the order of their arrival.
+ *   <li>A turn admits a bounded amount of work ({@link TurnAllowance}). The subjects of access
+ *       tokens take turns, and each subject's edits start in the order of their arrival.
  *   <li>Open edits share one window, of which no board or subject can take all ({@link
  *       AdmissionWindow}).
  *   <li>Multi-board edits also share a small window of their own ({@link MoveWindow}). A subject's
@@ -72,6 +72,7 @@ public final class AdmissionQueue {
   private final AdmissionSettings settings;
   private final AdmissionWindow window;
   private final MoveWindow moveWindow;
+  private final TurnAllowance turn;
   private final Handler handler;
   private final Clock clock;
   private final TimeoutQueue timeouts;
@@ -96,12 +97,11 @@ public final class AdmissionQueue {
   private final Set<Subject> overloaded = new LinkedHashSet<>();
 
   private long arrivals;
-  private long turnNanos = -1;
-  private int leftInTurn;
 
   public AdmissionQueue(AdmissionSettings settings, Handler handler, Clock clock, Metrics metrics) {
     this.settings = settings;
     this.window = new AdmissionWindow(settings.window());
+    this.turn = new TurnAllowance(settings.editsPerTurn(), clock);
     this.handler = handler;
     this.clock = clock;
     this.timeouts = new TimeoutQueue(clock);
@@ -132,7 +132,7 @@ public final class AdmissionQueue {
         && (board.waiting == 0 || !subject.flows.containsKey(board))
         && window.hasRoom(board, subject)
         && (!subject.isOfMoves || (awaitingMoveWindow.isEmpty() && moveWindow.hasRoom()))
-        && leftInTurn() > 0) {
+        && turn.hasRoom()) {
       start(board, subject, edit, 0, deadlineNanos, reply);
     } else if (mayWait(board, subject)) {
       enqueue(board, subject, edit, deadlineNanos, reply);
@@ -161,15 +161,7 @@ public final class AdmissionQueue {
 
   /** Says that this turn has left some of the peers' datagrams unread, which take priority. */
   public void yieldToReplication() {
-    leftInTurn = Math.min(leftInTurn(), settings.editsPerBackloggedTurn());
-  }
-
-  private int leftInTurn() {
-    if (turnNanos != clock.nanos()) {
-      turnNanos = clock.nanos();
-      leftInTurn = settings.editsPerTurn();
-    }
-    return leftInTurn;
+    turn.limitTo(settings.editsPerBackloggedTurn());
   }
 
   /** A subject may hold as much of the queue as is still free, so it cannot fill the queue. */
@@ -230,7 +222,7 @@ public final class AdmissionQueue {
   }
 
   private void drain() {
-    while (!ready.isEmpty() && leftInTurn() > 0) {
+    while (!ready.isEmpty() && turn.hasRoom()) {
       Subject subject = ready.iterator().next();
       boolean mayStart = !subject.isOfMoves || moveWindow.hasRoom();
       if (mayStart) {
@@ -290,12 +282,16 @@ public final class AdmissionQueue {
       long deadlineNanos,
       Consumer<Reply> reply) {
     int weight = Math.min(weigh(edit), MAX_WINDOW_WEIGHT);
-    leftInTurn--;
+    turn.take();
     open.increment();
     started.increment();
     subject.detector.onAdmitted(waitedNanos);
     boolean isExcess = window.open(board, subject, weight);
+    long beganNanos = weight > 1 ? clock.stopwatchNanos() : 0;
     handler.start(edit, deadlineNanos, new OpenEdit(board, subject, weight, isExcess, reply));
+    if (weight > 1) {
+      turn.spend(clock.stopwatchNanos() - beganNanos);
+    }
   }
 
   private void refuse(Board board, Subject subject, Consumer<Reply> reply) {
@@ -315,11 +311,7 @@ public final class AdmissionQueue {
   }
 
   private static int weigh(Request.Edit edit) {
-    int bytes = 0;
-    for (int i = 0; i < edit.parts().size(); i++) {
-      bytes += edit.parts().get(i).opsJson().length;
-    }
-    return 1 + bytes / BYTES_PER_WEIGHT;
+    return 1 + edit.opsBytes() / BYTES_PER_WEIGHT;
   }
 
   /** An admitted edit, which gives back its share of the window when it is answered. */

@@ -64,6 +64,14 @@ public sealed interface Request
       }
       return sum;
     }
+
+    public int opsBytes() {
+      int bytes = 0;
+      for (int i = 0; i < parts.size(); i++) {
+        bytes += parts.get(i).opsJson().length;
+      }
+      return bytes;
+    }
   }
 
   /**

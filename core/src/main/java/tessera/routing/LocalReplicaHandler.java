@@ -19,9 +19,12 @@ final class LocalReplicaHandler {
   private final ServerId self;
   private final BoardTable boards;
   private final ServerRequestHandler serverHandler;
+  private final ParsingPacer pacer;
 
-  LocalReplicaHandler(ServerId self, BoardTable boards, ServerRequestHandler serverHandler) {
+  LocalReplicaHandler(
+      ServerId self, BoardTable boards, ServerRequestHandler serverHandler, ParsingPacer pacer) {
     this.self = self;
+    this.pacer = pacer;
     this.boards = boards;
     this.serverHandler = serverHandler;
   }
@@ -31,6 +34,35 @@ final class LocalReplicaHandler {
    * if that is another server.
    */
   void serve(GroupId group, Request request, Consumer<Reply> reply) {
+    if (request instanceof Request.Edit edit && isPaced(edit)) {
+      pacer.submit(
+          edit.subject(),
+          edit.opsBytes(),
+          () -> serveNow(group, edit, reply),
+          refusal -> reply.accept(new Reply(refusal, null)));
+    } else {
+      serveNow(group, request, reply);
+    }
+  }
+
+  /** Serves a request that names the route's board. It answers at most once. */
+  void serve(LocalRoute local, Request request, Consumer<Answer> answer) {
+    Answer refusal = refusalBy(local.replica(), request);
+    if (refusal != null) {
+      answer.accept(refusal);
+    } else if (request instanceof Request.Edit edit && isPaced(edit)) {
+      // The replica may be gone by the time that the edit starts.
+      serve(local.route().group(), edit, given -> answer.accept(given.answer()));
+    } else {
+      dispatch(local.replica(), request, answer);
+    }
+  }
+
+  private boolean isPaced(Request.Edit edit) {
+    return pacer.paces(edit.subject(), edit.opsBytes());
+  }
+
+  private void serveNow(GroupId group, Request request, Consumer<Reply> reply) {
     if (group.equals(ServerRequestHandler.GROUP)) {
       serverHandler.serve(request, given -> reply.accept(new Reply(given, null)));
       return;
@@ -56,16 +88,6 @@ final class LocalReplicaHandler {
       serveDisplaced(board, displacedName, request, answer);
     } else {
       dispatch(board, request, answer);
-    }
-  }
-
-  /** Serves a request that names the route's board. It answers at most once. */
-  void serve(LocalRoute local, Request request, Consumer<Answer> answer) {
-    Answer refusal = refusalBy(local.replica(), request);
-    if (refusal != null) {
-      answer.accept(refusal);
-    } else {
-      dispatch(local.replica(), request, answer);
     }
   }
 

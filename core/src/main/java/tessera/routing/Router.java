@@ -46,7 +46,7 @@ public final class Router {
       Clock clock,
       TimeoutQueue deadlines,
       Metrics metrics) {
-    this.replicas = new LocalReplicaHandler(self, boards, serverHandler);
+    this.replicas = new LocalReplicaHandler(self, boards, serverHandler, new ParsingPacer(clock));
     var localFeeds = new LocalFeeds(replicas);
     this.self = self;
     this.liveness = liveness;

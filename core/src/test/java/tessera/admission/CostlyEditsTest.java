@@ -4,15 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.testing.BrokenPromise;
 
 /** Tests a subject whose edits each take a tenth of a second to parse as they are admitted. */
 final class CostlyEditsTest {
   @Test
-  @ExpectedToFail(
-      value = "a turn's admissions are limited by their number and size, and not by their time",
-      withExceptions = BrokenPromise.class)
   void theyDoNotHoldUpALaneForSeconds() {
     var fixture = new AdmissionFixture(100);
     fixture.clock.setStopwatch(() -> MILLISECONDS.toNanos(100L * fixture.started.size()));
