@@ -51,6 +51,9 @@ public final class Formats {
   /** A vouch names the last admission that it excuses. */
   public static final int DATED_VOUCH = 12;
 
+  /** An heir claims a deposited proof, and a lineage logs the mark from which it was inherited. */
+  public static final int CLAIMED_PROOFS = 12;
+
   /** A lane stores its running time, and a history its lost ranges and its marks of age. */
   public static final int HISTORY_AGES = 12;
 

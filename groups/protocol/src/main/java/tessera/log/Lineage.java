@@ -2,6 +2,7 @@ package tessera.log;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.runtime.BootMark;
 
 /**
@@ -9,7 +10,9 @@ import tessera.runtime.BootMark;
  * rules they are like one process that has paused.
  *
  * <p>The log says which process last wrote it, and so does the {@link BootMark}, which moves before
- * any sync is reported. An old copy of the disk names another process, or ends before the mark.
+ * any sync is reported. An old copy of the disk names another process, or ends before the mark. A
+ * process that dies before it has moved the mark has acknowledged nothing. So it also logs whose
+ * mark it found, and its log stays current for as long as the mark is still that one's.
  *
  * @param id the incarnation of its first process
  * @param place where its mark is
@@ -24,13 +27,22 @@ public record Lineage(long id, long place, boolean isDiskOld) {
     byte[] state = ledger.state();
     long lineage = incarnation;
     boolean isDiskOld = state != null && log.syncedBatch() < mark.batch();
-    if (state != null && !ledger.wasDamaged()) {
+    boolean inherits = false;
+    if (state != null && !ledger.wasDamaged() && !isDiskOld) {
       var in = new Decoder(state);
-      if (in.fixed64() == mark.writer() && !isDiskOld) {
-        lineage = in.fixed64();
-      }
+      long writer = in.fixed64();
+      long logged = in.fixed64();
+      inherits =
+          writer == mark.writer()
+              || (Formats.readAppendedFormat(in) >= Formats.CLAIMED_PROOFS
+                  && in.fixed64() == mark.writer());
+      lineage = inherits ? logged : lineage;
     }
-    ledger.putState(new Encoder().fixed64(incarnation).fixed64(lineage).toBytes());
+    var out = new Encoder().fixed64(incarnation).fixed64(lineage);
+    if (inherits && log.format() >= Formats.CLAIMED_PROOFS) {
+      out.number(Formats.CLAIMED_PROOFS).fixed64(mark.writer());
+    }
+    ledger.putState(out.toBytes());
     log.onBatchSynced(batch -> mark.set(incarnation, batch));
     return new Lineage(lineage, mark.place(), isDiskOld);
   }

@@ -44,7 +44,16 @@ abstract class GroupScenario {
 
   /** Leaves the board at rest in its first view, with D as its current and preferred sequencer. */
   void begin(FleetLayout layout) {
-    fleet = SimulatedFleet.withSeed(SEED, layout);
+    begin(SimulatedFleet.withSeed(SEED, layout), layout);
+  }
+
+  /** Works like {@link #begin}, in the format of the latest release. */
+  void beginOnRelease(FleetLayout layout) {
+    begin(SimulatedFleet.ofRelease(SEED, layout), layout);
+  }
+
+  private void begin(SimulatedFleet started, FleetLayout layout) {
+    fleet = started;
     network = fleet.network();
     List<ServerId> roster = fleet.serverIds().subList(layout.seeds(), layout.servers());
     board = fleet.createBoard("north-quay", roster.toArray(ServerId[]::new));

@@ -16,6 +16,7 @@ import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import static tessera.sim.world.SimulatedBootMark.FIRST_PLACE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -165,10 +166,10 @@ class InheritedProofTest extends GroupScenario {
     recover();
   }
 
-  /** That process may have heard the keeper, and so may have been vouched for. */
+  /** In format 11 that process may have heard the keeper, and so may have been vouched for. */
   @Test
   void aDepositIsSpentOnAProcessThatTheKeeperHasOnlyGreeted() {
-    begin(THREE);
+    beginOnRelease(THREE);
     lose(F);
     var links = fleet.server(D).node(0).stack().links();
     var depositor = links.sessionWith(E);
@@ -185,6 +186,61 @@ class InheritedProofTest extends GroupScenario {
 
     fleet.runFor(AGES);
     assertThat(count(E, PROOFS_INHERITED)).isZero();
+  }
+
+  /** The heir could come back beside the keeper, and lose what the copy has confirmed. */
+  @Test
+  void aCopyThatClaimsTooLateGetsNeitherTheProofNorAVouch() {
+    begin(THREE);
+    lose(F);
+    stop(E, Stop.TERMINATE_AND_REBOOT);
+    SimulatedFolder.Image left = fleet.server(E).image();
+    fleet.restart(E);
+    runUntilNext(E, PROOFS_INHERITED);
+    stop(E, Stop.KILL);
+    fleet.server(E).restoreDisk(left);
+    fleet.server(E).moveTo(FIRST_PLACE + 1);
+    fleet.restart(E);
+    assertStuck(D, E);
+
+    var answer = fleet.ask(new Command.Vouch(List.of(E), board.name(), true), A);
+
+    assertThat(answer).asString().contains("former machine");
+    assertStuck(D, E);
+    recover();
+  }
+
+  @Test
+  void aProcessThatHasHeardItsKeeperButHasYetToClaimTakesNoVouch() {
+    begin(THREE);
+    lose(F);
+    stop(E, Stop.TERMINATE_AND_REBOOT);
+    fleet.server(E).stallDisk(true);
+    fleet.server(E).start();
+    fleet.runFor(LAZY_MOMENT);
+
+    var taken = new ArrayList<Boolean>();
+    fleet.server(E).inNextTurn(() -> taken.add(board.on(E).replica().group().vouch()));
+    fleet.runFor(MOMENT);
+
+    assertThat(taken).containsExactly(false);
+    fleet.server(E).stallDisk(false);
+    confirmVia(E);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aProofIsInheritedInTheFormatOfTheReleaseToo(Stop how) {
+    beginOnRelease(THREE);
+    lose(F);
+
+    for (var build : List.of(fleet.world().builds().newer(), fleet.world().builds().older())) {
+      stop(E, how);
+      fleet.server(E).install(build);
+      fleet.restart(E);
+      confirmVia(E);
+      fleet.runFor(AGES);
+    }
   }
 
   @Test

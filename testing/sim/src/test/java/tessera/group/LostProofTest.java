@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.world.RarePath.PROOFS_DEPOSITED;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
@@ -32,9 +33,6 @@ class LostProofTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the proof is given up before its keeper has it",
-      withExceptions = AssertionFailedError.class)
   void aCutDuringACleanStopCostsNoProof() {
     fleet.network().partition(List.of(E));
     stopCleanly();
@@ -44,9 +42,6 @@ class LostProofTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the log names the new process before the boot mark does",
-      withExceptions = AssertionFailedError.class)
   void aCrashAtTheFirstSyncCostsNoProof() {
     var mark = server.disk().bootMark();
     server.crash();
@@ -61,9 +56,6 @@ class LostProofTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the keeper forgets the proof before the heir has logged it",
-      withExceptions = AssertionFailedError.class)
   void aCrashJustAfterACleanRestartCostsNoProof() {
     var links = fleet.server(D).node(0).stack().links();
     var depositor = links.sessionWith(E);
@@ -72,6 +64,46 @@ class LostProofTest extends GroupScenario {
     fleet.runUntil(() -> !Objects.equals(links.sessionWith(E), depositor));
 
     assertThatTheBoardGoesOnAfterARestart();
+  }
+
+  @Test
+  void aCutDuringACleanStopCostsNoProofAfterARebootEither() {
+    server.stayBooted(false);
+    fleet.network().partition(List.of(E));
+    stopCleanly();
+    network.heal();
+
+    assertThatTheBoardGoesOnAfterARestart();
+  }
+
+  @Test
+  void noMomentOfACleanStopIsABadOneForACrash() {
+    for (int micros = 0; micros < 6_000; micros += 300) {
+      server.terminate(0, () -> {});
+      runUntilNext(E, PROOFS_DEPOSITED);
+      fleet.runFor(Duration.ofNanos(1_000L * micros));
+      fleet.restart(E);
+      confirmVia(E);
+      fleet.runFor(AGES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMomentAfterARebootIsABadOneForACrashOrForAnotherReboot(boolean rebootsAgain) {
+    for (int micros = 0; micros < 15_000; micros += 500) {
+      server.stayBooted(false);
+      stopCleanly();
+      server.start();
+      fleet.runFor(Duration.ofNanos(1_000L * micros));
+      server.stayBooted(!rebootsAgain);
+      if (rebootsAgain) {
+        stopCleanly();
+      }
+      fleet.restart(E);
+      confirmVia(E);
+      fleet.runFor(AGES);
+    }
   }
 
   private void stopCleanly() {

@@ -43,7 +43,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     this.rosterProposal = new RosterProposal(components.groupLog());
     this.election =
         new ElectionPolicy(peers, reconfiguration, components.trigger(), resources.random());
-    this.handover = new ProofHandover(peers, hardState, resources);
+    this.handover = new ProofHandover(peers, hardState, components.trigger(), resources);
     this.phase = new SeekingPhase(components, election);
   }
 

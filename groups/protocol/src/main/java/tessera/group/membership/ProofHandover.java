@@ -1,17 +1,28 @@
 package tessera.group.membership;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import tessera.base.Formats;
+import tessera.base.Member;
 import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.ProofClaim;
 import tessera.group.message.ProofMessage;
 import tessera.group.message.ProofMessage.Step;
 import tessera.group.message.Standing;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.store.Deposit;
 import tessera.group.store.HardState;
+import tessera.log.Lineage;
+import tessera.log.Log;
+import tessera.runtime.Clock;
 
 /**
  * Carries a replica's proof across a restart, so that a group that has lost a member can go on
@@ -20,19 +31,36 @@ import tessera.group.store.HardState;
  *
  * <p>On the same boot, the {@link tessera.log.Lineage} shows both. A clean stop may be followed by
  * a reboot, so a replica that its group cannot spare <em>deposits</em> its proof instead. It logs
- * that it takes no further part, and tells one peer, which returns the proof once. Two places for
- * one proof would allow two heirs, of which one could have an old disk.
+ * that it takes no further part, and names one peer's process as the keeper. Any process that finds
+ * that record claims the proof until it is answered, and the keeper always names the lineage that
+ * claimed first, so every step can be repeated. Two places for one proof would allow two heirs, of
+ * which one could have an old disk.
  */
 public final class ProofHandover {
+  private static final long CLAIM_AGAIN_NANOS = MILLISECONDS.toNanos(500);
+
   private final GroupPeers peers;
   private final HardState hardState;
+  private final StepTrigger trigger;
   private final GroupResources resources;
-  private boolean awaitsReceipt;
+  private boolean isDepositing;
+  private long nextClaimNanos = Clock.NEVER;
 
-  ProofHandover(GroupPeers peers, HardState hardState, GroupResources resources) {
+  ProofHandover(
+      GroupPeers peers, HardState hardState, StepTrigger trigger, GroupResources resources) {
     this.peers = peers;
     this.hardState = hardState;
+    this.trigger = trigger;
     this.resources = resources;
+    if (hardState.deposit().isPresent()) {
+      // A new lineage outlives a crash only once the mark has moved.
+      resources.log().afterSync(this::beginClaiming);
+    }
+  }
+
+  private void beginClaiming() {
+    nextClaimNanos = trigger.nowNanos();
+    trigger.wake();
   }
 
   /**
@@ -40,14 +68,48 @@ public final class ProofHandover {
    * declared lost meanwhile, and must not resume their era among themselves.
    */
   void step() {
-    if (hardState.mayInherit() && !provenPeers().isEmpty()) {
+    if (!hardState.isSilent()) {
+      hardState.deposit().ifPresent(this::claim);
+    }
+    if (isAboutToInherit()) {
       hardState.inherit();
       resources.counters().proofsInherited.increment();
     }
   }
 
+  private void claim(Deposit deposit) {
+    GroupPeer keeper = peers.find(deposit.keeper());
+    if (nextClaimNanos == Clock.NEVER || keeper == null || !canAnswer(keeper, deposit)) {
+      return;
+    }
+    while (trigger.isPast(nextClaimNanos)) { // The second test sets the timer.
+      Lineage own = resources.lineage();
+      keeper.send(new ProofClaim(false, deposit.depositor(), own.id(), own.place()));
+      nextClaimNanos = trigger.nowNanos() + CLAIM_AGAIN_NANOS;
+    }
+  }
+
+  /** No other process of the keeper's server knows whether the proof has been claimed before. */
+  private static boolean canAnswer(GroupPeer peer, Deposit deposit) {
+    return isInReach(peer)
+        && new Member(deposit.keeper(), deposit.keeperProcess()).equals(peer.incarnation());
+  }
+
+  private static boolean isInReach(GroupPeer peer) {
+    return peer.isAlive() && peer.isHeard();
+  }
+
+  public void onClaim(GroupPeer from, ProofClaim claim) {
+    if (claim.isAnswer()) {
+      hardState.onHeirNamed(claim.depositor(), claim.lineage(), claim.place());
+    } else {
+      resources.heirs().answer(claim).ifPresent(from::send);
+    }
+  }
+
   /**
-   * Deposits the proof if the group would have no quorum after a restart without it.
+   * Deposits the proof if the group would have no quorum after a restart without it. A proof that
+   * is on its way to this process is awaited, because a reboot would end the lineage that gets it.
    *
    * @return whether the process can end now
    */
@@ -55,19 +117,45 @@ public final class ProofHandover {
     if (hardState.mayDeposit() && peers.needsOwnProof()) {
       provenPeers().stream().filter(peer -> !peer.isSlow()).findFirst().ifPresent(this::deposit);
     }
-    return !awaitsReceipt || isKeeperOutOfReach();
+    if (hardState.isSilent()) {
+      return !isDepositing;
+    }
+    return !hasKeeperThat(ProofHandover::canAnswer) && !isAboutToInherit();
   }
 
-  private boolean isKeeperOutOfReach() {
-    GroupPeer keeper = hardState.keeper().map(peers::find).orElse(null);
-    return keeper != null && !(keeper.isAlive() && keeper.isHeard());
+  private boolean isAboutToInherit() {
+    return hardState.mayInherit() && !provenPeers().isEmpty();
   }
 
+  private boolean hasKeeperThat(BiPredicate<GroupPeer, Deposit> test) {
+    Deposit deposit = hardState.deposit().orElse(null);
+    GroupPeer keeper = deposit == null ? null : peers.find(deposit.keeper());
+    return keeper != null && test.test(keeper, deposit);
+  }
+
+  /**
+   * Until the mark has passed the deposit's record, a log without it can still inherit, and a copy
+   * of the files may already have it. So a second record opens the deposit to other lineages.
+   */
   private void deposit(GroupPeer keeper) {
     long depositor = peers.identity().incarnation();
-    awaitsReceipt = true;
-    hardState.deposit(depositor, keeper.server());
-    resources.log().afterSync(() -> keeper.send(new ProofMessage(Step.DEPOSIT, depositor)));
+    Log log = resources.log();
+    isDepositing = true;
+    if (log.format() >= Formats.CLAIMED_PROOFS) {
+      long process = requireNonNull(keeper.incarnation()).incarnation();
+      var reserved = new Deposit(depositor, keeper.server(), process, resources.lineage().id());
+      hardState.leave(reserved);
+      log.afterSync(
+          () -> {
+            if (!peers.self().isClosed()) { // An erased replica must not write its state again.
+              hardState.leave(reserved.released());
+            }
+            log.afterSync(() -> isDepositing = false);
+          });
+    } else {
+      hardState.leave(new Deposit(depositor, keeper.server(), 0, Deposit.ANYONE));
+      log.afterSync(() -> keeper.send(new ProofMessage(Step.DEPOSIT, depositor)));
+    }
     resources.counters().proofsDeposited.increment();
   }
 
@@ -77,8 +165,10 @@ public final class ProofHandover {
         from.setDepositor(message.depositor());
         from.send(new ProofMessage(Step.RECEIPT, message.depositor()));
       }
-      case RECEIPT -> awaitsReceipt = false;
-      case RETURN -> hardState.onReturned(message.depositor());
+      case RECEIPT -> isDepositing = false;
+      case RETURN ->
+          hardState.onHeirNamed(
+              message.depositor(), resources.lineage().id(), resources.lineage().place());
     }
   }
 
@@ -88,7 +178,9 @@ public final class ProofHandover {
    * heir on an old copy of this disk.
    */
   public boolean vouch() {
-    if (isKeeperOutOfReach() || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
+    boolean mayStillBeGiven =
+        hasKeeperThat((keeper, deposit) -> !isInReach(keeper) || canAnswer(keeper, deposit));
+    if (mayStillBeGiven || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
       return false;
     }
     long passed = passedNumber();

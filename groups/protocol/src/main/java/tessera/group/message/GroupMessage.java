@@ -18,6 +18,7 @@ public sealed interface GroupMessage
         MemberStatus.Update,
         EraMessage,
         ProofMessage,
+        ProofClaim,
         ViewChangeMessage,
         OrderingMessage,
         StateTransferMessage {
@@ -46,6 +47,7 @@ public sealed interface GroupMessage
       case EraMessage.Frozen.TAG -> new EraMessage.Frozen(Roster.read(in));
       case EraMessage.Release.TAG -> new EraMessage.Release(Roster.read(in));
       case ProofMessage.TAG -> ProofMessage.read(in);
+      case ProofClaim.TAG -> ProofClaim.read(in);
       case MemberStatus.Query.TAG -> new MemberStatus.Query();
       case ViewChangeMessage.Propose.TAG ->
           new ViewChangeMessage.Propose(in.number(), Admissions.read(in));

@@ -4,8 +4,8 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A step by which a replica that stops leaves its proof with one peer, for its next process. It
- * travels in a {@link MembershipBatch}.
+ * A step by which a replica that stops leaves its proof with one peer, for its next process, in
+ * format 11. Later formats use a {@link ProofClaim}. It travels in a {@link MembershipBatch}.
  *
  * @param depositor the incarnation of the process that stops
  */

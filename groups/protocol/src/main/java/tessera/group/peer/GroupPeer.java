@@ -13,6 +13,7 @@ import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.ProofClaim;
 import tessera.group.message.ProofMessage;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
@@ -82,7 +83,7 @@ public final class GroupPeer implements Links.Source {
   private boolean isStatusPending;
   private boolean isQueryPending;
   private @Nullable ViewChangeMessage change;
-  private @Nullable ProofMessage proof;
+  private @Nullable GroupMessage proof;
   private @Nullable StateTransferMessage request;
   private @Nullable StateTransferMessage refusal;
 
@@ -308,7 +309,14 @@ public final class GroupPeer implements Links.Source {
     post();
   }
 
-  /** Keeps a proof until the first session with another process of the peer's server. */
+  public void send(ProofClaim message) {
+    proof = message;
+    post();
+  }
+
+  /**
+   * Keeps a proof of format 11 until the first session with another process of the peer's server.
+   */
   public void setDepositor(long incarnation) {
     depositor = incarnation;
   }

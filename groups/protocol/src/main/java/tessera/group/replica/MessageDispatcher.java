@@ -8,6 +8,7 @@ import tessera.group.membership.Supersession;
 import tessera.group.message.EraMessage;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
+import tessera.group.message.ProofClaim;
 import tessera.group.message.ProofMessage;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
@@ -77,6 +78,8 @@ record MessageDispatcher(
       membership.onChangeMessage(from, change);
     } else if (message instanceof ProofMessage proof) {
       membership.handover().onMessage(from, proof);
+    } else if (message instanceof ProofClaim claim) {
+      membership.handover().onClaim(from, claim);
     } else if (message instanceof StateTransferMessage.Fetch fetch) {
       donor.onFetch(from, fetch);
     } else if (message instanceof StateTransferMessage.Reminder reminder) {

@@ -23,6 +23,7 @@ import tessera.log.Log;
 public record GroupResources(
     Member self,
     Lineage lineage,
+    HeirRegister heirs,
     Log log,
     GroupSettings settings,
     RandomGenerator random,

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
-import tessera.base.ServerId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.group.message.Admissions;
@@ -16,7 +15,6 @@ import tessera.group.message.QuorumRule;
 import tessera.group.message.Standing;
 import tessera.log.Ledger;
 import tessera.log.Lineage;
-import tessera.runtime.BootMark;
 
 /**
  * The durable voting state of a replica, as in Raft: its promise, its roster, and how far its log
@@ -34,11 +32,8 @@ public final class HardState {
   /** The flushed epoch of such a log until its first flush. It has no admissions to miss. */
   private static final long ANY_EPOCH = Long.MAX_VALUE;
 
-  /** The place of the proof of a log that is known to be an old copy. No machine has it. */
-  private static final long WITH_A_LATER_DISK = -1;
-
   private final Ledger ledger;
-  private final Lineage lineage;
+  private final ProofCustody custody;
   private Roster roster;
   private long promise;
   private boolean intact;
@@ -52,17 +47,6 @@ public final class HardState {
   private Admissions admissions = Admissions.NONE;
   private boolean isStarter;
   private @Nullable Roster successor;
-
-  /** The lineage of processes that has this log's proof, or 0. */
-  private long provenLineage;
-
-  /** Where the last process that was proven ran, unless it has given the proof up. */
-  private long placeOfProof = BootMark.NOWHERE;
-
-  /** The process that left the proof with a peer, or 0. */
-  private long depositor;
-
-  private @Nullable ServerId keeper;
   private boolean hasDeposited;
 
   /** Whether this log predates a forced roster that names this server, and has yet to report. */
@@ -75,7 +59,7 @@ public final class HardState {
    * @param incarnation this process's, which becomes the identity of a log that it creates
    */
   public HardState(Ledger ledger, Tombstone earlier, long incarnation, Lineage lineage) {
-    this.lineage = lineage;
+    this.custody = new ProofCustody(lineage);
     this.copy = incarnation;
     this.ledger = ledger;
     this.roster = earlier.roster();
@@ -94,18 +78,16 @@ public final class HardState {
         flushedEpoch = in.number();
         admissions = Admissions.read(in);
       }
-      if (Formats.readAppendedFormat(in) >= 11) {
+      int format = Formats.readAppendedFormat(in);
+      if (format >= 11) {
         owesReport = in.flag();
         successor = in.flag() ? Roster.read(in) : null;
-        provenLineage = in.fixed64();
-        placeOfProof = in.fixed64();
-        depositor = in.number();
-        keeper = depositor == 0 ? null : ServerId.read(in);
+        custody.read(in, format);
       }
     }
     observeView(earlier.promise());
     if (lineage.isDiskOld()) {
-      placeOfProof = WITH_A_LATER_DISK;
+      custody.onDiskFoundOld();
     }
     if (state == null || ledger.wasDamaged() || lineage.isDiskOld()) {
       save();
@@ -189,7 +171,7 @@ public final class HardState {
     if (intact && !(proven && wasFlushedInThisProcess)) {
       proven = true;
       vouchedThrough = through;
-      placeOfProof = lineage.place();
+      custody.onVouched();
       save();
     }
   }
@@ -198,7 +180,7 @@ public final class HardState {
   public void dropProof() {
     proven = false;
     vouchedThrough = Standing.NOT_VOUCHED;
-    provenLineage = 0;
+    custody.drop();
   }
 
   /** Whether this log was proven in an earlier process, and has lost nothing since. */
@@ -217,41 +199,36 @@ public final class HardState {
   }
 
   private boolean hasProof() {
-    return provenLineage == lineage.id() && intact && !isFrozen();
+    return custody.isHeld() && intact && !isFrozen();
   }
 
-  /** Logs that this process takes no further part. Nobody may hear of it before it is synced. */
-  public void deposit(long incarnation, ServerId peer) {
+  /** Logs that this process takes no further part. Nobody may rely on it before it is synced. */
+  public void leave(Deposit deposit) {
     dropProof();
-    placeOfProof = BootMark.NOWHERE;
-    depositor = incarnation;
-    keeper = peer;
+    custody.leave(deposit);
     hasDeposited = true;
     save();
   }
 
-  /** Returns the peer that may still have this log's proof. */
-  public Optional<ServerId> keeper() {
-    return depositor == 0 ? Optional.empty() : Optional.ofNullable(keeper);
+  /** Returns the deposit of this log's proof, until its keeper has said who the heir is. */
+  public Optional<Deposit> deposit() {
+    return Optional.ofNullable(custody.deposit());
   }
 
-  /** Takes back a proof, if this log has the record of its deposit and so all that came before. */
-  public void onReturned(long deposited) {
-    if (deposited == depositor && deposited != 0 && !hasDeposited) {
-      takeProof();
+  /**
+   * Takes note of a deposit's heir. If that is this lineage, it takes the proof, since a log with
+   * the record of the deposit has all that came before.
+   */
+  public void onHeirNamed(long depositor, long heir, long placeOfHeir) {
+    if (!hasDeposited && deposit().filter(it -> it.depositor() == depositor).isPresent()) {
+      custody.settle(heir, placeOfHeir);
       save();
     }
   }
 
-  private void takeProof() {
-    provenLineage = lineage.id();
-    placeOfProof = lineage.place();
-    depositor = 0;
-  }
-
   /** Whether this may be a copy, whose original is still proven or can inherit the proof. */
   public boolean isProofElsewhere() {
-    return placeOfProof != BootMark.NOWHERE && placeOfProof != lineage.place();
+    return custody.isElsewhere();
   }
 
   /** Whether the replica must neither promise nor acknowledge anything. */
@@ -276,7 +253,7 @@ public final class HardState {
    */
   public boolean awaitsOperator() {
     boolean isDoubted =
-        roster.era() > 0 || placeOfProof == WITH_A_LATER_DISK || (intact && !hasProof());
+        roster.era() > 0 || custody.isDiskKnownOld() || (intact && !hasProof());
     return roster.size() == 1 && isDoubted && !proven && !isStarter;
   }
 
@@ -335,7 +312,7 @@ public final class HardState {
   public void onFlushed(View view) {
     observeView(view.number());
     proven = true;
-    takeProof();
+    custody.take();
     intact = true;
     wasFlushedInThisProcess = true;
     vouchedThrough = Standing.NOT_VOUCHED;
@@ -352,12 +329,11 @@ public final class HardState {
     out.number(promise).flag(intact).flag(isDeclaredLost);
     admissions.write(out.fixed64(copy).number(flushedView).number(flushedEpoch));
     Roster issued = successor != null && successor.decree() != null ? successor : null;
-    out.number(Formats.OLDEST_WRITTEN).flag(owesReport).flag(issued != null);
+    out.number(custody.format()).flag(owesReport).flag(issued != null);
     if (issued != null) {
       issued.write(out);
     }
-    out.fixed64(hasProof() ? lineage.id() : 0).fixed64(placeOfProof).number(depositor);
-    keeper().ifPresent(peer -> peer.write(out));
+    custody.write(out, hasProof());
     ledger.putState(out.toBytes());
   }
 }

@@ -44,6 +44,7 @@ final class GroupMessageTest {
           new MemberStatus.Query(),
           new EraMessage.Frozen(ISSUED),
           new ProofMessage(ProofMessage.Step.RETURN, 77),
+          new ProofClaim(true, 77, 78, -79),
           new EraMessage.Release(ISSUED.ratified()),
           new MemberStatus(
               CHANGE,

@@ -38,13 +38,31 @@ record TwoHeirsFault(
 
   private void startFirst() {
     SimulatedFolder.Image left = victim.image();
-    context.later(100 * MILLIS, () -> startWithout(half, () -> startSecond(left)));
+    Runnable first = () -> startWithout(half, () -> startSecond(left));
+    context.later(100 * MILLIS, () -> stumble(first));
+  }
+
+  /** Some starts end within moments, at any step of the proof's handover. */
+  private void stumble(Runnable next) {
+    if (context.isOver() || context.random.oneIn(2)) {
+      next.run();
+      return;
+    }
+    victim.start();
+    context.later(
+        context.random.scaled(MILLIS / 10, 30 * MILLIS),
+        () -> {
+          if (!context.isOver()) {
+            victim.crash();
+          }
+          stumble(next);
+        });
   }
 
   private void startSecond(SimulatedFolder.Image left) {
     if (!context.isOver() && context.disks.allowsAgeing(victim.id())) {
       victim.restoreDisk(left);
-      startWithout(otherHalf, () -> {});
+      stumble(() -> startWithout(otherHalf, () -> {}));
     }
   }
 
