@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.link.Links;
+import tessera.log.Log;
 
 /**
  * Creates the groups that a program asks for at every start, unless they exist.
@@ -25,6 +27,9 @@ import tessera.link.Links;
  * another roster than the program names now, and a replica believes the roster that it is opened
  * with. So every other server must first agree that it knows of no such group. One that does not
  * agree says nothing, and its group finds its members by itself.
+ *
+ * <p>Servers that found their first group have no earlier build to go back to, so they take the
+ * newest format.
  */
 public final class GroupCreator {
   /** One attempt to found a group lasts for a few seconds, so this keeps one going. */
@@ -33,28 +38,46 @@ public final class GroupCreator {
   /** An older answer does not count, since the group may have reached its sender since. */
   private static final long ANSWER_LIFE_NANOS = SECONDS.toNanos(5);
 
-  /** A question, or its answer, which repeats it with the asker's clock reading. */
-  private record Inquiry(boolean isAnswer, GroupId group, Roster roster, long askedNanos) {
+  /**
+   * A question, or its answer, which repeats it with the asker's clock reading.
+   *
+   * @param isNew whether the server that answers started without the log of any group
+   */
+  private record Inquiry(
+      boolean isAnswer, GroupId group, Roster roster, long askedNanos, boolean isNew) {
     static Inquiry read(Decoder in) {
-      return new Inquiry(in.flag(), new GroupId(in.int31()), Roster.read(in), in.number());
+      return new Inquiry(
+          in.flag(),
+          new GroupId(in.int31()),
+          Roster.read(in),
+          in.number(),
+          in.remaining() > 0 && in.flag());
     }
 
     void write(Encoder out) {
       roster.write(out.flag(isAnswer).number(group.number()));
       out.number(askedNanos);
+      if (isNew) {
+        out.flag(true);
+      }
     }
   }
 
-  /** A group that is awaited, and when each server that has agreed to it was asked. */
+  /** A group that is awaited, and the answers of the servers that have agreed to it. */
   private record Creation(
-      GroupId group, Roster roster, List<ServerId> others, Map<ServerId, Long> agreed) {}
+      GroupId group, Roster roster, List<ServerId> others, Map<ServerId, Inquiry> agreed) {}
 
   private final GroupNode node;
+  private final boolean isNew;
   private final Map<ServerId, Outbox> outboxes = new HashMap<>();
   private final Map<GroupId, Creation> creations = new HashMap<>();
 
   public GroupCreator(GroupNode node) {
     this.node = node;
+    Log log = node.log();
+    this.isNew =
+        log.ledgers(Log.Namespace.GROUP).stream()
+            .allMatch(number -> log.ledger(Log.Namespace.GROUP, number).lastIndex() == 0);
     node.links().register(Links.Protocol.CREATION, new Receiver());
   }
 
@@ -85,16 +108,20 @@ public final class GroupCreator {
       return;
     }
     foundIfAgreed(creation);
-    var question = new Inquiry(false, creation.group(), creation.roster(), node.clock().nanos());
+    var question =
+        new Inquiry(false, creation.group(), creation.roster(), node.clock().nanos(), false);
     creation.others().forEach(server -> outboxFor(server).post(question));
     node.clock().timer(() -> keepAsking(creation)).setAfter(RETRY_NANOS);
   }
 
   private void foundIfAgreed(Creation creation) {
     long nanos = node.clock().nanos();
-    creation.agreed().values().removeIf(askedNanos -> nanos - askedNanos > ANSWER_LIFE_NANOS);
+    creation.agreed().values().removeIf(answer -> nanos - answer.askedNanos() > ANSWER_LIFE_NANOS);
     if (creation.agreed().keySet().containsAll(creation.others())
         && node.groups().awaitsFirstView(creation.group())) {
+      if (isNew && creation.agreed().values().stream().allMatch(Inquiry::isNew)) {
+        node.finalizeUpgrade();
+      }
       node.groups().foundUnanimously(creation.group(), creation.roster());
     }
   }
@@ -159,11 +186,15 @@ public final class GroupCreator {
       Inquiry inquiry = Inquiry.read(in);
       Creation creation = creations.get(inquiry.group());
       if (inquiry.isAnswer() && creation != null) {
-        creation.agreed().put(from.server(), inquiry.askedNanos());
+        creation.agreed().put(from.server(), inquiry);
         foundIfAgreed(creation);
       } else if (!inquiry.isAnswer() && agreesTo(inquiry.group(), inquiry.roster())) {
+        boolean saysNew =
+            node.links().formatSharedWith(from.server()) >= Formats.NEW_FOUNDERS && isNew;
         outboxFor(from.server())
-            .post(new Inquiry(true, inquiry.group(), inquiry.roster(), inquiry.askedNanos()));
+            .post(
+                new Inquiry(
+                    true, inquiry.group(), inquiry.roster(), inquiry.askedNanos(), saysNew));
       }
     }
   }

@@ -162,6 +162,20 @@ public final class GroupNode {
     return stopped ? Clock.NEVER : clock.nanos();
   }
 
+  /**
+   * Begins to write this build's newest format, which each peer takes over when they next meet.
+   *
+   * @return false, without any effect, if a peer was last met with an earlier build
+   */
+  public boolean finalizeUpgrade() {
+    int newest = format.build().format();
+    if (links.peers().stream().allMatch(peer -> links.formatSharedWith(peer) >= newest)) {
+      format.raiseTo(newest);
+      identity.save(); // Only a batch records the format, and an idle server writes none.
+    }
+    return format.number() == newest;
+  }
+
   /** Stops the node for good, because of a condition that only an operator can put right. */
   public void stop(String why) {
     if (!stopped) {

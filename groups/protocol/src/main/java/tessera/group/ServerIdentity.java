@@ -133,7 +133,7 @@ public final class ServerIdentity {
     save();
   }
 
-  private void save() {
+  void save() {
     var out = new Encoder().number(Formats.OLDEST_WRITTEN);
     owner.write(out);
     out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds).flag(predatesAncestors);

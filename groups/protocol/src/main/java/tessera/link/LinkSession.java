@@ -438,7 +438,8 @@ final class LinkSession {
 
   /** A format is a fact about one cluster, so a server that has yet to join one passes on none. */
   private void announceFormat(PayloadWriter writer) {
-    if (endpoint.format.number() > announcedFormat && endpoint.cluster() != 0) {
+    if (endpoint.format.number() > announcedFormat
+        && (endpoint.cluster() != 0 || !endpoint.expectsCluster)) {
       announcedFormat = endpoint.format.number();
       announcedFrom = nextNumber;
     }

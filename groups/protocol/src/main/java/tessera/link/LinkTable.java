@@ -137,6 +137,16 @@ final class LinkTable {
     return dormant == null ? null : dormant.peer();
   }
 
+  /** Returns the newest wire version that both ends of the session have, or 0 without one. */
+  int versionWith(ServerId peer) {
+    LinkSession session = sessionWith(peer);
+    if (session != null) {
+      return session.version();
+    }
+    IdleSession dormant = dormantByName.get(peer);
+    return dormant == null ? 0 : dormant.version();
+  }
+
   /** Returns the active session, or null if there is none or it is dormant. */
   @Nullable LinkSession sessionWith(ServerId peer) {
     Link link = byName.get(peer);

@@ -20,6 +20,9 @@ final class LocalEndpoint {
   /** See {@link DatagramLinks#setLanes}. */
   int lanes = 1;
 
+  /** False for a program without a {@link NameRegistry}, whose servers never get a cluster. */
+  boolean expectsCluster;
+
   /** See {@link DatagramLinks#useFormat}. */
   ActiveFormat format = new ActiveFormat(Build.named(""), why -> {});
 

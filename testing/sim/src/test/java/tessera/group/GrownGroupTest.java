@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.base.Address;
+import tessera.base.Build;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
 import tessera.group.api.Group;
@@ -36,6 +38,7 @@ final class GrownGroupTest {
   private final World world = new World(ScenarioSeed.replacing(1), null);
   private final Map<String, Program> running = new HashMap<>();
   private String cutOff = "";
+  private Build build = Build.named("");
 
   /** What each program multicasts as soon as its application is opened, if anything. */
   private String greeting = "";
@@ -66,6 +69,46 @@ final class GrownGroupTest {
     start("c");
     runSeconds(5);
     assertThat(founder.views).isEqualTo(1);
+  }
+
+  @Test
+  void newServersTakeTheNewestFormatWithTheirFirstGroup() {
+    foundAndGrow();
+
+    assertThat(formats()).containsOnly(Formats.DISK.newest());
+    assertThat(start("a", requireNonNull(running.get("a")).crashedDisk()).node.format().number())
+        .isEqualTo(Formats.DISK.newest());
+  }
+
+  @Test
+  void upgradedServersKeepTheirFormatUntilTheProgramFinalizes() {
+    founders = ALL;
+    Build newer = build;
+    build = new Build("earlier", Formats.OLDEST_WRITTEN);
+    ALL.forEach(server -> start(server.name()));
+    runSeconds(5);
+    build = newer;
+    Program wiped = start("a");
+    runSeconds(5);
+    assertThat(wiped.node.finalizeUpgrade()).isFalse();
+
+    for (String name : List.of("b", "c")) {
+      start(name, requireNonNull(running.get(name)).crashedDisk());
+    }
+    wiped = start("a");
+    runSeconds(5);
+    assertThat(formats()).containsOnly(Formats.OLDEST_WRITTEN);
+
+    assertThat(wiped.node.finalizeUpgrade()).isTrue();
+    runSeconds(2);
+    assertThat(formats()).containsOnly(Formats.DISK.newest());
+    List.copyOf(running.values()).forEach(each -> start(each.name, each.crashedDisk()));
+    runSeconds(2);
+    assertThat(formats()).containsOnly(Formats.DISK.newest());
+  }
+
+  private List<Integer> formats() {
+    return running.values().stream().map(each -> each.node.format().number()).toList();
   }
 
   @Test
@@ -340,13 +383,18 @@ final class GrownGroupTest {
       var id = new ServerId(name);
       var config =
           new GroupNodeConfig(
-              id, address(id), new byte[32], LogSettings.small(), GroupSettings.DEFAULT);
+              id, address(id), new byte[32], LogSettings.small(), GroupSettings.DEFAULT, build);
       this.disk = disk;
       this.name = name;
       this.node = new GroupNode(config, this::send, disk, world.newRandom(), 0, Program::fail);
       node.links().useAddressBook(peer -> peer.equals(id) ? null : address(peer));
       node.groups().start(this::open);
       new GroupCreator(node).create(new GroupId(1), new Roster(founders), ALL);
+    }
+
+    SimulatedDisk crashedDisk() {
+      disk.crash();
+      return disk;
     }
 
     Group group() {

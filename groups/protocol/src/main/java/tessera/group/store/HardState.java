@@ -252,8 +252,7 @@ public final class HardState {
    * sole member waits unless the boot mark shows its disk to be current.
    */
   public boolean awaitsOperator() {
-    boolean isDoubted =
-        roster.era() > 0 || custody.isDiskKnownOld() || (intact && !hasProof());
+    boolean isDoubted = roster.era() > 0 || custody.isDiskKnownOld() || (intact && !hasProof());
     return roster.size() == 1 && isDoubted && !proven && !isStarter;
   }
 
