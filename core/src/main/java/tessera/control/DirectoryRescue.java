@@ -3,6 +3,7 @@ package tessera.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -174,7 +175,7 @@ public final class DirectoryRescue {
         answer.accept(report(warning));
         return;
       }
-      ClusterId next = idFor(survey.incarnationOf(best.server()));
+      ClusterId next = idFor(survey.incarnationOf(best.server()), best.seq());
       gatherPromises(
           survey.answered(),
           next,
@@ -201,7 +202,7 @@ public final class DirectoryRescue {
         answer.accept(report(warning));
         return;
       }
-      ClusterId next = idFor(self.incarnation());
+      ClusterId next = idFor(self.incarnation(), mirror.seq());
       List<ServerId> alone = List.of(self.server());
       Consumer<List<ServerId>> rebuild =
           promised ->
@@ -231,10 +232,13 @@ public final class DirectoryRescue {
 
     /**
      * An incarnation is random, and two commands that overlap and choose the same copy must agree
-     * on the id.
+     * on the id. One process begins two recoveries of a directory if it is adopted back in between,
+     * and that adoption is an edit of the directory.
      */
-    private ClusterId idFor(long starter) {
-      return adoption.cluster().descendant(eraAfter(stall), starter + eraAfter(stall));
+    private ClusterId idFor(long starter, long seq) {
+      int era = eraAfter(stall);
+      long entropy = Hashing.xxh3_64().hashLongLongLongToLong(starter, seq, era);
+      return adoption.cluster().descendant(era, entropy);
     }
 
     /** Any server but a survivor may fail to promise, and then joins as a late one does. */

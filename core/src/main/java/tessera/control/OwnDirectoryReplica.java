@@ -27,6 +27,8 @@ import tessera.routing.RoutingRefusals;
  */
 public final class OwnDirectoryReplica {
   private static final Logger LOG = LoggerFactory.getLogger(OwnDirectoryReplica.class);
+  private static final String ID_USED =
+      " has begun a directory with that id before: restart it, and ask again";
   private static final String CHANGED =
       "the directory has changed since the survey: look at the status";
   private static final String SUPPLANTED =
@@ -55,7 +57,10 @@ public final class OwnDirectoryReplica {
   void force(Command.ForceDirectory order, Consumer<Answer> done) {
     Board replica = boards.get(DirectoryApp.GROUP);
     if (!adoption.cluster().equals(order.cluster())) {
-      if (replica == null
+      if (adoption.hasLeft(order.cluster())) {
+        done.accept(refusal(self + ID_USED));
+        return;
+      } else if (replica == null
           || LocalStatusReporter.isWorking(replica)
           || replica.group().roster().epoch() > order.epoch()
           || !order.cluster().descendsFrom(adoption.cluster())) {
@@ -96,6 +101,9 @@ public final class OwnDirectoryReplica {
    * @return why that was not done, if it was not
    */
   Optional<Answer> rebuild(ClusterId cluster) {
+    if (adoption.hasLeft(cluster)) {
+      return Optional.of(refusal(self + ID_USED));
+    }
     Optional<Answer> obstacle =
         cluster.descendsFrom(adoption.cluster())
             ? obstacleToRebuilding()

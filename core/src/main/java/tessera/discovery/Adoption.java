@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -99,6 +100,7 @@ public final class Adoption {
   private final Log log;
   private final Clock clock;
   private final Clock.Timer reviewer;
+  private final Set<Long> formerIds = new HashSet<>();
   private long adoptedNanos;
 
   public Adoption(
@@ -130,6 +132,11 @@ public final class Adoption {
 
   public ClusterId cluster() {
     return identity.clusterId();
+  }
+
+  /** Whether this process has left that cluster, whose other servers may still run. */
+  public boolean hasLeft(ClusterId cluster) {
+    return formerIds.contains(cluster.id());
   }
 
   /** Whether that server has answered a greeting from a recovery that this one had no part in. */
@@ -205,6 +212,7 @@ public final class Adoption {
         mirror.abandon();
         links.setCluster(target.id());
       }
+      formerIds.add(own.id());
       identity.join(target);
       adoptedNanos = clock.nanos();
       LOG.info("This server leaves cluster {}, and is adopted by {}", own, target);

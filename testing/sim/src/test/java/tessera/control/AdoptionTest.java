@@ -10,6 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -345,6 +346,25 @@ final class AdoptionTest extends TwoSidesScenario {
 
     await(() -> idOf(C).equals(idOf(G)) && fleet.server(C).isReady());
     assertNorthGoesOnWith("before", "after");
+  }
+
+  @Test
+  void aSurvivorThatWasAdoptedBackGivesItsNextRecoveryAnotherId() {
+    beginUnchecked(FleetLayout.of(3));
+    var ids = new ArrayList<Long>();
+
+    for (int round = 0; round < 2; round++) {
+      fleet.network().partition(List.of(C));
+      fleet.runFor(NOTICED);
+      order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
+      ids.add(fleet.server(C).identity().cluster());
+      fleet.network().heal();
+      fleet.runFor(AGES);
+      order(new Command.AdoptServers(List.of(C), false, true), A);
+      fleet.runFor(AGES);
+    }
+
+    assertThat(ids).doesNotHaveDuplicates();
   }
 
   private boolean isPromisedByAll() {
