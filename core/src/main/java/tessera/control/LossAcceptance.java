@@ -19,6 +19,7 @@ import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.discovery.DirectoryClient;
+import tessera.group.api.Roster;
 import tessera.runtime.Clock;
 
 /**
@@ -81,7 +82,7 @@ final class LossAcceptance {
     // The directory's lost edits may include the registrations of those servers.
     if (!unknown.isEmpty() && named != null && !named.isDirectory()) {
       command.finish(CommandHandler.noSuchServer(unknown));
-    } else if (command.deadlineNanos() - clock.nanos() < MIN_SURVEY_NANOS) {
+    } else if (!hasTimeForSurvey()) {
       command.refuse("it takes a timeout of at least a second to tell that a server is lost");
     } else {
       diagnosis.diagnoseLoss(
@@ -90,6 +91,10 @@ final class LossAcceptance {
           first -> named != null ? List.of(named) : first.suspectsOn(loss.lost()),
           survey -> onSurvey(survey, unknown));
     }
+  }
+
+  private boolean hasTimeForSurvey() {
+    return command.deadlineNanos() - clock.nanos() >= MIN_SURVEY_NANOS;
   }
 
   private void onSurvey(SurveyAnalysis survey, List<ServerId> unknown) {
@@ -193,13 +198,19 @@ final class LossAcceptance {
     } else if (!survey.directoryWorks()) {
       onDirectoryOutOfReach();
     } else {
-      // A change that was sent behind a partition would wait for the heal, and then supersede a
-      // board that had worked all along.
-      directory.catchUp(
-          Math.min(command.deadlineNanos() - 1, clock.nanos() + MAX_SURVEY_AGE_NANOS),
-          () -> submit(plan, plan.changes()),
-          unused -> onDirectoryOutOfReach());
+      submitIfInReach(plan, plan.changes(), this::onDirectoryOutOfReach);
     }
+  }
+
+  /**
+   * A change that was sent behind a partition would wait for the heal, and then supersede a board
+   * that had worked all along.
+   */
+  private void submitIfInReach(LossPlan plan, List<DirectoryChange> changes, Runnable otherwise) {
+    directory.catchUp(
+        Math.min(command.deadlineNanos() - 1, clock.nanos() + MAX_SURVEY_AGE_NANOS),
+        () -> submit(plan, changes),
+        unused -> otherwise.run());
   }
 
   private void onDirectoryOutOfReach() {
@@ -222,19 +233,23 @@ final class LossAcceptance {
   private void awaitEras(LossPlan plan) {
     List<String> changed = new ArrayList<>();
     List<String> pending = new ArrayList<>();
+    List<BoardEntry> orphaned = new ArrayList<>();
     for (BoardEntry surveyed : plan.boards()) {
       BoardEntry board = mirror.directory().boardOf(surveyed.group());
       if (board != null && board.roster().era() <= surveyed.roster().era()) {
         changed.add(board.name());
       } else if (board != null && board.roster().isDecreed()) {
         pending.add(board.name());
+        if (hasLostStarter(board.roster()) && hasTimeForSurvey()) {
+          orphaned.add(board);
+        }
       }
     }
     if (!pending.isEmpty()) {
       command.onTimeoutSay(
           "the new era of %s has not begun yet: if `status` goes on saying so, run the command again"
               .formatted(LossPlan.inBrief(pending)));
-      command.retry(() -> awaitEras(plan));
+      command.retry(orphaned.isEmpty() ? () -> awaitEras(plan) : () -> issueAgain(plan, orphaned));
     } else if (changed.isEmpty()) {
       command.finish(report(plan, HALF_MOVES));
     } else {
@@ -245,6 +260,27 @@ final class LossAcceptance {
         command.finish(new Answer.Unknown("not every board was recovered, because " + why));
       }
     }
+  }
+
+  private boolean hasLostStarter(Roster issued) {
+    return issued.servers().stream()
+        .map(mirror.directory()::position)
+        .noneMatch(it -> it == null || issued.isStartedBy(it.server().member().incarnation()));
+  }
+
+  /** Only the chosen process may begin an era, so its successor needs a survey and an era anew. */
+  private void issueAgain(LossPlan plan, List<BoardEntry> boards) {
+    diagnosis.diagnoseLoss(
+        loss.lost(),
+        unused -> true,
+        unused -> boards,
+        survey -> {
+          // A survivor that has come back empty is no reason to write the board off.
+          List<DirectoryChange> eras =
+              new LossPlan(loss, survey, mirror.directory())
+                  .changes().stream().filter(DirectoryChange.IssueEras.class::isInstance).toList();
+          submitIfInReach(plan, eras, () -> awaitEras(plan));
+        });
   }
 
   private Report.Rescue report(LossPlan plan, String note) {

@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -331,6 +332,24 @@ class EraStartTest extends NorthScenario {
 
     assertThat(groupOn(D).roster().era()).isEqualTo(first.era());
     assertThat(groupOn(D).roster().isOfSameChain(first)).isFalse();
+  }
+
+  @Test
+  void aRestartDuringAnAcceptedLossNeedsNoSecondCommand() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+    beginAsking(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runUntil(
+        () ->
+            Stream.of(A, B, C)
+                .flatMap(id -> fleet.server(id).directory().boards().stream())
+                .anyMatch(board -> board.roster().isDecreed()));
+
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    confirmAddition("after", F);
   }
 
   private void giveOneEraToDAndE() {
