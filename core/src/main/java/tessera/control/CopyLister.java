@@ -31,23 +31,28 @@ public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue de
   /** A list of the boards waits no longer than this for silent servers. */
   private static final long MAX_SURVEY_MILLIS = 1_000;
 
-  /** Finds the copies of all servers, including removed ones that answer. */
+  /**
+   * Finds the copies of all servers. A removed server counts only if it answers, because no backup
+   * could be made while it is off.
+   */
   public void listAll(
       Directory directory, long deadlineNanos, Consumer<List<Report.KeptCopy>> done) {
     Stream<ServerId> mayRun =
         directory.positions().stream().filter(it -> !it.isDown()).map(FleetPosition::id);
+    List<Report.KeptCopy> recorded =
+        directory.keptCopies().stream().filter(it -> !directory.isRemoved(it.server())).toList();
     long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
     fleetSurvey.gather(
         Stream.concat(mayRun, Stream.of(self)).distinct().toList(),
         // Without a subject, each server would list its unhealthy replicas.
         List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE)),
         Math.min(MAX_SURVEY_MILLIS, leftMillis / 2),
-        findings -> list(directory, findings.vitals(), deadlineNanos, done));
+        findings -> list(recorded, findings.vitals(), deadlineNanos, done));
   }
 
   /** Asks the servers that have counted any copies, and calls back before the deadline. */
   void list(
-      Directory directory,
+      List<Report.KeptCopy> recorded,
       List<Report.Vitals> counts,
       long deadlineNanos,
       Consumer<List<Report.KeptCopy>> done) {
@@ -60,7 +65,7 @@ public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue de
         listed += vitals.lostCopies();
       }
     }
-    var copies = new ArrayList<>(directory.keptCopies());
+    var copies = new ArrayList<>(recorded);
     Set<ServerId> haveNone =
         counts.stream()
             .filter(it -> it.lostCopies() == 0)

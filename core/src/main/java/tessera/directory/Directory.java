@@ -515,12 +515,12 @@ public final class Directory implements State, StreamedState, EraAware {
     return deletedBoards.writtenOff(board) != null;
   }
 
-  /** Returns the kept copies of the servers that are not removed, as those last reported them. */
+  /** Returns the kept copies, as their servers last reported them. */
   public List<Report.KeptCopy> keptCopies() {
-    return copies.all().stream().filter(copy -> !isRemoved(copy.server())).toList();
+    return copies.all();
   }
 
-  private boolean isRemoved(ServerId server) {
+  public boolean isRemoved(ServerId server) {
     FleetPosition position = position(server);
     return position == null || position.duty() == FleetPosition.Duty.REMOVED;
   }
@@ -591,6 +591,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return new ServerRules(this, loads).reportRoom(report);
     } else if (change instanceof DirectoryChange.RecordCopies report) {
       return copies.record(report, position(report.member().server()));
+    } else if (change instanceof DirectoryChange.ForgetCopy order) {
+      return copies.forget(order, this::isRemoved);
     } else if (change instanceof DirectoryChange.RecordId record) {
       return recoveryRules().recordId(record.cluster());
     } else if (change instanceof DirectoryChange.NoteAdoption) {

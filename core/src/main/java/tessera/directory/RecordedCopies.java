@@ -9,7 +9,7 @@ import tessera.api.Report;
 import tessera.app.Rejection;
 import tessera.base.ServerId;
 
-/** The kept copies that each server has reported since it last registered. */
+/** The kept copies that each server has last reported. */
 final class RecordedCopies {
   private final TreeMap<String, Report.KeptCopy> byName = new TreeMap<>();
   private final SerializedTable serialized = new SerializedTable();
@@ -18,9 +18,25 @@ final class RecordedCopies {
     if (sender == null || !sender.server().member().equals(report.member())) {
       return ChangeRejection.STALE.because("another incarnation is registered");
     }
-    removeThoseOn(report.member().server()::equals);
+    if (report.isSequel() == null) {
+      removeThoseOn(report.member().server()::equals);
+    }
     report.copies().forEach(this::add);
     return Optional.empty();
+  }
+
+  Optional<Rejection> forget(DirectoryChange.ForgetCopy order, Predicate<ServerId> isRemoved) {
+    Report.KeptCopy copy = byName.get(order.board());
+    if (copy == null || !(order.isDeleted() || isRemoved.test(copy.server()))) {
+      return ChangeRejection.STALE.because("that copy is not on record, or its server may return");
+    }
+    remove(copy);
+    return Optional.empty();
+  }
+
+  private void remove(Report.KeptCopy copy) {
+    byName.remove(copy.board());
+    serialized.put(copy.board(), null);
   }
 
   void add(Report.KeptCopy copy) {
@@ -31,8 +47,7 @@ final class RecordedCopies {
   void removeThoseOn(Predicate<ServerId> lanes) {
     for (Report.KeptCopy copy : all()) {
       if (lanes.test(copy.server())) {
-        byName.remove(copy.board());
-        serialized.put(copy.board(), null);
+        remove(copy);
       }
     }
   }

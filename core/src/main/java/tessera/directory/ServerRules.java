@@ -26,7 +26,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
     }
     if (old != null) {
       directory.put(old.restartedAs(server));
-      directory.copies().removeThoseOn(server.id()::sameHost); // It may have another disk now.
+      directory.copies().removeThoseOn(register::deniesCopiesOn); // It may have another disk now.
     } else if (directory.positions().size() < MAX_SERVERS || forgetOneRemoved()) {
       cellAssignment()
           .join(

@@ -1,8 +1,12 @@
 package tessera.discovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,6 +15,7 @@ import tessera.api.Event;
 import tessera.api.Siblings;
 import tessera.base.Address;
 import tessera.base.ClusterId;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.ChangeRejection;
@@ -44,6 +49,8 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private final Clock.Timer poller;
   private final Clock clock;
   private ServerEntry self;
+  private BooleanSupplier announceCopies = () -> false;
+  private @Nullable List<Integer> lanesWithCopies;
   private boolean hasAskedLanes;
   private @Nullable NameClaim claim;
   private boolean registering;
@@ -81,6 +88,11 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     poller.setAfter(0);
   }
 
+  /** Sets what says, once, whether this lane has kept copies and will report them. */
+  public void useCopies(BooleanSupplier announce) {
+    announceCopies = announce;
+  }
+
   /** Lane 0 must learn the incarnations of all lanes before it registers them. */
   private boolean knowsAllLanes() {
     if (!hasAskedLanes) {
@@ -88,8 +100,12 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
       lanes.readAll(
           lane -> lane.self.member().incarnation(),
           all -> self = self.withSiblings(all.subList(1, all.size())));
+      lanes.readAll(
+          lane -> lane.announceCopies.getAsBoolean(),
+          all ->
+              lanesWithCopies = IntStream.range(0, all.size()).filter(all::get).boxed().toList());
     }
-    return self.laneCount() == lanes.count();
+    return self.laneCount() == lanes.count() && lanesWithCopies != null;
   }
 
   /**
@@ -314,8 +330,11 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private void register(@Nullable ServerEntry recorded) {
     registering = true;
     long replaces = recorded == null ? 0 : recorded.member().incarnation();
+    boolean hasCopies =
+        mirror.directory().format() >= Formats.RECORDED_COPIES
+            && !requireNonNull(lanesWithCopies).isEmpty();
     directory.submit(
-        new DirectoryChange.Register(self, replaces),
+        new DirectoryChange.Register(self, replaces, hasCopies ? lanesWithCopies : null),
         answer -> {
           if (answer instanceof Answer.Rejected rejected
               && rejected.reason().equals(ChangeRejection.FULL.name())) {

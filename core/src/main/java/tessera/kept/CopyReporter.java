@@ -29,7 +29,7 @@ public final class CopyReporter implements DirectoryMirror.Listener {
   private final DirectoryClient directory;
   private final Clock.Timer timer;
 
-  /** A server's registration clears its record. This is null if a report may have been lost. */
+  /** What the directory has on record, or null if that is not known. */
   private @Nullable List<Report.KeptCopy> recorded = List.of();
 
   private boolean hasHadCopies;
@@ -57,27 +57,43 @@ public final class CopyReporter implements DirectoryMirror.Listener {
     if (cluster != known.cluster() || format != known.format()) {
       cluster = known.cluster();
       format = known.format();
-      if (hasHadCopies || copies.listSetAside().findAny().isPresent()) {
-        recorded = null;
-        timer.setWithin(DELAY_NANOS);
-      }
+      announce();
     }
   }
 
+  /** Returns whether a report will follow. If not, a registration may clear this lane's record. */
+  public boolean announce() {
+    hasHadCopies |= !copies.listLasting().isEmpty();
+    if (hasHadCopies) {
+      recorded = null;
+      timer.setWithin(DELAY_NANOS);
+    }
+    return hasHadCopies;
+  }
+
   private void report() {
-    List<Report.KeptCopy> now = copies.listSetAside().limit(MAX_COPIES).toList();
+    List<Report.KeptCopy> now = copies.listLasting();
     if (isReporting || format < Formats.RECORDED_COPIES || now.equals(recorded)) {
       return;
     }
     isReporting = true;
     hasHadCopies = true;
-    long told = cluster;
+    send(now, 0, cluster);
+  }
+
+  private void send(List<Report.KeptCopy> all, int from, long told) {
+    int to = Math.min(all.size(), from + MAX_COPIES);
     directory.submit(
-        new DirectoryChange.RecordCopies(self, now),
+        new DirectoryChange.RecordCopies(self, all.subList(from, to), from > 0 ? true : null),
         outcome -> {
-          isReporting = false;
-          recorded = outcome instanceof Answer.Confirmed && told == cluster ? now : null;
-          timer.setWithin(DELAY_NANOS);
+          boolean isTaken = outcome instanceof Answer.Confirmed && told == cluster;
+          if (isTaken && to < all.size()) {
+            send(all, to, told);
+          } else {
+            isReporting = false;
+            recorded = isTaken ? all : null;
+            timer.setWithin(DELAY_NANOS);
+          }
         });
   }
 }

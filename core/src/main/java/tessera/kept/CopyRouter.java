@@ -36,6 +36,7 @@ public record CopyRouter(
     DirectoryForwarder keepers,
     AddressDistributor addresses,
     Router router,
+    CopyDeletion deletion,
     TimeoutQueue deadlines) {
 
   /** Whether the request concerns kept copies alone. {@link BoardResolver} refuses any other. */
@@ -51,21 +52,28 @@ public record CopyRouter(
     String name = boardIn(request);
     if (request instanceof BackupRequest.Export export) {
       submit(export.asRead(), deadlineNanos, read -> answer.accept(export.answerFrom(read)));
-    } else if (!(request instanceof Request.Read
-        || request instanceof Request.History
-        || request instanceof Command.Delete)) {
-      answer.accept(BoardRefusals.keptCopy(name));
+    } else if (request instanceof Command.Delete) {
+      askHolder(
+          request,
+          deletion.deadlineOfServer(deadlineNanos),
+          given -> deletion.conclude(name, given, deadlineNanos, answer));
+    } else if (request instanceof Request.Read || request instanceof Request.History) {
+      askHolder(request, deadlineNanos, answer);
     } else {
-      lanes.readAll(
-          lane -> lane.has(name),
-          have -> {
-            if (have.contains(true)) {
-              ask(self, request, deadlineNanos, answer);
-            } else {
-              askElsewhere(request, deadlineNanos, answer);
-            }
-          });
+      answer.accept(BoardRefusals.keptCopy(name));
     }
+  }
+
+  private void askHolder(Request request, long deadlineNanos, Consumer<Answer> answer) {
+    lanes.readAll(
+        lane -> lane.has(boardIn(request)),
+        have -> {
+          if (have.contains(true)) {
+            ask(self, request, deadlineNanos, answer);
+          } else {
+            askElsewhere(request, deadlineNanos, answer);
+          }
+        });
   }
 
   private void askElsewhere(Request request, long deadlineNanos, Consumer<Answer> answer) {

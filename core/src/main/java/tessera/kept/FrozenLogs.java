@@ -2,8 +2,10 @@ package tessera.kept;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import tessera.api.KeptCopyName;
 import tessera.base.ServerId;
 import tessera.board.Board;
@@ -24,6 +26,27 @@ public record FrozenLogs(ServerId self, BoardTable boards, Log log) {
         .filter(board -> board.name().startsWith(prefix))
         .forEach(board -> names.put(nameOf(board), board.group().id()));
     return names;
+  }
+
+  /** Runs the listener whenever a replica that is or was frozen has changed, or is erased. */
+  void follow(Runnable listener) {
+    var known = new HashSet<GroupId>();
+    Consumer<GroupId> review =
+        id -> {
+          if (isSuperseded(id)) {
+            known.add(id);
+            listener.run();
+          } else if (known.remove(id)) {
+            listener.run();
+          }
+        };
+    boards.addListener(board -> review.accept(board.group().id()));
+    boards.addCloseListener(review);
+  }
+
+  boolean isSuperseded(GroupId id) {
+    Board replica = boards.get(id);
+    return replica != null && replica.group().isFrozen();
   }
 
   /** A name stands for one content: it changes if the replica goes on, and freezes again. */

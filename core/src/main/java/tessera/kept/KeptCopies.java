@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,6 +116,7 @@ public final class KeptCopies {
     this.reader = new CopyReader(setAside, apps, roomBytes, this::onReadThrough, clock, metrics);
     this.examinationTimer = clock.timer(this::examineFirst);
     setAside.followLost(this::onSetAside);
+    frozen.follow(() -> listener.run());
   }
 
   /** Replaces the deterministic worker. */
@@ -129,12 +129,16 @@ public final class KeptCopies {
     return new Report.Copies(byName.values().stream().map(this::describe).toList());
   }
 
-  /** Lists the copies that are set aside. Their names last, unlike those of frozen replicas. */
-  Stream<Report.KeptCopy> listSetAside() {
-    return byName.values().stream().filter(kept -> !kept.copy.isInPlace()).map(this::describe);
+  /** Leaves out the replicas that count as copies only for as long as a fence lasts. */
+  List<Report.KeptCopy> listLasting() {
+    updateFrozen("");
+    return byName.values().stream()
+        .filter(kept -> !kept.copy.isInPlace() || frozen.isSuperseded(kept.copy.group()))
+        .map(this::describe)
+        .toList();
   }
 
-  /** Sets what runs whenever {@link #listSetAside} may have changed. */
+  /** Sets what runs whenever {@link #listLasting} may have changed. */
   void useListener(Runnable other) {
     listener = other;
   }

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -7,9 +8,12 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
@@ -79,19 +83,6 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server reports its copies a second late",
-      withExceptions = AssertionError.class)
-  void aDeletedCopyIsNotListedThoughItsServerFailsAtOnce() {
-    order(new Command.Delete(keepCopyOnD().board()), A);
-
-    fleet.crash(D);
-    fleet.runFor(AGES);
-
-    assertThat(status(A).keptCopies()).isEmpty();
-  }
-
-  @Test
   void aCopyIsNotListedOnceItsServerHasRunWithoutIt() {
     keepCopyOnD();
 
@@ -158,6 +149,105 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
     List<String> kept = keptStatesOf("north", A);
     Violation.require(
         kept.stream().anyMatch(it -> it.contains("unseen")), "a confirmed edit stays", "%s", kept);
+  }
+
+  @Test
+  void aDeletedCopyIsNotListedThoughItsServerFailsAtOnce() {
+    order(new Command.Delete(keepCopyOnD().board()), A);
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).isEmpty();
+  }
+
+  @Test
+  void theCopyOfARemovedServerStaysListedWhileItIsDownUntilItIsDeleted() {
+    Report.KeptCopy copy = keepCopyOnD();
+    await(() -> ask(new Command.Remove(D), A) instanceof Report);
+    fleet.runFor(AGES);
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).containsExactly(copy);
+    assertThat(BackupOfFleet.take(fleet).manifest().boards()).hasSize(1);
+    order(new Command.Delete(copy.board()), A);
+    fleet.runFor(NOTICED);
+    assertThat(status(A).keptCopies()).isEmpty();
+  }
+
+  @Test
+  void theCopyOfAServerThatIsOnlyDownCannotBeDeleted() {
+    Report.KeptCopy copy = keepCopyOnD();
+    fleet.crash(D);
+
+    assertThat(ask(new Command.Delete(copy.board()), A)).isNotInstanceOf(Report.class);
+
+    fleet.runFor(NOTICED);
+    assertThat(status(A).keptCopies()).containsExactly(copy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrozenReplicaStaysListedWhileItsServerIsDown(boolean hasRestartedFrozen) {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    confirm("before", D);
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+    beginAsking(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runUntil(
+        () -> requireNonNull(fleet.server(A).directory().board("north")).roster().isDecreed());
+    fleet.crash(F);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    if (hasRestartedFrozen) {
+      fleet.restart(D);
+      fleet.runFor(AGES);
+    }
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).singleElement().matches(it -> it.setAsideAt() == null);
+  }
+
+  @Test
+  void moreCopiesThanOneReportHoldsStayListed() {
+    beginUnchecked(FleetLayout.of(6));
+    List<String> names = IntStream.range(0, 1_010).mapToObj(i -> "b" + i).toList();
+    names.forEach(name -> fleet.createBoard(name, D, E, F));
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    names.forEach(name -> await(() -> addTo(name, "unseen", D) instanceof Answer.Confirmed));
+    fleet.crash(D, E);
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    await(
+        () ->
+            ask(new Command.AcceptLoss(List.of(D, E), Command.ALL_BOARDS, true), A)
+                instanceof Answer.Invalid);
+    fleet.restart(D);
+    fleet.runFor(AGES.multipliedBy(2));
+
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+
+    assertThat(status(A).keptCopies()).hasSameSizeAs(names);
+  }
+
+  @Test
+  void aCopyStaysListedIfItsServerFailsJustAfterAStart() {
+    Report.KeptCopy copy = keepCopyOnD();
+    fleet.restart(D);
+    fleet.runUntil(fleet.server(D)::isReady);
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).containsExactly(copy);
   }
 
   private SimulatedBoard beginWithLongHistory() {

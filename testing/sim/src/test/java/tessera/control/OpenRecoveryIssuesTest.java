@@ -9,7 +9,6 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,6 @@ import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.directory.DirectoryApp;
-import tessera.directory.FleetPosition;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
@@ -44,27 +42,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
 
   @Test
   @ExpectedToFail(
-      value = "servers do not offer drains to a recovered directory",
-      withExceptions = Violation.class)
-  void aDrainOutlivesALossOfTheDirectory() {
-    beginUnchecked(FleetLayout.of(6));
-    fleet.runFor(NOTICED);
-    fleet.crash(C);
-    order(new Command.Drain(F), A);
-    fleet.runFor(NOTICED);
-    fleet.wipe(A, B);
-    fleet.restart(C);
-    fleet.runFor(NOTICED);
-
-    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
-    fleet.runFor(AGES);
-
-    FleetPosition drained = Objects.requireNonNull(fleet.server(C).directory().position(F));
-    Violation.require(!drained.isActive(), "a drain lasts until it is undone", "%s", drained);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "the last era goes on even if nobody has edited it",
       withExceptions = Violation.class)
   void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
@@ -79,28 +56,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
 
     String state = stateVia(A);
     Violation.require(state.contains("majority"), "a confirmed edit stays", "%s", state);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the process that was chosen may begin an era",
-      withExceptions = Violation.class)
-  void aRestartDuringAnAcceptedLossNeedsNoSecondCommand() {
-    beginWithNorth();
-    fleet.crash(D, E);
-    fleet.runFor(NOTICED);
-    beginAsking(new Command.AcceptLoss(List.of(D, E), "north", true), A);
-    fleet.runUntil(
-        () ->
-            Stream.of(A, B, C)
-                .flatMap(id -> fleet.server(id).directory().boards().stream())
-                .anyMatch(board -> board.roster().isDecreed()));
-
-    fleet.restart(F);
-    fleet.runFor(AGES);
-
-    Answer edit = add("after", F);
-    Violation.require(edit instanceof Answer.Confirmed, "a restart costs only time", "%s", edit);
   }
 
   @Test

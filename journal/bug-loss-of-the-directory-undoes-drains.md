@@ -1,0 +1,26 @@
+# A loss of the directory undid drains and removals
+
+## How it showed
+
+It was a known issue. If the survivor had missed a drain, the recovered directory gave boards to a server that the operator was about to wipe.
+
+## Cause
+
+Servers offered the boards, deletions and registrations that their mirrors had, but not what was to become of each server.
+
+## Fix
+
+A keeper whose mirror was ahead of the survivor orders those drains and removals again during the recovery's first 5 s (`DrainRecovery`). They are ordinary changes, so no format changes.
+
+## Test
+
+`DrainRecoveryTest`.
+
+## Cost
+
+A drain that was both ordered and undone in the lost edits can return.
+
+## What is left
+
+A lost undrain stays lost. So does a drain that the directory would now refuse, as for a server with a board that has no majority, and the removal of a server of which the survivor has no record.
+A pin or a deletion that is on no surviving disk cannot be restored by any means.
