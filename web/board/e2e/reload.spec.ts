@@ -111,7 +111,6 @@ test("typing that begins during a move returns with the ship", async ({ open }) 
   release();
 
   await expect(ada.saving).toHaveText("Nothing pending");
-  await ada.button("Unsaved: Aurora").click();
   await expect(ada.form.getByLabel("Note")).toHaveValue("Needs a pilot");
   await ada.button("Save").click();
   await expectCall(home, "a", { note: "Needs a pilot" });
