@@ -170,7 +170,12 @@ inline finish(attempt) {
  */
 inline leaveChanges() {
   for (i : 1 .. VIEWS) {
-#ifndef NO_RECHECK
+#ifdef HOST_IS_ASKED_ONCE
+    if
+    :: change[i].from[me].intact -> discard(change[i].from[me])
+    :: else
+    fi;
+#elif !defined(NO_RECHECK)
     discard(change[i].from[me]);
 #endif
     if
@@ -451,6 +456,17 @@ inline restartWithBadDisk() {
 
 /* ---- The members ----------------------------------------------------------------------------- */
 
+#ifdef SILENT_IS_MISSING
+#define mayBeMissing true
+#else
+#define mayBeMissing (!my.intact && my.log.length == 0)
+#endif
+
+/* The host says that it lacks this member's lane. Nothing is promised, and no view names it. */
+inline hostAnswers(n) {
+  d_step { change[n].phase == COLLECTING -> change[n].from[me].counts = 1 }
+}
+
 proctype Server(byte me) {
   byte looksIntact, oldView, oldLength;
   do
@@ -472,6 +488,17 @@ proctype Server(byte me) {
   :: d_step { !hasAllOf(safe) -> fetchFrom(safe); tidy() } /* Learn in the background. */
   :: d_step { restart() }
   :: restartWithBadDisk()
+#ifdef MISSING_LANES
+  :: d_step { mayBeMissing -> restart() };
+    do
+    :: hostAnswers(1)
+    :: hostAnswers(2)
+    :: hostAnswers(VIEWS)
+    :: break
+    od;
+    skip;
+    d_step { restart() }
+#endif
   od
 }
 

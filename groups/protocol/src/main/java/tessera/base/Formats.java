@@ -54,6 +54,9 @@ public final class Formats {
   /** An heir claims a deposited proof, and a lineage logs the mark from which it was inherited. */
   public static final int CLAIMED_PROOFS = 12;
 
+  /** A host answers for the lanes that it has lost with its disk. */
+  public static final int MISSING_LANES = 12;
+
   /** A server that agrees to a group of the library says whether it is new. */
   public static final int NEW_FOUNDERS = 12;
 

@@ -19,7 +19,8 @@ public interface Links {
     PROGRESS,
     MEMBERSHIP_BATCH,
     AUDIT,
-    CREATION
+    CREATION,
+    LANES
   }
 
   /**
@@ -120,6 +121,11 @@ public interface Links {
 
   default Distance distanceTo(ServerId peer) {
     return Distance.UNKNOWN;
+  }
+
+  /** Returns whether this node's process is known to have no lane with that number. */
+  default boolean lacksLane(int lane) {
+    return false;
   }
 
   /** Returns this node's part of a limit on a whole server's queues, which its lanes divide. */

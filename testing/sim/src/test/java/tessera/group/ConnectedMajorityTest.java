@@ -10,7 +10,10 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -21,11 +24,56 @@ import tessera.sim.world.SimulatedFolder;
 
 /** A board should go on if a majority is connected and has every confirmed edit. */
 final class ConnectedMajorityTest extends GroupScenario {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBoardGoesOnAfterACrashOfAllThoughOneServerReturnsEmptyWithFewerLanes(boolean reboots) {
+    beginOnSecondLaneOfF();
+
+    Stream.of(D, E, F).forEach(server -> fleet.server(server).stayBooted(!reboots));
+    fleet.crash(D, E, F);
+    fleet.server(F).wipe(1);
+    fleet.restart(D, E, F);
+
+    requireProgress();
+    recover();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a lane that no longer exists never reports, and a total restart needs all reports",
-      withExceptions = Violation.class)
-  void aBoardGoesOnAfterACrashOfAllThoughOneServerReturnsEmptyWithFewerLanes() {
+  void aLaneThatIsOnlySilentIsNotTakenForMissing() {
+    beginOnSecondLaneOfF();
+
+    fleet.server(F).folder().disk(1).stall(true);
+    confirmVia(D);
+    fleet.runFor(AGES);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Refused.class);
+  }
+
+  /** The host may have restarted with the lane since, and that may have confirmed edits. */
+  @Test
+  void theWordOfAHostCountsOnlyIfItIsRepeatedAfterTheReports() {
+    beginOnSecondLaneOfF();
+    fleet.crash(D, E, F);
+    fleet.server(F).wipe(1);
+    fleet.restart(D, E, F);
+    fleet.runUntil(() -> Stream.of(D, E).anyMatch(this::hasProposedOnSecondLane));
+
+    network.partition(List.of(F));
+    fleet.runFor(AGES);
+
+    assertStuck(D, E);
+    network.heal();
+    requireProgress();
+  }
+
+  private boolean hasProposedOnSecondLane(ServerId server) {
+    return fleet.server(server).node(1).metrics().all().stream()
+        .anyMatch(it -> it.name().equals("views_proposed_total") && it.value().getAsLong() > 0);
+  }
+
+  private void beginOnSecondLaneOfF() {
     begin(THREE.withLanes(2));
     board =
         Stream.of(board, fleet.createBoard("south-quay", D, E, F))
@@ -33,12 +81,6 @@ final class ConnectedMajorityTest extends GroupScenario {
             .findAny()
             .orElseThrow();
     confirmVia(D);
-
-    killWithoutAReboot(D, E, F);
-    fleet.server(F).wipe(1);
-    fleet.restart(D, E, F);
-
-    requireProgress();
   }
 
   @Test

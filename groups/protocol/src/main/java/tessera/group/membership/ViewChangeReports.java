@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import tessera.base.Counter;
 import tessera.group.message.Admissions;
 import tessera.group.message.QuorumRule;
@@ -18,6 +20,7 @@ import tessera.group.message.ViewChangeMessage;
 import tessera.group.message.Viewstamp;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
+import tessera.group.peer.LaneInquiry;
 import tessera.group.store.HardState;
 
 /**
@@ -47,6 +50,7 @@ final class ViewChangeReports {
   private final Map<GroupPeer, ViewChangeMessage.Report> reports =
       new TreeMap<>(Comparator.comparing(GroupPeer::server));
   private final Set<GroupPeer> rechecked = new TreeSet<>(Comparator.comparing(GroupPeer::server));
+  private final Map<GroupPeer, LaneInquiry.Recheck> missing = new HashMap<>();
   private int round;
   private boolean isRechecking;
 
@@ -91,7 +95,8 @@ final class ViewChangeReports {
   }
 
   boolean isQuorum() {
-    return reports.containsKey(peers.self()) && ruleMetBy(reports.keySet()).isPresent();
+    return reports.containsKey(peers.self())
+        && ruleMetBy(reports.keySet(), this::mayProveMissing).isPresent();
   }
 
   /** A member that has become proven since its report still counts as that report says. */
@@ -100,8 +105,15 @@ final class ViewChangeReports {
         .ruleMetBy(
             servers,
             peer -> has(peer) ? reportOf(peer).voter() : peer.memberStatus().voter(),
+            this::mayProveMissing,
             founding)
         .isPresent();
+  }
+
+  private boolean mayProveMissing(GroupPeer lane) {
+    return isRechecking
+        ? missing.containsKey(lane) && missing.get(lane).mayPass()
+        : lane.missingLane().isPresent();
   }
 
   boolean isRechecking() {
@@ -112,6 +124,10 @@ final class ViewChangeReports {
   int beginRecheck(Admissions carriedOut) {
     isRechecking = true;
     round++;
+    missing.clear();
+    for (GroupPeer peer : peers.all()) {
+      peer.missingLane().ifPresent(inquiry -> missing.put(peer, inquiry.recheck()));
+    }
     for (GroupPeer reporter : reports.keySet()) {
       if (!reporter.equals(peers.self())) {
         reporter.send(new ViewChangeMessage.Recheck(number, round, carriedOut));
@@ -127,7 +143,7 @@ final class ViewChangeReports {
    * reporter knowing.
    */
   Optional<Cut> cut() {
-    return ruleMetBy(rechecked)
+    return ruleMetBy(rechecked, lane -> missing.containsKey(lane) && missing.get(lane).hasPassed())
         .filter(unused -> rechecked.contains(peers.self()))
         .map(
             rule -> {
@@ -150,8 +166,9 @@ final class ViewChangeReports {
         && inView.stream().noneMatch(ViewChangeMessage.Report::installed);
   }
 
-  private Optional<QuorumRule> ruleMetBy(Collection<GroupPeer> servers) {
-    return peers.ruleMetBy(servers, peer -> reportOf(peer).voter(), founding);
+  private Optional<QuorumRule> ruleMetBy(
+      Collection<GroupPeer> servers, Predicate<GroupPeer> isMissing) {
+    return peers.ruleMetBy(servers, peer -> reportOf(peer).voter(), isMissing, founding);
   }
 
   private ViewChangeMessage.Report reportOf(GroupPeer peer) {

@@ -1,5 +1,6 @@
 package tessera.group.message;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tessera.base.Decoder;
@@ -93,6 +94,15 @@ public enum QuorumRule {
       return Optional.of(FOUNDING);
     }
     return Optional.empty();
+  }
+
+  /** Whether these members satisfy {@link #WHOLE_ROSTER}, if all others report an empty disk. */
+  public static boolean sufficeBesideLostDisks(List<Voter> voters, Roster roster) {
+    var all = new ArrayList<>(voters);
+    while (all.size() < roster.size()) {
+      all.add(new Voter(LogTrust.NONE, false, Standing.UNKNOWN));
+    }
+    return metBy(all, roster, false).equals(Optional.of(WHOLE_ROSTER));
   }
 
   public String metric() {

@@ -3,6 +3,7 @@ package tessera.group.peer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
@@ -182,6 +183,16 @@ public final class GroupPeer implements Links.Source {
 
   public void setEstranged(boolean isEstranged) {
     this.isEstranged = isEstranged;
+  }
+
+  /** Whether the peer is a silent lane that its host may have lost with its disk. */
+  boolean mayBeMissing() {
+    return isSuspected() && server().lane() > 0;
+  }
+
+  /** Returns the inquiry about such a lane, if its host has lately said that it lacks it. */
+  public Optional<LaneInquiry> missingLane() {
+    return Optional.ofNullable(neighbour.inquiry()).filter(LaneInquiry::seemsMissing);
   }
 
   public boolean isGone() {

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -44,16 +46,32 @@ public final class NeighbourTable {
   private final Set<Neighbour> dozedOver = new LinkedHashSet<>();
   private final Clock.Timer alarm;
   private final int manyGroups;
+  private final IntSupplier format;
+  private final Clock clock;
   private @Nullable Neighbour lastFound;
   private NameRegistry registry = NameRegistry.NONE;
   private @Nullable GroupId registryKeeper;
 
-  public NeighbourTable(Member self, Links links, Liveness liveness, int manyGroups, Clock clock) {
+  public NeighbourTable(
+      Member self,
+      Links links,
+      Liveness liveness,
+      int manyGroups,
+      IntSupplier format,
+      Clock clock) {
+    this.format = format;
+    this.clock = clock;
     this.manyGroups = manyGroups;
     this.alarm = clock.timer(this::rouse);
     this.self = self;
     this.links = links;
     this.liveness = liveness;
+    links.register(Links.Protocol.LANES, new LaneInquiry.Receiver(links, this::inquiryAbout));
+  }
+
+  private @Nullable LaneInquiry inquiryAbout(ServerId lane) {
+    Neighbour neighbour = byServer.get(lane);
+    return neighbour == null ? null : neighbour.inquiry;
   }
 
   public void useRegistry(NameRegistry registry, GroupId keeper) {
@@ -162,6 +180,7 @@ public final class NeighbourTable {
     private boolean room;
     private boolean slow;
     private @Nullable ProgressBatcher feed;
+    private @Nullable LaneInquiry inquiry;
 
     private Neighbour(ServerId server) {
       this.server = server;
@@ -248,6 +267,26 @@ public final class NeighbourTable {
       return feed;
     }
 
+    /** Asks this lane's host about it, until the lane is alive or shares no group with this one. */
+    void inquire() {
+      if (inquiry == null
+          && verdict != Liveness.Verdict.ALIVE
+          && format.getAsInt() >= Formats.MISSING_LANES) {
+        inquiry = new LaneInquiry(server, links, clock, () -> peers.forEach(GroupPeer::onJudged));
+      }
+    }
+
+    @Nullable LaneInquiry inquiry() {
+      return inquiry;
+    }
+
+    private void endInquiry() {
+      if (inquiry != null) {
+        inquiry.close();
+        inquiry = null;
+      }
+    }
+
     void add(GroupPeer peer) {
       peers.add(peer);
     }
@@ -258,6 +297,7 @@ public final class NeighbourTable {
         byServer.remove(server);
         lastFound = null;
         liveness.release(server);
+        endInquiry();
       }
     }
 
@@ -266,6 +306,9 @@ public final class NeighbourTable {
       steady = liveness.isSteady(server);
       room = liveness.hasRoom(server);
       slow = liveness.isSlow(server);
+      if (verdict == Liveness.Verdict.ALIVE) {
+        endInquiry();
+      }
     }
   }
 }

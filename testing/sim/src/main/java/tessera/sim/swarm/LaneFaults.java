@@ -2,6 +2,7 @@ package tessera.sim.swarm;
 
 import java.time.Duration;
 import java.util.List;
+import tessera.base.Formats;
 import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
@@ -28,6 +29,12 @@ final class LaneFaults {
       victim.wipe(context.random.between(1, MOST_LANES));
     }
     ServerFaults.crash(context, victim);
+    if (victim.folder().hasShrunk() && context.random.oneIn(2)) {
+      // Its groups then need a report from every member, even from the lanes that are gone.
+      context
+          .others(victim)
+          .forEach(other -> ServerFaults.crash(context, context.fleet.server(other)));
+    }
   }
 
   static void wipeLane(FaultContext context, SimulatedServer victim) {
@@ -53,9 +60,10 @@ final class LaneFaults {
   }
 
   /**
-   * Plays the operator once all faults have ended. A lane that is gone is like a server that never
-   * returns, so its board may wait if another member has restarted before the repair. The remedy is
-   * to start the server with its former number of lanes. Any other board must repair itself.
+   * Plays the operator once all faults have ended. In format 11, a lane that is gone is like a
+   * server that never returns, so its board may wait if another member has restarted before the
+   * repair. The remedy is to start the server with its former number of lanes. Any other board must
+   * repair itself.
    */
   static void attend(FaultContext context) {
     List<SimulatedServer> shrunk =
@@ -64,7 +72,8 @@ final class LaneFaults {
       context.fleet.runFor(GRACE);
     }
     for (SimulatedServer server : shrunk) {
-      if (context.groups().stream().anyMatch(board -> waitsForGoneLane(board, server))) {
+      if (server.metric("format") < Formats.MISSING_LANES
+          && context.groups().stream().anyMatch(board -> waitsForGoneLane(board, server))) {
         server.folder().growTo(server.folder().mostLanes());
         context.fleet.restart(server.id());
       }
