@@ -74,11 +74,16 @@ public final class FileGuard implements AutoCloseable {
     }
   }
 
+  /** Waits until a new check has found the files in place, but not for ever. */
+  void awaitCheck() {
+    boolean unused = await(System.nanoTime() + CLOSE_PATIENCE.toNanos());
+  }
+
   /** Ends the guard after a last check. */
   @Override
   public void close() {
     if (ALL.remove(this)) {
-      boolean unused = await(System.nanoTime() + CLOSE_PATIENCE.toNanos());
+      awaitCheck();
       thread.shutdown();
     }
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,10 @@ public final class GuardedFolder {
   /** Has every name whose file could be opened. */
   private final Map<String, OpenFile> opened = new HashMap<>();
 
+  /** The size that each open file had after its owner's last change. */
+  private final Map<String, Long> sizes = new HashMap<>();
+
+  private Consumer<String> shortenedListener = name -> {};
   private boolean isListed;
   private int checksToSkip;
 
@@ -67,6 +72,13 @@ public final class GuardedFolder {
     } catch (IOException e) {
       LOG.warn("Cannot list {} yet: {}", folder, e.toString());
     }
+  }
+
+  /**
+   * Sets the listener that is told, on any thread, of a file that another program has shortened.
+   */
+  public synchronized void onShortened(Consumer<String> listener) {
+    shortenedListener = listener;
   }
 
   /** Returns the names of the files, whatever other programs have done to them. */
@@ -115,6 +127,7 @@ public final class GuardedFolder {
       Path path = folder.resolve(name);
       file = new OpenFile(FileIdentity.of(path), FileChannel.open(path, READ));
       opened.put(name, file);
+      sizes.put(name, file.channel().size());
     }
     return file.channel();
   }
@@ -139,7 +152,9 @@ public final class GuardedFolder {
     try (var file = FileChannel.open(path, CREATE, WRITE)) {
       names.add(name);
       open(name);
+      sizes.remove(name);
       change.apply(file);
+      sizes.put(name, file.size());
     }
     if (!isInPlace(name)) {
       throw new IOException("another program has replaced " + path + " during a write");
@@ -161,6 +176,7 @@ public final class GuardedFolder {
   }
 
   private void close(String name) throws IOException {
+    sizes.remove(name);
     OpenFile file = opened.remove(name);
     if (file != null) {
       file.channel().close();
@@ -206,7 +222,14 @@ public final class GuardedFolder {
       if (names.contains(name)) {
         tryToOpen(name);
       }
-    } else if (!isInPlace(name)) {
+      return;
+    }
+    if (sizeOf(name) < sizes.getOrDefault(name, 0L)) {
+      sizes.put(name, sizeOf(name));
+      LOG.warn("Another program has emptied or shortened {}", folder.resolve(name));
+      shortenedListener.accept(name);
+    }
+    if (!isInPlace(name)) {
       copy(name, sizeOf(name));
       LOG.warn("Another program has deleted or replaced {}; it is put back", folder.resolve(name));
     }
@@ -308,6 +331,7 @@ public final class GuardedFolder {
           close(name);
         } finally {
           opened.put(name, file);
+          sizes.put(name, channel.position());
         }
       }
       sync(folder);

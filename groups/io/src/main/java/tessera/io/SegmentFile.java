@@ -100,6 +100,10 @@ final class SegmentFile implements Closeable {
     return identity.path();
   }
 
+  FileIdentity identity() {
+    return identity;
+  }
+
   int size() {
     return size;
   }

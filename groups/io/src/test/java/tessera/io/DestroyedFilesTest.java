@@ -108,7 +108,8 @@ final class DestroyedFilesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deletedFilesArePutBackAndLocked(boolean deletesFolder) throws IOException {
-    for (String name : List.of("log.lock", "log.marks", "000000000001.log")) {
+    for (String name :
+        List.of("log.lock", "log.marks", "000000000001.log", "000000000001.segment")) {
       Files.delete(folder.resolve(name));
     }
     if (deletesFolder) {

@@ -92,14 +92,14 @@ final class FailedReadsTest {
     restart();
     device.recover();
 
-    Files.delete(segment);
+    deleteAllNames();
 
     assertWholeAfterMending();
   }
 
   @Test
   void aDeletedFileIsPutBackOnlyOnceItCanBeRead() throws IOException {
-    Files.delete(segment);
+    deleteAllNames();
     device.failAll();
     assertThat(files.mend(losses::add)).isFalse();
 
@@ -110,7 +110,7 @@ final class FailedReadsTest {
 
   @Test
   void aDeletedFileWithABadSectorIsALoss() throws IOException {
-    Files.delete(segment);
+    deleteAllNames();
     device.fail(0, SECTOR_BYTES);
 
     assertThat(files.mend(losses::add)).isTrue();
@@ -159,6 +159,11 @@ final class FailedReadsTest {
 
   private SegmentFiles open() throws IOException {
     return SegmentFiles.open(folder, (path, channel) -> device.reading(channel::read));
+  }
+
+  private void deleteAllNames() throws IOException {
+    Files.delete(segment);
+    SecondNames.remove(segment);
   }
 
   private void restart() throws IOException {

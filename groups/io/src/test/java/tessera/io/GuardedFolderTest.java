@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,21 @@ final class GuardedFolderTest {
     }
 
     assertThat(own).hasContent("own");
+  }
+
+  @Test
+  void theOwnerIsToldOnceOfAFileThatWasShortenedInPlace() throws IOException {
+    var told = new ArrayList<String>();
+    files.onShortened(told::add);
+    files.change("1.pack", file -> file.truncate(2));
+    assertThat(files.putBack()).isTrue();
+    assertThat(told).isEmpty();
+
+    Files.write(own, new byte[0]);
+
+    assertThat(files.putBack()).isTrue();
+    assertThat(files.putBack()).isTrue();
+    assertThat(told).containsExactly("1.pack");
   }
 
   @Test

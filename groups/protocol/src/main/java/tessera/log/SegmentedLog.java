@@ -146,7 +146,9 @@ public final class SegmentedLog implements Log {
     boolean isDamageNew = recovered.stream().anyMatch(Recovered::isFlawed);
     List<Long> bad = scanner.unreadableFrom(isDamageNew ? 0 : keptEnd, tail.segmentBytes());
     return (isDamageNew && hasImages())
-        || (hasMetFlaw && bad.stream().anyMatch(sector -> sector < tail.position()));
+        || (hasMetFlaw
+            && scanner.syncedBatches() > 0
+            && bad.stream().anyMatch(sector -> sector < tail.position()));
   }
 
   @Override

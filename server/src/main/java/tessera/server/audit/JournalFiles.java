@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,9 @@ final class JournalFiles {
   /** Where the first line that is known to be damaged begins, in each journal that has one. */
   private final Map<Long, Long> damagedAt = new HashMap<>();
 
+  /** The files that another program has shortened, and that have not been looked at since. */
+  private final Set<String> shortened = ConcurrentHashMap.newKeySet();
+
   JournalFiles(Path folder, Path reserve, FileSync sync) {
     this.reserve = new JournalReserve(reserve, sync);
     this.sync = sync;
@@ -80,10 +84,19 @@ final class JournalFiles {
     return reserve.putBack() && areJournalsInPlace;
   }
 
+  /** Sets the listener that is told, on any thread, when {@link #damage} has news. */
+  void onShortened(Runnable listener) {
+    files.onShortened(
+        name -> {
+          shortened.add(name);
+          listener.run();
+        });
+  }
+
   /** Returns each journal's length. The first call checks every file. */
   NavigableMap<Long, Long> lengths() throws IOException {
     if (lengths == null) {
-      files.names().forEach(name -> unread.add(HexFormat.fromHexDigitsToLong(name, 0, NAME_CHARS)));
+      files.names().forEach(name -> unread.add(journalOf(name)));
       syncFolder();
       lengths = new TreeMap<>(Long::compareUnsigned);
       check(lengths);
@@ -160,17 +173,35 @@ final class JournalFiles {
   /** Overwrites damage with these bytes, if they cover its start. */
   private void mend(long journal, long offset, byte[] bytes) throws IOException {
     long from = damagedAt.getOrDefault(journal, -1L);
-    long inFile = lengths().getOrDefault(journal, 0L) - tails.getOrDefault(journal, NOTHING).length;
-    long to = Math.min(offset + bytes.length, inFile);
+    long to = Math.min(offset + bytes.length, bytesInFile(journal));
     if (from >= offset && from < to) {
       write(journal, from, Arrays.copyOfRange(bytes, (int) (from - offset), (int) (to - offset)));
-      var left = new TreeSet<Long>();
-      scan(journal, left::add);
-      damagedAt.compute(journal, (unused, before) -> left.pollFirst());
+      findDamage(journal);
     }
   }
 
+  private long bytesInFile(long journal) throws IOException {
+    return lengths().getOrDefault(journal, 0L) - tails.getOrDefault(journal, NOTHING).length;
+  }
+
+  private void findDamage(long journal) throws IOException {
+    var found = new TreeSet<Long>();
+    long end = scan(journal, found::add);
+    if (files.sizeOf(nameOf(journal)) < bytesInFile(journal)) {
+      found.add(end);
+    }
+    damagedAt.compute(journal, (unused, before) -> found.pollFirst());
+  }
+
   Map<Long, Long> damage() {
+    for (String name : List.copyOf(shortened)) {
+      shortened.remove(name);
+      try {
+        findDamage(journalOf(name));
+      } catch (IOException e) {
+        damagedAt.put(journalOf(name), 0L);
+      }
+    }
     return Map.copyOf(damagedAt);
   }
 
@@ -400,6 +431,10 @@ final class JournalFiles {
 
   private Path pathOf(long journal) {
     return folder.resolve(nameOf(journal));
+  }
+
+  private static long journalOf(String name) {
+    return HexFormat.fromHexDigitsToLong(name, 0, NAME_CHARS);
   }
 
   private static String nameOf(long journal) {

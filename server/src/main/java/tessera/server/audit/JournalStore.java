@@ -56,6 +56,7 @@ final class JournalStore {
     this.fileThread = fileThread;
     this.protocolThread = protocolThread;
     this.clock = clock;
+    files.onShortened(() -> protocolThread.execute(() -> run(() -> true, false, unused -> {})));
   }
 
   /** Learns which journals earlier runs have left, and again later while some cannot be read. */

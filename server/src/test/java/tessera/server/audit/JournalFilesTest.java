@@ -37,6 +37,24 @@ final class JournalFilesTest {
   }
 
   @Test
+  void aJournalThatIsEmptiedInPlaceIsDamagedUntilAPeerHasSentAllOfIt() throws IOException {
+    JournalFiles files = open();
+    files.onShortened(() -> {});
+    files.append(1, 0, LINE, true);
+    files.append(1, LINE.length, LINE, true);
+
+    Files.write(folder.resolve(JOURNAL), new byte[0]);
+    assertThat(files.putBack()).isTrue();
+
+    for (long offset : new long[] {0, LINE.length}) {
+      assertThat(files.damage()).containsEntry(1L, offset);
+      files.append(1, offset, LINE, false);
+    }
+    assertThat(files.damage()).isEmpty();
+    assertThat(open().page(Cursor.START).entries()).containsExactly(ENTRY, ENTRY);
+  }
+
+  @Test
   void aJournalThatCouldNotBeReadAtTheStartComesBack() throws IOException {
     open().append(1, 0, LINE, true);
     makeUnreadable(JOURNAL);

@@ -1,9 +1,9 @@
 package tessera.group.store;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.group.api.GroupId;
@@ -34,20 +34,23 @@ public final class ImageRecovery {
    * @param others takes from an image what is not of a group
    */
   public void takeBack(List<LogImage> images, Consumer<Log> others) {
-    var finished = new ArrayList<LogImage>();
+    // They go together, since each shows what is out of date in the one before it.
+    boolean isLastLook = images.stream().allMatch(LogImage::isFullyRead);
+    boolean isDone = isLastLook;
     for (int i = 0; i < images.size(); i++) {
-      LogImage image = images.get(i);
-      if (takeBack(image, images.subList(0, i), others) && image.isFullyRead()) {
-        finished.add(0, image);
-      } else {
-        finished.clear(); // The later ones must go on showing what is out of date in this one.
+      isDone &= takeBack(images.subList(0, i + 1), isLastLook, others);
+    }
+    if (isDone) {
+      for (int i = images.size() - 1; i >= 0; i--) {
+        log.removeImage(images.get(i));
       }
     }
-    finished.forEach(log::removeImage);
   }
 
-  /** Returns false if a read has failed. */
-  private boolean takeBack(LogImage image, List<LogImage> later, Consumer<Log> others) {
+  /** Takes from the last of these images. Returns false if a read has failed. */
+  private boolean takeBack(List<LogImage> images, boolean isLastLook, Consumer<Log> others) {
+    LogImage image = images.get(images.size() - 1);
+    List<LogImage> later = images.subList(0, images.size() - 1);
     SegmentedLog source = image.log();
     if (source == null) {
       return true;
@@ -55,13 +58,16 @@ public final class ImageRecovery {
     try {
       others.accept(source);
       var copies = new ImagedCopies(log, source, wallMillis);
-      copies.takeBack(image.isFullyRead());
+      copies.takeBack(isLastLook);
       takeBackTombstones(source);
-      var replicas = new ImagedReplicas(log, source, image.isFullyRead(), copies);
+      var replicas = new ImagedReplicas(log, source, isLastLook, copies);
       for (int number : source.ledgers(Log.Namespace.GROUP)) {
         var id = new GroupId(number);
         if (hasIntact(image, id) && later.stream().noneMatch(other -> hasIntact(other, id))) {
-          replicas.takeBack(id, later.stream().allMatch(other -> continues(other, image, id)));
+          replicas.takeBack(
+              id,
+              IntStream.range(0, later.size())
+                  .allMatch(i -> continues(images.get(i), images.get(i + 1), id)));
         }
       }
       return true;

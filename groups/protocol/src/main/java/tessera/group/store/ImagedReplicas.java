@@ -27,18 +27,18 @@ final class ImagedReplicas {
 
   private final Log log;
   private final Log image;
-  private final boolean isFullyRead;
+  private final boolean isLastLook;
   private final TombstoneStore tombstones;
   private final ImagedCopies copies;
 
   /**
-   * @param isFullyRead whether no later start will read this image. Only then is anything taken
-   *     back that may have been erased on purpose, or it would return at every start
+   * @param isLastLook whether no later start will read this image. Only then is anything taken back
+   *     that may have been erased on purpose, or it would return at every start
    */
-  ImagedReplicas(Log log, Log image, boolean isFullyRead, ImagedCopies copies) {
+  ImagedReplicas(Log log, Log image, boolean isLastLook, ImagedCopies copies) {
     this.log = log;
     this.image = image;
-    this.isFullyRead = isFullyRead;
+    this.isLastLook = isLastLook;
     this.tombstones = new TombstoneStore(log);
     this.copies = copies;
   }
@@ -70,10 +70,10 @@ final class ImagedReplicas {
     boolean isLacking =
         !wasErased
             && now.map(it -> hasCountedNowhereSince(then, it))
-                .orElse(target.wasDamaged() || isFullyRead);
+                .orElse(target.wasDamaged() || isLastLook);
     if (isLacking && isLatest && !wasLossAccepted) {
       putBack(id, then, now);
-    } else if ((isLacking || wasLossAccepted) && isFullyRead && source.lastIndex() > 0) {
+    } else if ((isLacking || wasLossAccepted) && isLastLook && source.lastIndex() > 0) {
       copies.addReplica(id, source);
     }
   }
