@@ -190,7 +190,9 @@ public final class Archive {
   }
 
   void forget(ArchiveStream stream) {
-    streams.remove(stream);
+    if (streams.remove(stream)) {
+      upkeep.onErased(stream.id());
+    }
   }
 
   void add(long stream, long ordinal, long millis, byte[] bytes, int offset, int length) {

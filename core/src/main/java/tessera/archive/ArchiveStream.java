@@ -25,7 +25,7 @@ public final class ArchiveStream {
     void onMissingChanged();
   }
 
-  private static final long NO_ID = 0;
+  static final long NO_ID = 0;
   private static final int MAX_REPLACED_RANGES = 16;
 
   private final Archive archive;

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ final class Survey implements Task {
   private final PackStore store;
   private final SharedRoom room;
   private final Map<Long, Item> items = new LinkedHashMap<>();
+  private final LongPredicate mayReturn;
   private final long lastKnownBatch;
   private final long targetBytes;
   private final Queue<Pack> unread = new ArrayDeque<>();
@@ -99,10 +101,12 @@ final class Survey implements Task {
   private boolean needsAnotherPass = true;
   private boolean areCutsPlanned;
   private long unreadablePacks;
+  private long ownerlessBytes;
 
   /**
    * Prepares a survey.
    *
+   * @param mayReturn whether a stream without an item must keep its entries
    * @param lastKnownBatch a batch that was written before the items were made. Later ones may have
    *     streams that are newer than the items
    * @param targetBytes the most that the wanted entries of all archives in the room may take
@@ -111,11 +115,13 @@ final class Survey implements Task {
       PackStore store,
       SharedRoom room,
       Collection<Item> items,
+      LongPredicate mayReturn,
       long lastKnownBatch,
       long targetBytes) {
     this.store = store;
     this.room = room;
     items.forEach(item -> this.items.put(item.stream, item));
+    this.mayReturn = mayReturn;
     this.lastKnownBatch = lastKnownBatch;
     this.targetBytes = targetBytes;
   }
@@ -136,6 +142,7 @@ final class Survey implements Task {
     }
     needsAnotherPass = false;
     unreadablePacks = 0;
+    ownerlessBytes = 0;
     waste.clear();
     opaque.clear();
     for (Item item : items.values()) {
@@ -154,7 +161,7 @@ final class Survey implements Task {
     for (Run run = cursor.next(); run != null; run = cursor.next()) {
       Item item = items.get(run.stream());
       allBytes += run.storedBytes();
-      wantedBytes += item == null ? 0 : count(run, item);
+      wantedBytes += item == null ? countOwnerless(run) : count(run, item);
       if (item != null && !item.replaced.isEmpty()) {
         shown.merge(item, run.ordinals(), Ranges::plus);
       }
@@ -171,6 +178,12 @@ final class Survey implements Task {
     if (wantedBytes < allBytes && pack.name().lastBatch() <= lastKnownBatch) {
       waste.add(new Waste(pack, 1 - (double) wantedBytes / allBytes));
     }
+  }
+
+  private long countOwnerless(Run run) {
+    long bytes = mayReturn.test(run.stream()) ? run.storedBytes() : 0;
+    ownerlessBytes += bytes;
+    return bytes;
   }
 
   /** Returns how many of the run's bytes are wanted. */
@@ -200,7 +213,7 @@ final class Survey implements Task {
     areCutsPlanned = true;
     List<Item> yielding = items.values().stream().filter(it -> it.retention.givesWay()).toList();
     long[] sizes = yielding.stream().mapToLong(item -> item.bytes).toArray();
-    long allBytes = items.values().stream().mapToLong(item -> item.bytes).sum();
+    long allBytes = ownerlessBytes + items.values().stream().mapToLong(item -> item.bytes).sum();
     long limit = room.limitOfEach(sizes, allBytes - Arrays.stream(sizes).sum(), targetBytes);
     for (Item item : yielding) {
       if (item.bytes > limit) {
@@ -231,7 +244,7 @@ final class Survey implements Task {
   /** Nothing is wanted of a stream that has been erased. */
   long floorOf(long stream) {
     Item item = items.get(stream);
-    return item == null ? Long.MAX_VALUE : item.floor;
+    return item != null ? item.floor : mayReturn.test(stream) ? 0 : Long.MAX_VALUE;
   }
 
   /**
@@ -240,7 +253,8 @@ final class Survey implements Task {
    */
   List<Pack> superfluous() {
     long lastWasted = waste.stream().mapToLong(it -> it.pack.name().lastBatch()).max().orElse(0);
-    return items.values().stream().allMatch(item -> item.wasWhole && item.unseen.isEmpty())
+    return !mayReturn.test(ArchiveStream.NO_ID)
+            && items.values().stream().allMatch(item -> item.wasWhole && item.unseen.isEmpty())
         ? opaque.stream().filter(pack -> pack.name().lastBatch() < lastWasted).toList()
         : List.of();
   }

@@ -1,8 +1,11 @@
 package tessera.archive;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,7 @@ final class Upkeep {
   private final Clock.Timer timer;
   private final Counter damaged;
   private final Counter cut;
+  private final Set<Long> erased = new HashSet<>();
   private Room room = Room.UNKNOWN;
   private long bytes;
   private boolean hasWriteFailed;
@@ -109,6 +113,10 @@ final class Upkeep {
   /** Returns whether the last survey could read all packs. */
   boolean hasReadAll() {
     return unreadablePacks == 0;
+  }
+
+  void onErased(long stream) {
+    erased.add(stream);
   }
 
   void onPackWritten() {
@@ -184,7 +192,8 @@ final class Upkeep {
     scrub = scrub == null ? new Scrub(store) : scrub;
     long targetBytes = room.isShort() ? room.targetBytes() : Long.MAX_VALUE;
     Map<ArchiveStream, Survey.Item> asked = items.get();
-    var survey = new Survey(store, shared, asked.values(), lastBatch, targetBytes);
+    var survey =
+        new Survey(store, shared, asked.values(), streamsThatMayReturn(), lastBatch, targetBytes);
     run(
         survey,
         () -> 0,
@@ -194,6 +203,18 @@ final class Upkeep {
           onCut(survey.entriesCut());
           run(new Sweep(store, shared, survey, targetBytes), () -> 0, () -> look(false));
         });
+  }
+
+  /**
+   * A damaged log has forgotten streams that nobody has erased, and a later start may find them.
+   */
+  private LongPredicate streamsThatMayReturn() {
+    if (!log.hasImages()) {
+      erased.clear();
+      return stream -> false;
+    }
+    Set<Long> gone = Set.copyOf(erased);
+    return stream -> !gone.contains(stream);
   }
 
   private void onCut(long entries) {

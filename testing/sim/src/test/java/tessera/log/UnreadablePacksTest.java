@@ -1,5 +1,6 @@
 package tessera.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -133,6 +134,23 @@ final class UnreadablePacksTest {
     fresh.awaitUpkeep();
 
     writer.assertHoldsAllFrom(1);
+  }
+
+  @Test
+  void aStreamThatTheLogHasForgottenKeepsItsEntriesWhileAnImageMayHaveIt() {
+    byte[] state = requireNonNull(archive.rig.history(0).state());
+    archive.rig.log.keepImage();
+    archive.rig.history(0).erase();
+    archive.rig.sync();
+    archive.restart();
+    archive.awaitUpkeep();
+
+    archive.rig.history(0).putState(state);
+    archive.rig.sync();
+    archive.restart();
+    archive.awaitUpkeep();
+
+    owner.assertHoldsAllFrom(1);
   }
 
   @Test
