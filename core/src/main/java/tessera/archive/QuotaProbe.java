@@ -1,6 +1,8 @@
 package tessera.archive;
 
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;
 
 /**
@@ -13,12 +15,14 @@ import tessera.runtime.Clock;
  * the trial before has freed, and so that a cut would help.
  */
 final class QuotaProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(QuotaProbe.class);
   private static final int UPKEEPS_TO_BE_SURE = 3;
   private static final int PIECES = 256;
 
   private final ArchiveFolder folder;
   private final SharedRoom room;
   private final ArchiveSettings settings;
+  private boolean isReached;
   private long refusedSinceNanos = Clock.NEVER;
 
   /** The least that the disk has reported as free since the refusals began. */
@@ -40,13 +44,25 @@ final class QuotaProbe {
     if (!seemsFree() || !isRefused()) {
       refusedSinceNanos = Clock.NEVER;
       leastFreeBytes = Long.MAX_VALUE;
+      isReached = false;
     } else if (refusedSinceNanos == Clock.NEVER
         || freeBytes - leastFreeBytes > settings.workingBytes()) {
       refusedSinceNanos = nowNanos;
     } else if (nowNanos - refusedSinceNanos >= UPKEEPS_TO_BE_SURE * settings.upkeepNanos()) {
       refusedSinceNanos = nowNanos;
       room.onQuotaReached(folder.space());
+      if (!isReached) {
+        isReached = true;
+        LOG.warn(
+            "The disk refuses writes although it shows free space, as under a quota. Raise that, or"
+                + " restart with a --history-share that fits in it.");
+      }
     }
+  }
+
+  /** Returns whether a quota has been found, and still refuses writes. */
+  boolean isReached() {
+    return isReached;
   }
 
   private boolean seemsFree() throws IOException {

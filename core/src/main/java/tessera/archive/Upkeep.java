@@ -28,6 +28,7 @@ final class Upkeep {
   /** What a look at the packs has shown. */
   private record Look(
       Room room,
+      long fullPercent,
       long bytes,
       long lastBatch,
       long damagedPacks,
@@ -48,6 +49,7 @@ final class Upkeep {
   private final Set<Long> erased = new HashSet<>();
   private Room room = Room.UNKNOWN;
   private long bytes;
+  private long fullPercent;
   private boolean hasWriteFailed;
   private long damagedPacks;
   private long readabilityChanges;
@@ -91,7 +93,7 @@ final class Upkeep {
         "archive_full_percent",
         "How much it takes of its share of the disk, or of what other files leave if that is less.",
         Metrics.Merge.MAX,
-        () -> room.fullPercent());
+        () -> fullPercent);
   }
 
   /** Surveys at once, because until then nobody knows whether the files have all entries. */
@@ -150,6 +152,7 @@ final class Upkeep {
           Room now = shared.measure(store.bytes(), store.folder().space());
           return new Look(
               now,
+              quota.isReached() ? 100 : now.fullPercent(),
               store.bytes(),
               store.lastBatch(),
               store.damagedPacks(),
@@ -164,6 +167,7 @@ final class Upkeep {
     noteAges.run();
     room = look.room;
     bytes = look.bytes;
+    fullPercent = look.fullPercent;
     if (look.damagedPacks > damagedPacks) {
       LOG.warn("A file of the history was damaged. Its edits will be copied from other servers.");
       damaged.add(look.damagedPacks - damagedPacks);

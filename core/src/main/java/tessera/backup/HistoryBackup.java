@@ -113,7 +113,7 @@ final class HistoryBackup {
   }
 
   private void finish(boolean isWhole) {
-    if (!records.isEmpty()) {
+    if (isWhole || !records.isEmpty()) {
       append(List.of(new HistoryItem.End(cutSeq)));
     }
     done.accept(new BackupManifest.History(List.copyOf(records), isWhole));

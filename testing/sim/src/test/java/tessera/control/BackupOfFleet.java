@@ -3,6 +3,8 @@ package tessera.control;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
@@ -25,20 +27,20 @@ final class BackupOfFleet {
   static List<BackupArchive> begin(SimulatedFleet fleet) {
     var records = new ArrayList<byte[]>();
     var taken = new ArrayList<BackupArchive>();
-    new Backup(
-            new SimulatedOperator(fleet, 1),
-            record -> {
-              records.add(record);
-              return records.size() - 1;
-            },
-            2)
-        .start(
-            manifest ->
-                taken.add(
-                    new BackupArchive(
-                        BackupManifest.fromBytes(manifest.toBytes()),
-                        records::get,
-                        List.of(new BerthPlanApp()))));
+    ToIntFunction<byte[]> file =
+        record -> {
+          records.add(record);
+          return records.size() - 1;
+        };
+    Consumer<BackupManifest> done =
+        manifest ->
+            taken.add(
+                new BackupArchive(
+                    BackupManifest.fromBytes(manifest.toBytes()),
+                    records::get,
+                    List.of(new BerthPlanApp())));
+    var backup = new Backup(new SimulatedOperator(fleet, 1), file, 2);
+    backup.start(states -> backup.addHistories(states, file, done));
     return taken;
   }
 

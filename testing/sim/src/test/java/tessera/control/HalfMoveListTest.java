@@ -17,11 +17,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.HalfMove;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
@@ -58,6 +60,24 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
     assertThat(boardsWith("after")).containsExactly("east", "west");
     assertExactlyTheHalvesAreListed(F);
     assertThat(status(F).recovered()).containsExactly("west");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a backup holds no tallies", withExceptions = Violation.class)
+  void aRestoredBoardStillListsItsHalfMoves() {
+    beginWith(64);
+    leaveBehind(I);
+    edit("lost", D, east, west);
+    lose(G, H);
+    assertThat(show("west", A).halfMoves()).hasSize(1);
+    var backup = BackupOfFleet.take(fleet);
+
+    beginUnchecked(FleetLayout.of(3));
+    BackupOfFleet.restore(backup, fleet);
+    fleet.runFor(AGES);
+
+    var shown = show("west", A);
+    Violation.require(shown.halfMoves().size() == 1, "a half move is listed", "%s", shown);
   }
 
   @Test

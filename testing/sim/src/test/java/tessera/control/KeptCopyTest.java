@@ -46,6 +46,21 @@ class KeptCopyTest extends TwoSidesScenario {
   private SimulatedBoard board;
 
   @Test
+  void aReplicaIsNotSetAsideWhileItImportsItsHistory() {
+    makeBoard();
+    confirmWithoutF("lost1");
+    acceptLossOfTwo();
+    fleet.restart(D);
+    board.on(D).replica().setImporting(true);
+
+    fleet.runFor(AGES);
+    assertThat(fleet.server(D).metric("set_aside_copies")).isZero();
+
+    board.on(D).replica().setImporting(false);
+    await(() -> fleet.server(D).metric("set_aside_copies") > 0);
+  }
+
+  @Test
   void everyServerListsAndReadsACopyEvenIfItKnowsOnlyItsOwnBoards() {
     var fewKeepers = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), 3);
     makeBoard(FleetLayout.of(9).with(fewKeepers), "north");

@@ -115,6 +115,26 @@ final class HistoryHandoverTest extends HistoryScenario {
   }
 
   @Test
+  void aReplicaTakesNoSnapshotWhileItImportsItsHistory() {
+    begin(THREE.withSmallSettings());
+    board.on(F).replica().setImporting(true);
+    fleet.isolate(F);
+    makeHistory();
+    long installed = fleet.server(F).metric("snapshots_installed_total");
+
+    fleet.heal();
+    fleet.runFor(AGES);
+    confirmVia(D);
+    fleet.crash(E);
+    fleet.runFor(AGES);
+    assertThat(fleet.server(F).metric("snapshots_installed_total")).isEqualTo(installed);
+
+    board.on(F).replica().setImporting(false);
+    fleet.runFor(AGES);
+    confirmVia(F);
+  }
+
+  @Test
   void aPeersSnapshotLeavesTheEditsThatNoPeerHas() {
     begin(THREE.withSmallSettings());
     confirmManyVia(D, 2); // Too few for a checkpoint.

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.Retention;
 import tessera.archive.SharedRoom;
 import tessera.log.ArchiveFixture.Owner;
+import tessera.sim.check.Violation;
 
 /** Tests that entries give way only to the share of the disk, and no further than it demands. */
 final class ArchiveRoomTest {
@@ -174,6 +176,34 @@ final class ArchiveRoomTest {
 
     assertThat(archive.rig.log.isExhausted()).isTrue();
     busy.assertHoldsAllFrom(1);
+  }
+
+  @Test
+  void aQuotaOnAVolumeOfOtherUsersRaisesTheAlert() {
+    reachAQuotaBesideOtherUsers();
+
+    assertThat(archive.metric("archive_full_percent")).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows whether the other files count against the same quota",
+      withExceptions = Violation.class)
+  void underAQuotaOnAVolumeOfOtherUsersTheOldestEntriesMakeRoom() {
+    reachAQuotaBesideOtherUsers();
+
+    long waiting = archive.metric("archive_backlog_bytes");
+    Violation.require(waiting == 0, "old history gives way", "%d bytes wait", waiting);
+  }
+
+  private void reachAQuotaBesideOtherUsers() {
+    archive.rig.disk.setCapacity(100_000_000);
+    archive.addOtherFile(10_000_000);
+    archive.folder.setQuota(11_000_000);
+    for (int round = 0; round < 6; round++) {
+      busy.append(3, 70_000);
+      archive.awaitUpkeep();
+    }
   }
 
   @Test
