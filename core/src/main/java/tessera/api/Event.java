@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
@@ -10,7 +11,18 @@ public sealed interface Event {
   String board();
 
   /** A multi-board edit that holds something on a board, with that board's part. */
-  record Held(EditId id, byte[] opsJson) {}
+  record Held(EditId id, byte[] opsJson) {
+    /** Compares the operations by content, which {@code equals} does not. */
+    public static boolean areSame(List<Held> some, List<Held> others) {
+      boolean same = some.size() == others.size();
+      for (int i = 0; same && i < some.size(); i++) {
+        same =
+            some.get(i).id.equals(others.get(i).id)
+                && Arrays.equals(some.get(i).opsJson, others.get(i).opsJson);
+      }
+      return same;
+    }
+  }
 
   /**
    * The board's pending holds. It is sent once a hold has lasted long enough for a person to

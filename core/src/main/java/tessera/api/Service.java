@@ -21,6 +21,12 @@ public interface Service {
   interface Watch {
     /** Ends the stream. No event is delivered afterwards. */
     void cancel();
+
+    /**
+     * Stops or resumes the reading of missed edits from the history, so that a watch catches up no
+     * faster than its client reads. The pages under way, and all other events, still arrive.
+     */
+    default void setPaused(boolean isPaused) {}
   }
 
   /** A server of the cluster. Its status is {@code up}, {@code down} or {@code unknown}. */

@@ -45,9 +45,17 @@ final class FencedWatches {
               watch.onAnswer(given.answer());
             },
             watch::onEvent);
-    return () -> {
-      watch.end();
-      source.cancel();
+    return new Service.Watch() {
+      @Override
+      public void cancel() {
+        watch.end();
+        source.cancel();
+      }
+
+      @Override
+      public void setPaused(boolean isPaused) {
+        source.setPaused(isPaused);
+      }
     };
   }
 

@@ -165,7 +165,7 @@ final class OwnReplicas {
     private final long deadlineNanos;
     private final Consumer<Reply> reply;
     private final Consumer<Event> events;
-    private Runnable stopSource = () -> {};
+    private Consumer<Consumer<Service.Watch>> toSource = unused -> {};
     private boolean isCancelled;
     private boolean maySearchAgain = lanes.count() > 1;
 
@@ -190,9 +190,9 @@ final class OwnReplicas {
       Consumer<Reply> answer = lanes.callbackFrom(lane, this::onReply);
       Consumer<Event> feed = lanes.callbackFrom(lane, this::onEvent);
       lanes.tell(lane, it -> source = it.watchHere(board, after, timeoutNanos, answer, feed));
-      stopSource = () -> lanes.tell(lane, unused -> source.cancel());
+      toSource = action -> lanes.tell(lane, unused -> action.accept(source));
       if (isCancelled) {
-        stopSource.run();
+        cancel();
       }
     }
 
@@ -217,7 +217,12 @@ final class OwnReplicas {
     @Override
     public void cancel() {
       isCancelled = true;
-      stopSource.run();
+      toSource.accept(Service.Watch::cancel);
+    }
+
+    @Override
+    public void setPaused(boolean isPaused) {
+      toSource.accept(watch -> watch.setPaused(isPaused));
     }
   }
 

@@ -176,6 +176,13 @@ final class WatchRequest implements Service.Watch {
     }
   }
 
+  @Override
+  public void setPaused(boolean isPaused) {
+    if (source != null) {
+      source.setPaused(isPaused);
+    }
+  }
+
   private void setSource(Service.Watch opened) {
     source = opened;
     if (cancelled) {

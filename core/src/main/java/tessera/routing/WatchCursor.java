@@ -2,6 +2,7 @@ package tessera.routing;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.List;
 import java.util.OptionalLong;
 import tessera.api.Event;
 
@@ -15,7 +16,7 @@ final class WatchCursor {
   private long seq;
   private long view;
   private boolean stalled;
-  private boolean showsHolds;
+  private List<Event.Held> holds = List.of();
 
   WatchCursor(OptionalLong after) {
     this.seq = after.orElse(NOWHERE);
@@ -36,12 +37,12 @@ final class WatchCursor {
       return moveTo(edit.seq(), edit.view());
     } else if (event instanceof Event.Snapshot snapshot) {
       boolean older = snapshot.seq() < seq || (snapshot.seq() == seq && snapshot.view() < view);
-      showsHolds = older ? showsHolds : !snapshot.pending().isEmpty();
+      holds = older ? holds : snapshot.pending();
       return !older && moveTo(snapshot.seq(), snapshot.view());
-    } else if (event instanceof Event.Pending holds) {
-      boolean showedHolds = showsHolds;
-      showsHolds = !holds.pending().isEmpty();
-      return showedHolds || showsHolds;
+    } else if (event instanceof Event.Pending pending) {
+      boolean showedHolds = !holds.isEmpty();
+      holds = pending.pending();
+      return showedHolds || !holds.isEmpty();
     } else if (event instanceof Event.View installed) {
       return installed.seq() == seq && installed.view() > view && moveTo(seq, installed.view());
     }
@@ -64,8 +65,7 @@ final class WatchCursor {
         && seq == other.seq
         && view == other.view
         && stalled == other.stalled
-        && !showsHolds
-        && !other.showsHolds;
+        && Event.Held.areSame(holds, other.holds);
   }
 
   private boolean moveTo(long newSeq, long newView) {

@@ -52,6 +52,9 @@ public final class BoardWatcher {
 
     Runnable withdrawRead = () -> {};
 
+    /** Whether the next page is due, and waits for the end of a pause. */
+    boolean awaitsReader;
+
     CatchUp(long throughSeq, List<Event.View> views) {
       this.throughSeq = throughSeq;
       this.views = new ArrayDeque<>(views);
@@ -66,6 +69,7 @@ public final class BoardWatcher {
   private Phase phase = Simple.NEW;
   private boolean isStalledUntilSnapshot;
   private boolean isChecked;
+  private boolean isPaused;
 
   // What the watcher has been told.
   private long seq;
@@ -99,6 +103,13 @@ public final class BoardWatcher {
 
   void end() {
     enter(Simple.ENDED);
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    if (phase instanceof CatchUp catchUp && catchUp.awaitsReader) {
+      advance(catchUp);
+    }
   }
 
   /** Ends the stream, because the replica is gone. */
@@ -222,6 +233,10 @@ public final class BoardWatcher {
   }
 
   private void advance(CatchUp catchUp) {
+    catchUp.awaitsReader = isPaused && seq < catchUp.throughSeq;
+    if (catchUp.awaitsReader) {
+      return;
+    }
     if (seq < catchUp.throughSeq) {
       catchUp.withdrawRead =
           history.read(

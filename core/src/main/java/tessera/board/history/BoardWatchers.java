@@ -69,10 +69,18 @@ public final class BoardWatchers {
       clock.timer(this::startNew).setAfter(0);
     }
     starting.add(watcher);
-    return () -> {
-      watcher.end();
-      watchers.remove(watcher);
-      copy = null;
+    return new Service.Watch() {
+      @Override
+      public void cancel() {
+        watcher.end();
+        watchers.remove(watcher);
+        copy = null;
+      }
+
+      @Override
+      public void setPaused(boolean isPaused) {
+        watcher.setPaused(isPaused);
+      }
     };
   }
 

@@ -8,6 +8,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.server.backup.ApiUrls;
@@ -15,14 +18,26 @@ import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Prints one board's events, one per line, until the board is deleted or the connection ends. */
+/**
+ * Prints one board's events, one per line, until the board is deleted or the connection ends. It
+ * pings a quiet server, which keeps proxies from hanging up and tells a dead link from an idle
+ * board.
+ */
 final class BoardWatch implements WebSocket.Listener {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final long TICK_SECONDS = 5;
+
+  /** Ticks are counted in place of time, so that a suspended command does not blame the server. */
+  private static final int MAX_SILENT_TICKS = 12;
 
   private final RemoteOptions remote;
   private final String board;
   private final @Nullable Long after;
   private final StringBuilder frame = new StringBuilder();
+  private final AtomicInteger silentTicks = new AtomicInteger();
+
+  /** Nothing is received while the output is blocked, as by a pager. */
+  private volatile boolean isPrinting;
 
   /** Completes with the reason why the watch failed, or empty if it ended normally. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
@@ -44,15 +59,16 @@ final class BoardWatch implements WebSocket.Listener {
             .put("board", board)
             .put("after", after);
     try {
-      HttpClient.newBuilder()
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .connectTimeout(CONNECT_TIMEOUT)
-          .build()
-          .newWebSocketBuilder()
-          .buildAsync(uri, this)
-          .thenCompose(socket -> socket.sendText("[" + hello + "," + watch + "]", true))
-          .get();
-      Optional<String> failure = end.get();
+      WebSocket opened =
+          HttpClient.newBuilder()
+              .proxy(HttpClient.Builder.NO_PROXY)
+              .connectTimeout(CONNECT_TIMEOUT)
+              .build()
+              .newWebSocketBuilder()
+              .buildAsync(uri, this)
+              .thenCompose(socket -> socket.sendText("[" + hello + "," + watch + "]", true))
+              .get();
+      Optional<String> failure = awaitEnd(opened);
       if (failure.isPresent()) {
         throw new StartupException(failure.get());
       }
@@ -61,14 +77,30 @@ final class BoardWatch implements WebSocket.Listener {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A ping that fails leaves the server silent.
+  private Optional<String> awaitEnd(WebSocket socket)
+      throws InterruptedException, ExecutionException {
+    while (isPrinting || silentTicks.incrementAndGet() <= MAX_SILENT_TICKS) {
+      try {
+        return end.get(TICK_SECONDS, TimeUnit.SECONDS);
+      } catch (TimeoutException stillWatching) {
+        socket.sendText("{\"type\":\"ping\",\"ref\":3}", true);
+      }
+    }
+    return Optional.of(remote.url() + " has not answered for a minute");
+  }
+
   @Override
   public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
+    isPrinting = true;
     frame.append(text);
     if (last) {
       JsonNode messages = JsonMapper.shared().readTree(frame.toString());
       frame.setLength(0);
       (messages.isArray() ? messages.valueStream() : Stream.of(messages)).forEach(this::onMessage);
     }
+    silentTicks.set(0);
+    isPrinting = false;
     socket.request(1);
     return null;
   }

@@ -47,6 +47,7 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final List<Consumer<Event>> watchers = new CopyOnWriteArrayList<>();
+  volatile boolean isWatchPaused;
   final List<AdminAction> recorded = new CopyOnWriteArrayList<>();
   volatile BiConsumer<Request, Consumer<Reply>> behaviour;
   final List<String> seatsLeft = new CopyOnWriteArrayList<>();
@@ -153,7 +154,17 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
       Consumer<Event> events) {
     watchers.add(events);
     reply.accept(new Reply(new Answer.Watching(), null));
-    return () -> watchers.remove(events);
+    return new Watch() {
+      @Override
+      public void cancel() {
+        watchers.remove(events);
+      }
+
+      @Override
+      public void setPaused(boolean isPaused) {
+        isWatchPaused = isPaused;
+      }
+    };
   }
 
   /** Echoes, so that one connection shows both ways through the gateway. */

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelOutboundBuffer;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -33,9 +32,6 @@ final class SteadyReadersTest {
   private final String token = gateway.tokenOf("ines");
 
   @Test
-  @ExpectedToFail(
-      value = "feeds with holds never merge, so each is charged for the same snapshot",
-      withExceptions = BrokenPromise.class)
   void aCrowdGetsASnapshotThatListsAPendingMove() {
     for (int watcher = 0; watcher < 200; watcher++) {
       watch(WATCH);
@@ -47,27 +43,29 @@ final class SteadyReadersTest {
     requireThatNobodyWasClosed();
   }
 
-  /** Like a replica that reads its history, the test passes on a page in each turn. */
+  /**
+   * Like a replica that reads its history, the test passes on a page in each turn, unless it is
+   * paused.
+   */
   @Test
-  @ExpectedToFail(
-      value = "nothing tells the service how fast a watcher reads",
-      withExceptions = BrokenPromise.class)
   void aWatchThatResumesFarBackIsNotClosed() {
     Client watcher = watch("{'type':'watch','ref':1,'board':'north','after':0}");
     byte[] page = jsonOf(200_000);
 
-    for (int seq = 1; seq <= 200; seq++) {
+    int seq = 0;
+    for (int turn = 0; turn < 2_100 && seq < 200; turn++) {
       watcher.read(page.length / 10);
-      publish(FakeServer.edit(seq, page));
+      gateway.turn();
+      if (!gateway.service.isWatchPaused) {
+        publish(FakeServer.edit(++seq, page));
+      }
     }
 
+    assertThat(seq).as("the pages passed on at the reader's pace").isEqualTo(200);
     requireThatNobodyWasClosed();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an HTTP answer counts as unread until its last byte has left",
-      withExceptions = BrokenPromise.class)
   void aSteadyDownloadOfALargeAnswerIsNotCutOff() {
     gateway.service.answerWith(new Answer.Found(FakeServer.snapshot("1".repeat(6_000_000))));
     Client reader =
@@ -85,9 +83,6 @@ final class SteadyReadersTest {
 
   /** By default nginx closes a connection after a minute of silence. */
   @Test
-  @ExpectedToFail(
-      value = "the server sends no pings, and neither does `tessera board watch`",
-      withExceptions = BrokenPromise.class)
   void theWatchOfAQuietBoardIsNotSilentForAMinute() {
     Client watcher = watch(WATCH);
     watcher.heard.setLength(0);

@@ -1,8 +1,12 @@
 package tessera.server.gateway.connection;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,6 +32,7 @@ final class SlowReaderGuard extends ChannelInboundHandlerAdapter {
   private boolean isWatched;
   private boolean hasDrained;
   private boolean wasTold;
+  private long unsentBytesBefore;
 
   public SlowReaderGuard(GatewayResources resources) {
     this.resources = resources;
@@ -46,6 +51,8 @@ final class SlowReaderGuard extends ChannelInboundHandlerAdapter {
   private void watch(ChannelHandlerContext context) {
     isWatched = true;
     hasDrained = false;
+    // The write that has filled the channel is still under way, and fills the socket too.
+    context.executor().execute(() -> unsentBytesBefore = unsentBytes(context.channel()));
     context.executor().schedule(() -> review(context), PATIENCE_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -54,7 +61,7 @@ final class SlowReaderGuard extends ChannelInboundHandlerAdapter {
     if (context.channel().isWritable() || !context.channel().isOpen()) {
       return;
     }
-    boolean isInTheWay = !hasDrained && resources.unsent.isTight();
+    boolean isInTheWay = resources.unsent.isTight() && !hasRead(context.channel());
     watch(context);
     if (isInTheWay && wasTold) {
       context.close();
@@ -62,5 +69,27 @@ final class SlowReaderGuard extends ChannelInboundHandlerAdapter {
       wasTold = true;
       context.fireUserEventTriggered(STALLED);
     }
+  }
+
+  private boolean hasRead(Channel channel) {
+    return hasDrained || unsentBytes(channel) < unsentBytesBefore || hasKernelSent(channel);
+  }
+
+  private static long unsentBytes(Channel channel) {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
+  }
+
+  /**
+   * A full socket asks for more only once a third of its buffer is free, which may be over a
+   * megabyte. Until then only the kernel sees a slow client's progress.
+   */
+  private static boolean hasKernelSent(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return false;
+    }
+    EpollTcpInfo tcp = socket.tcpInfo();
+    return tcp.retransmits() == 0
+        && tcp.lastDataSent() < TimeUnit.SECONDS.toMillis(PATIENCE_SECONDS);
   }
 }

@@ -37,6 +37,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.LinkedList;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -143,7 +144,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    context.pipeline().addFirst(new IdleStateHandler(0, 0, MAX_IDLE_SECONDS));
+    context
+        .pipeline()
+        .addFirst(new IdleStateHandler(true, 0, 0, MAX_IDLE_SECONDS, TimeUnit.SECONDS));
   }
 
   /** A request that the service has yet to answer refers to this object, but needs no other. */
@@ -354,7 +357,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent || event.equals(SlowReaderGuard.STALLED)) {
+    if (event instanceof IdleStateEvent idle) {
+      // Netty looks at the progress of a long download only from its second event on.
+      if (!(serving && idle.isFirst())) {
+        context.close();
+      }
+    } else if (event.equals(SlowReaderGuard.STALLED)) {
       context.close();
     } else if (event == ConnectionDrainer.Stage.LEAVING) {
       leaving = true;

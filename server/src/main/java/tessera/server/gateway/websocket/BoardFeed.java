@@ -37,6 +37,7 @@ final class BoardFeed {
   private FeedLink end = new FeedLink().hold();
   private long position;
   private boolean isStalled;
+  private boolean isSourcePaused;
   private List<Event.Held> holds = List.of();
 
   BoardFeed(BoardFeeds feeds, ServiceWatch source, ConnectionMemoryBudget.Account account) {
@@ -75,9 +76,16 @@ final class BoardFeed {
     return !readers.isEmpty();
   }
 
-  /** Returns whether its readers are owed no event that other watchers of the board may not be. */
-  boolean mayMerge() {
-    return hasReaders() && !isStalled && holds.isEmpty();
+  /**
+   * Returns whether, after this event, its readers are owed the same as those of a feed that has
+   * just queued it.
+   */
+  boolean mayMergeInto(BoardFeed other, Event event) {
+    return hasReaders()
+        && other.hasReaders()
+        && !isStalled
+        && !other.isStalled
+        && (event instanceof Event.Snapshot || Event.Held.areSame(holds, other.holds));
   }
 
   /** Queues an event, and returns its link. Readers whose backlog leaves no room are closed. */
@@ -118,7 +126,8 @@ final class BoardFeed {
     if (snapshots == null) {
       snapshots = new LaggardSnapshots(this);
       account = feeds.resources.unsent.newAccount();
-      source.chargeTo(feeds.sharedInTransit);
+      source.onShared(feeds.sharedInTransit);
+      resumeSourceIfDue();
     }
   }
 
@@ -164,6 +173,19 @@ final class BoardFeed {
 
   void onCaughtUp(FeedReader reader) {
     moveTo(reader, caughtUp++);
+    resumeSourceIfDue();
+  }
+
+  void onSourcePaused() {
+    isSourcePaused = true;
+    resumeSourceIfDue();
+  }
+
+  private void resumeSourceIfDue() {
+    if (isSourcePaused && (snapshots != null || caughtUp == readers.size())) {
+      isSourcePaused = false;
+      source.resume();
+    }
   }
 
   void remove(FeedReader reader) {

@@ -51,8 +51,8 @@ final class BoardFeeds {
 
   private record Queued(BoardFeed feed, FeedLink link) {
     /** The link is empty if its readers have all sent the event already. */
-    boolean mayTake(BoardFeed other) {
-      return link.json != null && !feed.equals(other) && feed.mayMerge() && other.mayMerge();
+    boolean mayTake(BoardFeed other, Event event) {
+      return link.json != null && !feed.equals(other) && other.mayMergeInto(feed, event);
     }
   }
 
@@ -70,7 +70,7 @@ final class BoardFeeds {
     }
     Encoded encoded = encode(event);
     Queued twin = isLocal ? encoded.local : encoded.anywhere;
-    if (twin != null && twin.mayTake(feed)) {
+    if (twin != null && twin.mayTake(feed, event)) {
       feed.mergeInto(twin.feed(), event, encoded.json, twin.link());
       return;
     }

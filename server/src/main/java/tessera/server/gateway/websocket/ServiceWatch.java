@@ -13,8 +13,14 @@ import tessera.server.gateway.connection.LaneOutbox;
 import tessera.server.gateway.json.ResponseJson;
 import tessera.server.runtime.ServiceLane;
 
-/** A watch at the service, whose events it passes from the lane to a {@link BoardFeed}. */
+/**
+ * A watch at the service, whose events it passes from the lane to a {@link BoardFeed}. While the
+ * feed has one reader, the watch is paused after each window of events until the socket has taken
+ * them. A shared feed is not paced, because its slowest reader would hold up the others.
+ */
 final class ServiceWatch implements Consumer<Event> {
+  private static final int WINDOW_BYTES = 256 << 10;
+
   final BoardFeed feed;
   private final ServiceLane lane;
   private final boolean isLocal;
@@ -23,10 +29,13 @@ final class ServiceWatch implements Consumer<Event> {
   private volatile ConnectionMemoryBudget.Account inTransit;
 
   private volatile boolean cancelled;
+  private volatile boolean isShared;
 
   // Owned by the lane.
   private @Nullable LaneOutbox outbox;
   private Service.@Nullable Watch watch;
+  private long bytesInWindow;
+  private boolean isPaused;
 
   /** It is dropped after use, since the watch may outlive the connection that began it. */
   private @Nullable Consumer<Reply> unanswered;
@@ -65,13 +74,32 @@ final class ServiceWatch implements Consumer<Event> {
     }
     LaneOutbox out = requireNonNull(outbox);
     ConnectionMemoryBudget.Account account = inTransit;
-    long charge = out.chargeFor(event, ResponseJson.bytes(event));
+    long bytes = ResponseJson.bytes(event);
+    long charge = out.chargeFor(event, bytes);
     if (charge > 0 && !account.tryCharge(charge)) {
       overflowed = true;
       out.add(feed::onOverflow);
     } else {
       out.add(event, new Delivery(this, event, account, charge));
     }
+    bytesInWindow += bytes;
+    if (bytesInWindow > WINDOW_BYTES && !isPaused && !isShared && watch != null) {
+      isPaused = true;
+      watch.setPaused(true);
+      out.add(feed::onSourcePaused);
+    }
+  }
+
+  /** Opens the next window. */
+  void resume() {
+    lane.execute(
+        () -> {
+          bytesInWindow = 0;
+          isPaused = false;
+          if (watch != null) {
+            watch.setPaused(false);
+          }
+        });
   }
 
   /** This is not a lambda, because those are slow to create. See journal/collector.md. */
@@ -87,7 +115,9 @@ final class ServiceWatch implements Consumer<Event> {
     }
   }
 
-  void chargeTo(ConnectionMemoryBudget.Account account) {
+  /** Notes that the feed is shared from now on, and who pays for its events on their way. */
+  void onShared(ConnectionMemoryBudget.Account account) {
+    isShared = true;
     inTransit = account;
   }
 

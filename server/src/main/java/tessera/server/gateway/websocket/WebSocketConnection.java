@@ -303,7 +303,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   /**
    * Closes the connection once that much monotonic time has passed, or earlier if the wall clock
-   * passes the token's expiry. The wall clock may have been behind when the hello arrived.
+   * passes the token's expiry. The wall clock may have been behind when the hello arrived. The same
+   * timer keeps a quiet connection alive.
    */
   private void closeAtExpiry(Rights rights, long leftMillis) {
     long waitMillis = Math.min(leftMillis, EXPIRY_CHECK_MILLIS);
@@ -312,6 +313,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
           if (waitMillis == leftMillis || rights.hasExpired(securityConfig.clock().millis())) {
             close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: the token has expired");
           } else {
+            sender.writeBuffer().onTimePassed(waitMillis);
             closeAtExpiry(rights, leftMillis - waitMillis);
           }
         };

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.ByteBuffer;
@@ -28,6 +29,9 @@ final class WebSocketWriteBuffer {
   /** How long a client has to read the reason why its connection was closed. */
   private static final int LINGER_SECONDS = 120;
 
+  /** Many proxies close a connection after a minute of silence. */
+  private static final long MAX_QUIET_MILLIS = 45_000;
+
   private final Channel channel;
   private final SocketWriter socket;
   private final ConnectionMemoryBudget.Account account;
@@ -46,6 +50,7 @@ final class WebSocketWriteBuffer {
   /** The charge for the write that filled the channel. */
   private long writtenCharge;
 
+  private long quietMillis;
   private int flushes;
   private boolean flushingSoon;
   private boolean flushingLater;
@@ -92,6 +97,15 @@ final class WebSocketWriteBuffer {
   void pong(ByteBuf payload) {
     if (partlySent == null && socket.isWritable()) {
       socket.writeControlFrame(new PongWebSocketFrame(payload.retain()));
+    }
+  }
+
+  /** Sends a ping frame if nothing has been written for long. The client need not answer it. */
+  void onTimePassed(long millis) {
+    quietMillis += millis;
+    if (quietMillis >= MAX_QUIET_MILLIS && !closed && partlySent == null && socket.isWritable()) {
+      quietMillis = 0;
+      socket.writeControlFrame(new PingWebSocketFrame());
     }
   }
 
@@ -259,6 +273,7 @@ final class WebSocketWriteBuffer {
 
   private void write(ByteBuffer bytes) {
     int length = bytes.remaining();
+    quietMillis = 0;
     socket.write(bytes);
     if (!socket.isWritable() && channel.isOpen()) {
       account.charge(length);
