@@ -1,19 +1,26 @@
 # Rejections that an accepted loss takes
 
-**Decision:** An edit whose outcome was lost still counts as new. **Status:** open. `OpenWrongAnswersTest` shows both cases below, which independent tests found on real servers.
+**Decision:** The client says what the survivor cannot know: that an edit has had no outcome, and which names it has had before. **Status:** in use from format 12 on. `LostOutcomesTest` shows both cases, which independent tests found on real servers.
 
 ## A late copy of a rejected edit
 
-The survivor lacks the rejection, and may apply the copy.
+The survivor lacks the rejection, and the copy has the same bytes as the resend of an edit that was never answered.
 
-We tried answering `expired` to an unknown edit whose `at` is before the era began. The board stored that time, and a sender raised the attempt's floor to it.
-That passed the 82 tests of losses that were run. But within 15 random seeds, a new edit that was sent 3 s after the loss was `expired`.
-The likely cause, which was not traced, is that the era's start is one server's clock and `at` is another's. There is no room for a margin, since a loss can be accepted seconds after the last outcome.
-By its code, the Java client would also give up edits that had only waited out the outage.
+We first raised the board's floor to the start of the era, so that every earlier edit had expired for good. Within 15 random seeds, a new edit that was sent 3 s after the loss was `expired`, presumably since `at` came from another clock. The libraries would also have given up every edit that had only waited out the outage.
 
-A fix needs no clock if an edit names the era in which it was first sent. That is a change of the API and of both clients.
+An edit could name the era in which it was first sent, which needs no clock. But that protects only clients that send the new field.
+
+Now the answer has no effect, and says that the loss is its only cause. `at` was never part of an edit's identity, so a client without an outcome renews it and keeps its `n`. A wrong clock thus costs a resend. The time of the loss is in snapshots but not in the hash, because no delivery depends on it.
+A copy still passes if its `at` came from a clock that was ahead by more than the whole outage, or if it has no `at`.
 
 ## A rejected edit in the survivor's log
 
-A sequencer that is cut off may have logged an edit which the majority then rejected. It cannot tell that entry from one which the majority confirmed, so it must apply it.
-If the rejection was `held`, a library has gone on under a new `n`, and the edit is applied twice. That much could be prevented if a retry named its earlier numbers, which was not tried.
+A sequencer that is cut off may have logged an edit which the majority then rejected. Its log is the same as if one follower had logged that entry too and confirmed it, and only the acknowledgement was lost. So it must either apply both kinds, or drop confirmed edits that it has. It applies them, and no design can keep that rejection final.
+
+If the rejection was `held`, a library has gone on under a new `n`. The options for that retry were:
+
+| option | verdict |
+| --- | --- |
+| The board takes an equal edit of the same client for a retry. | A program may well append the same value twice. |
+| The client keeps `n`, and counts its tries. | `held` would no longer be final, and each outcome would need another number. |
+| The retry lists its earlier names. | Chosen. Only names with an unanswered attempt count, so the list is nearly always empty. |

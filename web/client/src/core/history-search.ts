@@ -1,7 +1,7 @@
 import type { Applied, Outcome, Retention } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
-import type { Name } from "./store.ts";
+import { type Name, withEarlier } from "./store.ts";
 import type { Names } from "./submission.ts";
 import { type Denial, ended, isRetryable, type Snapshot } from "./wire.ts";
 
@@ -30,10 +30,17 @@ export async function searchHistory(
   const cannotTell = (no: Denial) => (isRetryable(no) ? undefined : ended("unknown", no));
   const seqs: Record<string, number> = {};
   let isOvertaken = false;
+  const tries = withEarlier(name);
+  const first = tries[0] ?? name;
+  const isTry = ({ client, n }: Applied<unknown>) =>
+    tries.some((it) => it.client === client && it.n === n);
   for (const [index, board] of edit.boards.entries()) {
     const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
     if (head.status !== "ok") return cannotTell(head);
-    const start = Math.max(name.after[index] ?? 0, clearSeqs?.get(name.client) ?? 0);
+    const start = Math.max(
+      first.after[index] ?? 0,
+      Math.min(...tries.map((it) => clearSeqs?.get(it.client) ?? 0)),
+    );
     // A restore that keeps `seq`s takes a board back, so the edit may lie before the start.
     if (head.seq < start) return ended("unknown", why);
     let found: Applied<unknown> | undefined;
@@ -49,7 +56,7 @@ export async function searchHistory(
         if (kept.status !== "ok") return cannotTell(kept);
         if (kept.oldestSeq - 1 <= after || kept.oldestSeq > head.seq) return cannotTell(page);
         after = kept.oldestSeq - 1;
-        const ageMillis = (fleet.time() ?? Number.POSITIVE_INFINITY) - name.at;
+        const ageMillis = (fleet.time() ?? Number.POSITIVE_INFINITY) - first.at;
         if (ageMillis + CLOCK_SLACK_MILLIS < kept.retainDays * DAY_MILLIS)
           slackMillis = YOUNG_SLACK_MILLIS;
         continue;
@@ -59,11 +66,8 @@ export async function searchHistory(
       // Only a current replica gives an empty page, so nothing follows the jump yet.
       if (last === undefined) return ended("unknown", why);
       const { seq, time = Number.POSITIVE_INFINITY } = page.events[0] ?? last;
-      hasJumped ||= seq !== searched + 1 && time >= name.at - slackMillis;
-      found = page.events.find(
-        (event) =>
-          event.subject === names.subject && event.client === name.client && event.n === name.n,
-      );
+      hasJumped ||= seq !== searched + 1 && time >= first.at - slackMillis;
+      found = page.events.find((event) => event.subject === names.subject && isTry(event));
       const open = found ?? page.events.find((it) => it.client === name.client && names.find(it));
       isOvertaken = open !== found;
       after = last.seq;

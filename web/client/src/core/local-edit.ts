@@ -51,6 +51,8 @@ export class LocalEdit implements Edit {
   /** See `Client.editLatest`. */
   key: string | undefined;
   name: Name | undefined;
+  /** The time that is sent in place of an earlier `at`, since the board has had a loss. */
+  restampedAt = 0;
   /** Resolves once the name is stored, or with the edit's outcome if that has failed. */
   naming: Promise<Outcome | undefined> = Promise.resolve(undefined);
   /** The attempts under this name that may have had an effect. */

@@ -6,7 +6,7 @@ import { LocalEdit, withVersions } from "./local-edit.ts";
 import { clientId } from "./names.ts";
 import { Pipeline } from "./pipeline.ts";
 import { Signal } from "./signal.ts";
-import type { Name, Store, StoredEdit } from "./store.ts";
+import { MAX_EARLIER_NAMES, type Name, type Store, type StoredEdit, withEarlier } from "./store.ts";
 import { type Names, submit } from "./submission.ts";
 import { isMisdirected, misdirected, orphaned, oversized } from "./unsendable.ts";
 import { Versions } from "./versions.ts";
@@ -65,7 +65,7 @@ export class Outbox implements Names {
    * For each board, this client's own names that the store may still hold, in the order of `n`. The
    * next client would resend those, so they are not settled even if their outcomes are known here.
    */
-  readonly #unsettled = new Map<string, Set<Name>>();
+  readonly #unsettled = new Map<string, Map<string, number>>();
   readonly #versions = new Versions();
   readonly #seen = new Map<string, number>();
   /** How many of the open edits are replaced. */
@@ -102,7 +102,7 @@ export class Outbox implements Names {
       this.#lastRestoredId = edit.id;
       edit.isKept = true;
       edit.isStored = true;
-      if (edit.name) this.#named.set(keyOf(edit.name), edit);
+      for (const name of withEarlier(edit.name)) this.#named.set(keyOf(name), edit);
       this.#enqueue(edit);
     }
   }
@@ -222,18 +222,33 @@ export class Outbox implements Names {
   }
 
   rename(edit: LocalEdit, at: number): Name {
-    const former = this.#unname(edit);
+    const maySurvive = edit.doubts.size > 0 && edit.parts.length === 1;
+    const former = withEarlier(this.#unname(edit));
+    const kept = (maySurvive ? former : former.slice(0, -1)).slice(-MAX_EARLIER_NAMES);
+    const earlier = kept.map(({ earlier: _, ...name }) => name);
     const after = edit.boards.map((board) => this.seen(board));
-    const name = { client: this.client, n: ++this.#lastN, at, after };
+    const name = {
+      client: this.client,
+      n: ++this.#lastN,
+      at,
+      after,
+      ...(earlier.length > 0 && { earlier }),
+    };
     edit.name = name;
-    this.#named.set(keyOf(name), edit);
+    for (const each of withEarlier(name)) this.#named.set(keyOf(each), edit);
     for (const board of edit.boards)
-      this.#unsettled.set(board, (this.#unsettled.get(board) ?? new Set()).add(name));
+      this.#unsettled.set(
+        board,
+        (this.#unsettled.get(board) ?? new Map()).set(keyOf(name), name.n),
+      );
     edit.cluster ??= this.#fleet.cluster;
     // Store the name before sending. Otherwise a reload could resend the edit under another name.
     edit.naming = Promise.all([this.#keeper.save(edit), this.#replacedAreGone]).then(
       ([failure]) => {
-        this.#settle(edit, former);
+        this.#settle(
+          edit,
+          former.filter((it) => !kept.includes(it)),
+        );
         return failure;
       },
     );
@@ -258,8 +273,8 @@ export class Outbox implements Names {
   /** Only the edit's own boards get the mark, so an edit that waits for another holds back none. */
   settledFor(edit: LocalEdit, name: Name): number | undefined {
     if (name.client !== this.client) return undefined;
-    const lowestOn = (board: string) => this.#unsettled.get(board)?.values().next().value ?? name;
-    return Math.min(name.n, ...edit.boards.map((board) => lowestOn(board).n)) - 1;
+    const lowestOn = (board: string) => this.#unsettled.get(board)?.values().next().value ?? name.n;
+    return Math.min(name.n, ...edit.boards.map(lowestOn)) - 1;
   }
 
   isStalled(edit: LocalEdit): boolean {
@@ -343,17 +358,19 @@ export class Outbox implements Names {
   /** Takes back a name under which the edit can never be applied, and returns it. */
   #unname(edit: LocalEdit): Name | undefined {
     const { name } = edit;
-    if (name) this.#named.delete(keyOf(name));
+    for (const each of withEarlier(name)) this.#named.delete(keyOf(each));
     edit.name = undefined;
     edit.doubts.clear();
+    edit.restampedAt = 0;
     return name;
   }
 
-  /** Call this once the store has dropped the name. */
-  #settle(edit: LocalEdit, name: Name | undefined): void {
+  /** Call this once the store has dropped the names. */
+  #settle(edit: LocalEdit, dropped: readonly Name[]): void {
     for (const board of edit.boards) {
       const names = this.#unsettled.get(board);
-      if (name && names?.delete(name) && names.size === 0) this.#unsettled.delete(board);
+      for (const name of dropped) names?.delete(keyOf(name));
+      if (names?.size === 0) this.#unsettled.delete(board);
     }
   }
 
@@ -369,7 +386,7 @@ export class Outbox implements Names {
     if (isVoid) for (const each of dependents) dropped.set(each, this.#unname(each));
     const explained = this.#owner.explain(outcome);
     const forgotten = this.#keeper.remove(edit, dependents).then((failure) => {
-      for (const [each, name] of dropped) this.#settle(each, name);
+      for (const [each, name] of dropped) this.#settle(each, withEarlier(name));
       if (failure) this.#remember(edit, failure);
       return failure;
     });
@@ -398,7 +415,7 @@ export class Outbox implements Names {
 
   #end(edit: LocalEdit, outcome: Outcome): void {
     if (!this.#open.delete(edit.id)) return;
-    if (edit.name) this.#named.delete(keyOf(edit.name));
+    for (const name of withEarlier(edit.name)) this.#named.delete(keyOf(name));
     if (edit.key !== undefined && this.#latest.get(edit.key) === edit)
       this.#latest.delete(edit.key);
     if (edit.stage === "replaced") this.#replaced--;

@@ -61,6 +61,19 @@ export interface Name {
   readonly at: number;
   /** For each board, a `seq` from before the first attempt, where a search of history starts. */
   readonly after: readonly number[];
+  /**
+   * The edit's earlier names that had an unanswered attempt. The survivor of a loss may yet apply
+   * that attempt, so each request names them, and they are not settled.
+   */
+  readonly earlier?: readonly Name[];
+}
+
+/** The API lets an edit name this many earlier tries. */
+export const MAX_EARLIER_NAMES = 16;
+
+/** Returns all names under which the edit may be applied, the oldest first. */
+export function withEarlier(name: Name | undefined): Name[] {
+  return name ? [...(name.earlier ?? []), name] : [];
 }
 
 export const NO_STORE: Store = { load: async () => [], write: async () => {} };

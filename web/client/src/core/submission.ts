@@ -4,7 +4,7 @@ import { searchHistory } from "./history-search.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
 import type { Retries } from "./retry.ts";
-import type { Name } from "./store.ts";
+import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
 import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
@@ -51,10 +51,21 @@ export async function attempt(
   retries: Retries,
 ): Promise<Answer<Verdict>> {
   const { name, parts, follows } = sent;
-  const { client, n, at } = name;
+  const { client, n } = name;
+  const at = Math.max(name.at, edit.restampedAt);
+  const earlier = name.earlier?.map((it) => ({ client: it.client, n: it.n }));
   const settled = names.settledFor(edit, name);
   const boards = Object.fromEntries(parts.map((part) => [part.board, part.ops]));
-  const request = { client, n, at, settled, follows, timeoutMs: ATTEMPT_MILLIS, boards };
+  const request = {
+    client,
+    n,
+    at,
+    settled,
+    follows,
+    retries: earlier,
+    timeoutMs: ATTEMPT_MILLIS,
+    boards,
+  };
   edit.doubts.add(sent);
   const answer = await fleet.ask<Verdict>(
     edit.decider,
@@ -63,7 +74,7 @@ export async function attempt(
     edit.bytes,
   );
   // A refusal says nothing about the other attempts.
-  if (answer.status === "refused" || answer.status === "invalid") edit.doubts.delete(sent);
+  if (answer.status !== "unknown" && answer.status !== "confirmed") edit.doubts.delete(sent);
   return answer;
 }
 
@@ -138,18 +149,30 @@ export async function submit(
     successors()?.rewind();
     const { client, at } = name;
     const inDoubt = edit.doubts.size > 0;
+    const mayBeApplied = inDoubt || name.earlier !== undefined;
     if (answer.status === "rejected") {
       // This outcome is final for this name, so it is safe to retry under a new one.
-      if (!hasPatience(answer)) return ended("failed", answer);
+      const isLast = inDoubt && name.earlier?.length === MAX_EARLIER_NAMES;
+      if (!hasPatience(answer) || isLast) return ended("failed", answer);
       name = undefined;
       await retries.pause(answer.retryAfterMs);
+    } else if (answer.beforeLoss) {
+      // A new time tells the board that the edit has had no outcome.
+      if (!hasPatience(answer) && !mayBeApplied) return ended("failed", answer);
+      if (edit.restampedAt !== 0) {
+        // This server's clock must be slow.
+        fleet.moveOn(decider, fleet.linkFor(decider));
+        await retries.pause();
+        await fleet.ask(decider, { type: "ping" }, retries);
+      }
+      edit.restampedAt = fleet.time() ?? at;
     } else if (early && (answer.reason === "out_of_order" || answer.status === "invalid")) {
       // It is sent again at once. Without `follows` it may be valid, if only because it is shorter.
     } else if (isRetryable(answer)) {
       // An outage renews the patience of an edit in doubt too, which may yet be held or aborted.
-      if (!hasPatience(answer) && !inDoubt) return ended("failed", answer);
+      if (!hasPatience(answer) && !mayBeApplied) return ended("failed", answer);
       await retries.pause(answer.retryAfterMs);
-    } else if (!inDoubt) {
+    } else if (answer.reason === "expired" ? !mayBeApplied : !inDoubt) {
       // The timestamp is wrong if this machine has slept, or the servers' clocks have been set,
       // since the client last received the servers' time.
       const isExpired = answer.reason === "expired";

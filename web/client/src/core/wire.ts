@@ -21,6 +21,8 @@ export interface Denial {
   readonly reason: string;
   readonly message: string;
   readonly retryAfterMs?: number;
+  /** The edit is `expired` only because its board has had a loss since its `at`. */
+  readonly beforeLoss?: boolean;
 }
 
 export type Ok<Fields> = { readonly status: "ok" } & Fields;

@@ -24,6 +24,7 @@ export interface Received {
   at: number;
   settled?: number;
   follows?: number;
+  retries?: { client: string; n: number }[];
   boards: Record<string, unknown[]>;
   data: unknown;
 }
@@ -90,6 +91,7 @@ export class ModelCluster {
 
   readonly #world: World;
   clockErrorMillis = 0;
+  #lossAt = 0;
   #uplinkFreeAt = 0;
 
   readonly #boards = new Map<string, ModelBoard>();
@@ -147,6 +149,18 @@ export class ModelCluster {
     for (const connection of this.#connections) {
       if (connection.watches.delete(board)) this.#send(connection, { type: "ended", board });
     }
+  }
+
+  /** A loss is accepted, whose survivor has logged these attempts and none of their outcomes. */
+  acceptLoss(subject: string, logged: readonly Received[]): void {
+    for (const request of logged) {
+      const sender = `${subject} ${request.client}`;
+      this.#outcomes.set(
+        `${sender} ${request.n}`,
+        this.#apply({ subject, client: request.client, n: request.n }, request.boards),
+      );
+    }
+    this.#lossAt = this.time();
   }
 
   /** As if every watcher of the board had fallen behind. */
@@ -291,6 +305,7 @@ export class ModelCluster {
     if (boards === undefined) return denial("refused", "out_of_order");
     const name = `${sender} ${n}`;
     const content = JSON.stringify([at, boards]);
+    if (at >= this.#lossAt && this.#lossAt > 0) this.#contents.delete(name);
     if ((this.#contents.get(name) ?? content) !== content) throw new Error(`${name} was reused`);
     this.#contents.set(name, content);
 
@@ -300,6 +315,8 @@ export class ModelCluster {
     const marks = Object.keys(boards).map((board) => `${sender} ${board}`);
     if (marks.some((mark) => n <= (this.#settled.get(mark) ?? 0)))
       return denial("invalid", "settled");
+    if (at < this.#lossAt && !this.#outcomes.has(name))
+      return { ...denial("invalid", "expired"), beforeLoss: true };
     if (follows !== undefined && !this.#outcomes.has(name)) {
       const before = this.#remembered(sender, Object.keys(boards)[0] ?? "", follows);
       if (!before || before.reason === "held") return denial("refused", "out_of_order");
@@ -308,6 +325,9 @@ export class ModelCluster {
       this.#settled.set(mark, Math.max(settled ?? 0, this.#settled.get(mark) ?? 0));
     const outcome =
       this.#outcomes.get(name) ??
+      request.retries
+        ?.map((it) => this.#outcomes.get(`${subject} ${it.client} ${it.n}`))
+        .find((it) => it && "seqs" in it) ??
       (held
         ? { ...denial("rejected", "held"), retryAfterMs: 5 }
         : this.#apply({ subject, client, n }, boards));

@@ -1,7 +1,10 @@
 package tessera.client;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.retry.SendWindow;
 
@@ -21,6 +24,9 @@ final class EditSubmission extends RetryingRequest {
    */
   private static final long MAX_MILLIS_PER_CHAR = 1;
 
+  /** The API lets an edit name this many earlier tries. */
+  private static final int MAX_EARLIER_TRIES = 16;
+
   private final EditQueue edits;
   private final Edit edit;
   private final List<String> orderedBoards;
@@ -36,7 +42,18 @@ final class EditSubmission extends RetryingRequest {
    */
   private long n;
 
+  /**
+   * The numbers that were rejected after an attempt had gone unanswered. The survivor of a loss may
+   * yet apply that attempt, so each request names them, and they are not settled.
+   */
+  private List<Long> earlierTries = List.of();
+
   private long atMillis;
+
+  /** The first {@code at} of any number under which the edit may be applied. */
+  private long firstAtMillis;
+
+  private boolean isRestamped;
   private boolean wasUnanswered;
 
   /** How many early attempts under this number may have had an effect. */
@@ -116,7 +133,8 @@ final class EditSubmission extends RetryingRequest {
 
   void onEarlyAnswer(ServerLink link, ServerMessage answer) {
     // Without "follows" an invalid edit may be valid, if only because it is shorter.
-    if (answer.reason.equals("out_of_order") || answer.status.equals("invalid")) {
+    if ((answer.status.equals("refused") && answer.reason.equals("out_of_order"))
+        || answer.status.equals("invalid")) {
       edits.rewindTo(this);
       send();
     } else {
@@ -203,8 +221,11 @@ final class EditSubmission extends RetryingRequest {
     if (n == 0) {
       n = edits.numbering.next(boards());
       atMillis = serverMillis;
-      for (int i = 0; i < seqsBefore.length; i++) {
-        seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
+      if (earlierTries.isEmpty()) {
+        firstAtMillis = serverMillis;
+        for (int i = 0; i < seqsBefore.length; i++) {
+          seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
+        }
       }
     }
     return "{\"type\":\"edit\",\"ref\":"
@@ -218,6 +239,7 @@ final class EditSubmission extends RetryingRequest {
         + ",\"settled\":"
         + edits.numbering.settled(boards())
         + (follows == 0 ? "" : ",\"follows\":" + follows)
+        + (earlierTries.isEmpty() ? "" : retriesField())
         + ",\"timeoutMs\":"
         + ATTEMPT_MILLIS
         + ",\"boards\":{"
@@ -225,11 +247,22 @@ final class EditSubmission extends RetryingRequest {
         + "}}";
   }
 
+  private String retriesField() {
+    return earlierTries.stream()
+        .map(earlier -> "{\"client\":\"" + edits.client + "\",\"n\":" + earlier + "}")
+        .collect(joining(",", ",\"retries\":[", "]"));
+  }
+
+  private List<Long> allNumbers() {
+    return Stream.concat(earlierTries.stream(), Stream.of(n)).toList();
+  }
+
   @Override
   boolean shouldRetry(ServerMessage setback) {
     // A refusal says nothing about earlier attempts, so it never clears the doubt.
     wasUnanswered |= setback.status.equals("unknown");
-    return isInDoubt() || hasPatience();
+    // A board that refuses may be about to go on from a survivor that has an earlier try.
+    return isInDoubt() || !earlierTries.isEmpty() || hasPatience();
   }
 
   @Override
@@ -258,6 +291,8 @@ final class EditSubmission extends RetryingRequest {
   }
 
   private void onRejected(ServerMessage answer) {
+    // A survivor applies a multi-board edit only if its decision was known to be final.
+    boolean maySurvive = isInDoubt() && boards().size() == 1;
     wasUnanswered = false;
     earlyDoubts = 0;
     if (!answer.reason.equals("held") && !answer.reason.equals("aborted")) {
@@ -265,7 +300,10 @@ final class EditSubmission extends RetryingRequest {
       return;
     }
     edits.rewindTo(this);
-    if (hasPatience()) {
+    if (maySurvive) {
+      earlierTries = allNumbers();
+    }
+    if (hasPatience() && earlierTries.size() <= MAX_EARLIER_TRIES) {
       retryAsNewEdit(answer);
     } else {
       giveUp(answer.reason, answer.message);
@@ -273,7 +311,9 @@ final class EditSubmission extends RetryingRequest {
   }
 
   private void retryAsNewEdit(ServerMessage answer) {
-    edits.numbering.settle(boards(), n);
+    if (!earlierTries.contains(n)) {
+      edits.numbering.settle(boards(), n);
+    }
     n = 0;
     pool.counters.retries.increment();
     sendAfterBackoff(answer);
@@ -281,7 +321,10 @@ final class EditSubmission extends RetryingRequest {
 
   private void onInvalid(ServerLink link, ServerMessage answer) {
     edits.rewindTo(this);
-    if (isInDoubt() && answer.reason.equals("expired")) {
+    boolean mayBeApplied = isInDoubt() || !earlierTries.isEmpty();
+    if (answer.isBeforeLoss && (mayBeApplied || hasPatience())) {
+      restamp(link, answer);
+    } else if (mayBeApplied && answer.reason.equals("expired")) {
       searchHistory(link);
     } else if (hasPatience()
         && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
@@ -294,6 +337,17 @@ final class EditSubmission extends RetryingRequest {
     }
   }
 
+  /** Tells the board that the edit has had no outcome. A second time, this clock must be slow. */
+  private void restamp(ServerLink link, ServerMessage answer) {
+    atMillis = Math.max(atMillis, link.serverMillis());
+    if (isRestamped) {
+      resendElsewhere(link, answer);
+    } else {
+      isRestamped = true;
+      send();
+    }
+  }
+
   /** An earlier attempt may have been valid, if the fault lies with this server or the token. */
   private void resendElsewhere(ServerLink link, ServerMessage answer) {
     pool.routes.moveOn(board, link.server(), pool.environment.nanos());
@@ -302,7 +356,8 @@ final class EditSubmission extends RetryingRequest {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void searchHistory(ServerLink link) {
-    var search = new HistorySearch(edits, link.subject(), n, atMillis, link.serverMillis());
+    var search =
+        new HistorySearch(edits, link.subject(), allNumbers(), firstAtMillis, link.serverMillis());
     Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
     if (pipeline != null) {
       seqsBefore[0] = Math.max(seqsBefore[0], pipeline.clearSeq);
@@ -344,6 +399,9 @@ final class EditSubmission extends RetryingRequest {
   }
 
   private void finish(Outcome outcome) {
+    for (long earlier : earlierTries) {
+      edits.numbering.settle(boards(), earlier);
+    }
     edits.numbering.settle(boards(), n);
     if (outcome instanceof Outcome.Confirmed confirmed) {
       for (String id : boards()) {

@@ -34,7 +34,7 @@ final class HistorySearch {
   private final EditQueue edits;
   private final Queries queries;
   private final String subject;
-  private final long n;
+  private final List<Long> numbers;
   private final long atMillis;
   private final long nowMillis;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
@@ -46,15 +46,17 @@ final class HistorySearch {
   /** Whether {@code seq} has jumped. The edit may then be among those whose loss was accepted. */
   private boolean isPastGap;
 
+  private long foundN;
   private long slackMillis;
   private long clearSeq;
   private boolean isPastOpenEdit;
 
-  HistorySearch(EditQueue edits, String subject, long n, long atMillis, long nowMillis) {
+  HistorySearch(
+      EditQueue edits, String subject, List<Long> numbers, long atMillis, long nowMillis) {
     this.edits = edits;
     this.queries = edits.queries.untilClosed();
     this.subject = subject;
-    this.n = n;
+    this.numbers = numbers;
     this.atMillis = atMillis;
     this.nowMillis = nowMillis;
   }
@@ -78,7 +80,7 @@ final class HistorySearch {
     isPastGap = false;
     slackMillis = CLOCK_SLACK_MILLIS;
     if (seqs.size() == boards.size()) {
-      outcome.complete(new Outcome.Confirmed(n, Collections.unmodifiableMap(seqs)));
+      outcome.complete(new Outcome.Confirmed(foundN, Collections.unmodifiableMap(seqs)));
     } else if (next == boards.size()) {
       outcome.complete(
           seqs.isEmpty()
@@ -121,11 +123,13 @@ final class HistorySearch {
           for (Event.Applied edit : page) {
             // Another subject may use the same client and number.
             boolean isOwn = edit.client().equals(edits.client) && edit.subject().equals(subject);
-            isPastOpenEdit |= isOwn && edit.n() != n && edits.numbering.isOpen(board, edit.n());
+            isPastOpenEdit |=
+                isOwn && !numbers.contains(edit.n()) && edits.numbering.isOpen(board, edit.n());
             if (!isPastOpenEdit && !isPastGap) {
               clearSeq = edit.seq();
             }
-            if (isOwn && edit.n() == n) {
+            if (isOwn && numbers.contains(edit.n())) {
+              foundN = edit.n();
               seqs.put(board, edit.seq());
               onSearched.run();
               return;

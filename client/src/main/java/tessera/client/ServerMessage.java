@@ -20,6 +20,7 @@ final class ServerMessage {
   long timeMillis;
   long expiresAtMillis;
   boolean knowsFollows;
+  boolean isBeforeLoss;
   Map<String, Long> seqs = Map.of();
 
   String board = "";
@@ -106,6 +107,7 @@ final class ServerMessage {
       case "time" -> timeMillis = in.integer();
       case "expiresAt" -> expiresAtMillis = in.integer();
       case "seqs" -> seqs = in.integers();
+      case "beforeLoss" -> isBeforeLoss = in.verbatim().equals("true");
       case "follows" -> knowsFollows = in.verbatim().equals("true");
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();

@@ -86,6 +86,37 @@ final class EditQueueTest {
   }
 
   @Test
+  void aRetryNamesTheHeldNumberThatASurvivorMayHaveAndDoesNotSettleIt() {
+    var unused = session.edit(EAST);
+    world.next().fail("unknown", "");
+    world.next().fail("rejected", "held");
+    world.next().fail("rejected", "held");
+
+    ScriptedEnvironment.Request retry = world.next();
+
+    assertThat(retry.number("n")).isEqualTo(3);
+    assertThat(retry.text()).contains("\"retries\":[{\"client\":\"me\",\"n\":1}]");
+    assertThat(retry.number("settled")).isZero();
+    retry.confirm("east", 1);
+    unused = session.edit(EAST);
+    assertThat(world.next().number("settled")).isEqualTo(3);
+  }
+
+  @Test
+  void anEditThatHasWaitedOutALossKeepsItsNumberAndGetsANewTime() {
+    var outcome = session.edit(EAST);
+    ScriptedEnvironment.Request first = world.next();
+    first.fail("unknown", "");
+    world.next().answer("'status':'invalid','reason':'expired','beforeLoss':true");
+
+    ScriptedEnvironment.Request again = world.next();
+    again.confirm("east", 7);
+
+    assertThat(again.number("at")).isGreaterThan(first.number("at"));
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 7L)));
+  }
+
+  @Test
   void aSlowServerThatAnswersPingsKeepsItsEditUnlessItIsStuck() {
     var unused = session.edit(EAST);
     world.next();

@@ -79,6 +79,13 @@ public sealed interface Answer
 
   /** This attempt had no effect, and the same request would fail again. */
   record Invalid(Invalid.Reason reason, String message) implements Answer {
+    /** The board would have judged the edit but for a loss, so it may be sent with a new time. */
+    public static final Invalid BEFORE_LOSS =
+        new Invalid(
+            Reason.EXPIRED,
+            "the board has lost edits since 'at', and this one's outcome may be among them;"
+                + " if you have had no outcome, send it again with the same n and the present time as 'at'");
+
     /** Ends the message about a board that is written off. */
     public static final String MAY_RETURN = ", unless one of its lost servers returns";
 

@@ -56,6 +56,11 @@ public final class Fingerprint {
     return new Fingerprint(opsJson, true).part(board);
   }
 
+  /** Returns whether a JSON string, with its quotes, spells {@code ifVersion}. */
+  public static boolean isVersionField(byte[] string) {
+    return new Fingerprint(string, false).value(0, 0) == VERSION_FIELD;
+  }
+
   private long part(String board) {
     long hash = 0;
     for (int i = 0; i < board.length(); i++) {

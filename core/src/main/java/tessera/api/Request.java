@@ -39,6 +39,7 @@ public sealed interface Request
    * @param settled the client will never resend an {@code n} up to this one; 0 if omitted
    * @param follows the {@code n} of this client's edit that the board must have judged first, or 0.
    *     It belongs to the attempt, so a resend may name another. A multi-board edit has none
+   * @param retries the names under which this edit of one board was tried in vain
    * @param isStampedHere whether this server chose {@code atMillis}; the flag is not sent to peers
    */
   record Edit(
@@ -49,11 +50,30 @@ public sealed interface Request
       long settled,
       List<Part> parts,
       long follows,
+      List<EditId> retries,
       boolean isStampedHere)
       implements Request {
+    public static final int MAX_RETRIES = 16;
+
+    public Edit(
+        String subject,
+        String client,
+        long n,
+        long atMillis,
+        long settled,
+        List<Part> parts,
+        long follows,
+        boolean isStampedHere) {
+      this(subject, client, n, atMillis, settled, parts, follows, List.of(), isStampedHere);
+    }
+
     public Edit(
         String subject, String client, long n, long atMillis, long settled, List<Part> parts) {
       this(subject, client, n, atMillis, settled, parts, 0, false);
+    }
+
+    public Edit retrying(List<EditId> names) {
+      return new Edit(subject, client, n, atMillis, settled, parts, follows, names, isStampedHere);
     }
 
     /** Returns the {@link Fingerprint} of all parts, in whatever order they are. */

@@ -2,6 +2,7 @@ package tessera.api;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.List;
 import java.util.OptionalLong;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -26,14 +27,17 @@ public final class RequestCodec {
     HISTORY_COPY,
     RETENTION,
     FOLLOWING_EDIT,
-    CREATE_RETAINING
+    CREATE_RETAINING,
+    RETRYING_EDIT
   }
 
   private RequestCodec() {}
 
   public static void write(Request request, Encoder out) {
     if (request instanceof Request.Edit edit) {
-      if (edit.follows() == 0) {
+      if (!edit.retries().isEmpty()) {
+        out.choice(Kind.RETRYING_EDIT).number(edit.follows()).list(edit.retries(), EditId::write);
+      } else if (edit.follows() == 0) {
         out.choice(Kind.EDIT);
       } else {
         out.choice(Kind.FOLLOWING_EDIT).number(edit.follows());
@@ -87,8 +91,9 @@ public final class RequestCodec {
 
   private static Request read(Kind kind, Decoder in) {
     return switch (kind) {
-      case EDIT -> readEdit(0, in);
-      case FOLLOWING_EDIT -> readEdit(in.number(), in);
+      case EDIT -> readEdit(0, List.of(), in);
+      case FOLLOWING_EDIT -> readEdit(in.number(), List.of(), in);
+      case RETRYING_EDIT -> readEdit(in.number(), in.list(EditId::read), in);
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);
@@ -114,7 +119,7 @@ public final class RequestCodec {
     };
   }
 
-  private static Request.Edit readEdit(long follows, Decoder in) {
+  private static Request.Edit readEdit(long follows, List<EditId> retries, Decoder in) {
     return new Request.Edit(
         in.string(),
         in.string(),
@@ -123,6 +128,7 @@ public final class RequestCodec {
         in.number(),
         in.list(from -> new Request.Part(from.string(), from.bytes(), from.fixed64())),
         follows,
+        retries,
         /* isStampedHere= */ false);
   }
 

@@ -21,14 +21,6 @@ final class OpenAppIssuesTest {
   private final ScriptedReplica replica = ScriptedReplica.ofUsersApp(new JobApp(), 4L << 30);
 
   @Test
-  @ExpectedToFail(value = "the word is not reserved", withExceptions = AssertionError.class)
-  void anAppsOwnReasonAbortedIsFinal() {
-    var rejected = (Answer.Rejected) replica.ask(replica.edit(1, "-1"));
-
-    assertThat(rejected.isWorthRetrying()).isFalse();
-  }
-
-  @Test
   @ExpectedToFail(
       value = "only a VersionedState has its versions renewed",
       withExceptions = AssertionError.class)
@@ -53,7 +45,7 @@ final class OpenAppIssuesTest {
     assertThat(replica.ask(replica.edit(2, "1"))).isNotInstanceOf(Answer.Rejected.class);
   }
 
-  /** Its state is a version. An edit names the version that it expects, or is negative. */
+  /** Its state is a version. An edit names the version that it expects. */
   private final class JobApp implements App {
     @Override
     public String name() {
@@ -89,7 +81,7 @@ final class OpenAppIssuesTest {
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
       long expected = Long.parseLong(new String(opsJson, UTF_8));
       if (expected != version) {
-        return Optional.of(new Rejection(expected < 0 ? "aborted" : "changed", "not this job"));
+        return Optional.of(new Rejection("changed", "not this job"));
       }
       version = seq;
       hash = new StateHash(0, seq);

@@ -16,7 +16,7 @@ import tessera.app.StateHash;
  * A test app whose state is a number that may not fall below zero. An edit adds a number to it, and
  * may be padded with blanks. The edit {@code throw} makes the app throw, and {@code spoil} and
  * {@code wreck} make it throw partway through. Its holds reserve nothing, so a held {@code divide},
- * which divides 100 by the state, may still throw.
+ * which divides 100 by the state, may still throw. {@code say WORD} is rejected with that reason.
  */
 final class TallyApp implements App {
   @Override
@@ -51,6 +51,9 @@ final class TallyApp implements App {
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
       String op = new String(opsJson, UTF_8).strip();
+      if (op.startsWith("say ")) {
+        return Optional.of(new Rejection(op.substring(4), "as asked"));
+      }
       if (op.equals("divide")) {
         total = 100 / total;
         return Optional.empty();

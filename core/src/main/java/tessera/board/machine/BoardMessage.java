@@ -32,7 +32,8 @@ public sealed interface BoardMessage {
     CARRIER,
     RETAIN,
     FOLLOWING_EDIT,
-    SET_TIME_BACK;
+    SET_TIME_BACK,
+    RETRYING_EDIT;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -100,7 +101,10 @@ public sealed interface BoardMessage {
     if (kind == Kind.STEP || (kind == Kind.CARRIER && in.number() > 0)) {
       return MultiBoardStep.seekId(in);
     }
-    return kind == Kind.EDIT || kind == Kind.FOLLOWING_EDIT || kind == Kind.DECIDE;
+    return kind == Kind.EDIT
+        || kind == Kind.FOLLOWING_EDIT
+        || kind == Kind.RETRYING_EDIT
+        || kind == Kind.DECIDE;
   }
 
   static BoardMessage read(byte[] bytes) {
@@ -124,7 +128,7 @@ public sealed interface BoardMessage {
       case RETAIN -> new Retain(in.int31());
       case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
       case IMPORT -> Imported.read(in);
-      case EDIT, FOLLOWING_EDIT -> Edit.read(Kind.in(head), in);
+      case EDIT, FOLLOWING_EDIT, RETRYING_EDIT -> Edit.read(Kind.in(head), in);
       case DECIDE -> Decide.read(in);
       case STEP -> Asked.read(in);
     };
@@ -202,6 +206,7 @@ public sealed interface BoardMessage {
    *     user's app longer. Logs of disk format 7 and earlier lack this flag
    * @param fingerprint that of the whole edit. Logs of disk format 10 and earlier lack it
    * @param follows as in {@link tessera.api.Request.Edit}. It is written only if it is not 0
+   * @param retries as in {@link tessera.api.Request.Edit}
    */
   record Edit(
       EditId id,
@@ -212,8 +217,32 @@ public sealed interface BoardMessage {
       boolean isTentative,
       boolean mayNotGrow,
       long fingerprint,
-      long follows)
+      long follows,
+      List<EditId> retries)
       implements BoardMessage {
+    public Edit(
+        EditId id,
+        long atMillis,
+        long settled,
+        Timestamps timestamps,
+        byte[] opsJson,
+        boolean isTentative,
+        boolean mayNotGrow,
+        long fingerprint,
+        long follows) {
+      this(
+          id,
+          atMillis,
+          settled,
+          timestamps,
+          opsJson,
+          isTentative,
+          mayNotGrow,
+          fingerprint,
+          follows,
+          List.of());
+    }
+
     public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
       this(id, atMillis, settled, timestamps, opsJson, false, false, Fingerprint.NONE, 0);
     }
@@ -233,7 +262,8 @@ public sealed interface BoardMessage {
           in.flag(),
           in.flag(),
           in.fixed64(),
-          kind == Kind.FOLLOWING_EDIT ? in.number() : 0);
+          kind == Kind.EDIT ? 0 : in.number(),
+          kind == Kind.RETRYING_EDIT ? in.list(EditId::read) : List.of());
     }
 
     @Override
@@ -243,13 +273,27 @@ public sealed interface BoardMessage {
 
     Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
       return new Edit(
-          id, atMillis, settled, timestamps, opsJson, tentative, withoutGrowth, ofEdit, follows);
+          id,
+          atMillis,
+          settled,
+          timestamps,
+          opsJson,
+          tentative,
+          withoutGrowth,
+          ofEdit,
+          follows,
+          retries);
     }
 
     /** Returns the attempt with these operations and their fingerprint. */
     Edit withOps(byte[] ops, long ofOps) {
       return new Edit(
-          id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows);
+          id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows, retries);
+    }
+
+    Edit named(EditId name) {
+      return new Edit(
+          name, atMillis, settled, timestamps, opsJson, isTentative, mayNotGrow, fingerprint, 0);
     }
 
     public Edit withoutGrowth() {
@@ -263,12 +307,14 @@ public sealed interface BoardMessage {
 
     @Override
     public void write(Encoder out, int format) {
-      writeStart((follows == 0 ? Kind.EDIT : Kind.FOLLOWING_EDIT).begin(out, format))
-          .flag(isTentative)
-          .flag(mayNotGrow)
-          .fixed64(fingerprint);
-      if (follows != 0) {
+      Kind kind =
+          !retries.isEmpty() ? Kind.RETRYING_EDIT : follows == 0 ? Kind.EDIT : Kind.FOLLOWING_EDIT;
+      writeStart(kind.begin(out, format)).flag(isTentative).flag(mayNotGrow).fixed64(fingerprint);
+      if (kind != Kind.EDIT) {
         out.number(follows);
+      }
+      if (kind == Kind.RETRYING_EDIT) {
+        out.list(retries, EditId::write);
       }
     }
 

@@ -1,11 +1,16 @@
 package tessera.board.machine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Fingerprint;
 
 /**
  * Lets an edit be conditional on what an edit that is still in flight will write. An operation's
@@ -23,6 +28,8 @@ final class RelativeVersions {
   private static final int DEPTH_OF_FIELDS = 2;
 
   private static final int MAX_DIGITS = 18;
+  private static final Pattern NEGATIVE_VALUE =
+      Pattern.compile(":-([0-9.]{1,64}(?:[eE][-+]?[0-9]{1,3})?)(?=[,}])");
 
   private RelativeVersions() {}
 
@@ -48,11 +55,8 @@ final class RelativeVersions {
     int copied = 0;
     int depth = 0;
     for (int at = 0; at < json.length; at++) {
-      if (json[at] == '[' || json[at] == '{') {
-        depth++;
-      } else if (json[at] == ']' || json[at] == '}') {
-        depth--;
-      } else if (json[at] == '"') {
+      depth += depthChangeAt(json[at]);
+      if (json[at] == '"') {
         int digits = depth == DEPTH_OF_FIELDS ? digitsOfRelativeVersion(json, at) : 0;
         if (digits > 0) {
           int first = at + FIELD.length;
@@ -73,6 +77,47 @@ final class RelativeVersions {
     }
     resolved.write(json, copied, json.length - copied);
     return resolved.toByteArray();
+  }
+
+  /**
+   * Writes each relative version as {@link #resolve} expects it. This serves only to recognize a
+   * resend, which may spell the field's name and its number in any way.
+   */
+  static byte[] respell(byte[] json) {
+    var plain = new ByteArrayOutputStream(json.length);
+    int copied = 0;
+    int depth = 0;
+    Matcher number = NEGATIVE_VALUE.matcher(new String(json, ISO_8859_1));
+    for (int at = 0; at < json.length; at++) {
+      depth += depthChangeAt(json[at]);
+      if (json[at] == '"') {
+        int opening = at;
+        at = closingQuote(json, at);
+        if (depth == DEPTH_OF_FIELDS
+            && at < json.length
+            && number.region(at + 1, json.length).lookingAt()
+            && Fingerprint.isVersionField(Arrays.copyOfRange(json, opening, at + 1))) {
+          plain.write(json, copied, opening - copied);
+          plain.writeBytes(FIELD);
+          plain.writeBytes(inDigits(number.group(1)).getBytes(US_ASCII));
+          copied = number.end();
+        }
+      }
+    }
+    plain.write(json, copied, json.length - copied);
+    return plain.toByteArray();
+  }
+
+  private static String inDigits(String number) {
+    try {
+      return Long.toString(new BigDecimal(number).longValueExact());
+    } catch (ArithmeticException | NumberFormatException notWhole) {
+      return number;
+    }
+  }
+
+  private static int depthChangeAt(byte next) {
+    return next == '[' || next == '{' ? 1 : next == ']' || next == '}' ? -1 : 0;
   }
 
   /** Returns 0 unless the field begins here, and has a negative whole number as its value. */

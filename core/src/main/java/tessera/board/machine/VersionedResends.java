@@ -49,6 +49,7 @@ final class VersionedResends {
     if (outcome == null || attempt.fingerprint() != Fingerprint.ofPart(board, attempt.opsJson())) {
       return otherwise;
     }
+    attempt = attempt.withOps(RelativeVersions.respell(attempt.opsJson()), attempt.fingerprint());
     byte[] ops = resolve(attempt);
     long difference = outcome.fingerprint() ^ split(ops == null ? attempt.opsJson() : ops);
     long ignored = hasHadLoss || (ops == null && lacksOnlySettledEdits(attempt)) ? LOW_BITS : 0;

@@ -48,6 +48,15 @@ public final class Formats {
   /** A new board of a user's app finds its jar's resources by their URLs too. */
   public static final int JAR_RESOURCES = 12;
 
+  /** A retry of an edit can name its earlier tries. */
+  public static final int NAMED_RETRIES = 12;
+
+  /** A board's snapshot says when it last went on from an accepted loss. */
+  public static final int DATED_LOSSES = 12;
+
+  /** An app's reason that means something else to clients gets a prefix. */
+  public static final int RESERVED_REASONS = 12;
+
   /** A vouch names the last admission that it excuses. */
   public static final int DATED_VOUCH = 12;
 

@@ -20,12 +20,10 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
 import tessera.board.machine.BoardRefusals;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
 /** Tests that final answers are true and stay so, and that hopeless requests get one. */
@@ -107,9 +105,6 @@ final class TrueAnswersTest extends NorthScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only plain digits count as a relative version",
-      withExceptions = Violation.class)
   void theSpellingOfARelativeVersionDoesNotCountInAResend() {
     beginWithNorthOn(3, A, B, C);
     long seq = seqOf(ask(edit(1, 0, 0, BOOKING), A));
@@ -120,6 +115,19 @@ final class TrueAnswersTest extends NorthScenario {
     Answer again = ask(edit(2, 1, 0, respelled), A);
 
     require(again.equals(first), "a resend gets the first outcome", "it got %s", again);
+  }
+
+  @Test
+  void aReplicaThatIsBehindDoesNotCallARespelledResendMalformed() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(F));
+    Answer first = ask(edit(1, 0, 0, BOOKING), D);
+    Request respelled = edit(1, 0, 0, BOOKING.replace("1000", "1000.0"));
+
+    assertThat(ask(respelled, F)).isNotInstanceOf(Answer.Invalid.class);
+    fleet.network().heal();
+    fleet.runFor(CALM);
+    assertThat(seqOf(ask(respelled, F))).isEqualTo(seqOf(first));
   }
 
   @Test

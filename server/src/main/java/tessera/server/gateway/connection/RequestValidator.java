@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.api.Presence;
 import tessera.api.Request;
 import tessera.api.StallDetector;
@@ -43,6 +44,9 @@ public record RequestValidator(Rights rights) {
   private static final int MAX_HISTORY_EVENTS = 100_000;
   private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_TIMEOUT_MILLIS = 300_000;
+
+  /** An earlier try may end in a name that its user has since changed. */
+  private static final int MAX_NAMED_CLIENT_CHARS = 98;
 
   private static final JsonMapper SORTER =
       JsonMapper.builder()
@@ -117,7 +121,28 @@ public record RequestValidator(Rights rights) {
         Math.max(0, message.settled),
         parts,
         Math.max(0, message.follows),
+        message.retries.isEmpty() ? List.of() : retries(message, client),
         message.at == ABSENT);
+  }
+
+  private List<EditId> retries(ClientRequest message, String client) {
+    require(
+        message.parts.size() == 1 && message.retries.size() <= Request.Edit.MAX_RETRIES,
+        "only an edit of one board may have \"retries\", and at most 16");
+    for (ClientRequest.Try earlier : message.retries) {
+      int chars = earlier.client().codePointCount(0, earlier.client().length());
+      require(
+          chars >= 1 && chars <= MAX_NAMED_CLIENT_CHARS && earlier.n() >= 1,
+          "each of \"retries\" needs the \"client\" and \"n\" of an edit");
+    }
+    List<EditId> names =
+        message.retries.stream()
+            .map(it -> new EditId(rights.subject(), it.client(), it.n()))
+            .toList();
+    require(
+        !names.contains(new EditId(rights.subject(), client, message.n)),
+        "an edit cannot be among its own \"retries\"");
+    return names;
   }
 
   public Request.Read read(ClientRequest message) {

@@ -15,6 +15,9 @@ public final class ClientRequest {
   /** Marks a numeric field that was omitted. No valid value is negative. */
   public static final long ABSENT = -1;
 
+  /** A name under which an edit was tried before. */
+  public record Try(String client, long n) {}
+
   public int bytes;
 
   public @Nullable String type;
@@ -30,6 +33,7 @@ public final class ClientRequest {
   public long at = ABSENT;
   public long settled = ABSENT;
   public long follows = ABSENT;
+  public List<Try> retries = List.of();
   public List<Request.Part> parts = List.of();
 
   public @Nullable String board;

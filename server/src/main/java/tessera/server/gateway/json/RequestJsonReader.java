@@ -101,6 +101,7 @@ public final class RequestJsonReader {
       case "at" -> message.at = count(name);
       case "settled" -> message.settled = count(name);
       case "follows" -> message.follows = count(name);
+      case "retries" -> message.retries = tries(name);
       case "timeoutMs" -> message.timeoutMillis = count(name);
       case "board" -> message.board = string(name);
       case "atLeast" -> message.atLeast = count(name);
@@ -140,6 +141,33 @@ public final class RequestJsonReader {
       }
     }
     return parts.size() == 1 ? List.of(parts.get(0)) : parts;
+  }
+
+  private List<ClientRequest.Try> tries(String name) {
+    String kind = "an array of objects with \"client\" and \"n\"";
+    List<ClientRequest.Try> tries = new ArrayList<>();
+    if (expect(json.peek() == '[', name, kind)) {
+      for (boolean more = json.enter(); more; more = json.hasMore(']')) {
+        if (expect(json.peek() == '{', name, kind)) {
+          collect(tries, oneTry());
+        }
+      }
+    }
+    return tries;
+  }
+
+  private ClientRequest.Try oneTry() {
+    String client = null;
+    long n = ClientRequest.ABSENT;
+    for (boolean more = json.enter(); more; more = json.hasMore('}')) {
+      String name = json.name();
+      switch (name) {
+        case "client" -> client = string(name);
+        case "n" -> n = count(name);
+        default -> skip();
+      }
+    }
+    return new ClientRequest.Try(client == null ? "" : client, n);
   }
 
   /**

@@ -87,6 +87,9 @@ public final class ResponseJson {
       error(json, "unknown", "no_outcome", unknown.message());
     } else if (answer instanceof Answer.Invalid invalid) {
       error(json, "invalid", lowerCase(invalid.reason()), invalid.message());
+      if (invalid.equals(Answer.Invalid.BEFORE_LOSS)) {
+        json.field("beforeLoss", true);
+      }
     } else {
       success(json.field("status", "ok"), answer);
     }

@@ -1,0 +1,49 @@
+package tessera.board.machine;
+
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Fingerprint;
+import tessera.app.Rejection;
+
+/**
+ * Applies an edit once although its client has given it several names.
+ *
+ * <p>A client renames an edit that was held. A replica that was cut off may have logged it under
+ * the former name, and applies that entry if it survives an accepted loss.
+ */
+record EarlierTries(BoardStateMachine machine, BoardMessage.Edit retry) {
+  /** Returns the answer that an earlier try gives the retry, or null if that is to be judged. */
+  @Nullable Answer answer() {
+    DedupTable table = machine.dedupTable();
+    for (EditId name : retry.retries()) {
+      EditOutcome outcome = table.find(name);
+      if (outcome == null && table.isSettled(name)) {
+        return DedupTable.settled(name);
+      }
+      if (outcome != null && outcome.other() == null) {
+        Answer answer = machine.outcomeOf(retry.named(name));
+        if (answer instanceof Answer.Confirmed) {
+          var same = EditOutcome.appliedAt(outcome.seq(), retry.fingerprint());
+          table.remember(retry.id(), retry.atMillis(), retry.settled(), same);
+        }
+        return answer;
+      }
+    }
+    return null;
+  }
+
+  /** Restores the rejections that a loss has taken, so that no late copy is applied as well. */
+  void close() {
+    DedupTable table = machine.dedupTable();
+    for (EditId name : retry.retries()) {
+      if (table.find(name) == null
+          && !table.isSettled(name)
+          && machine.decisions().find(name) == null) {
+        Answer held =
+            machine.content().toAnswer(new Rejection(Rejection.HELD, "it has been tried again"));
+        table.remember(name, retry.atMillis(), 0, EditOutcome.of(held, Fingerprint.NONE));
+      }
+    }
+  }
+}

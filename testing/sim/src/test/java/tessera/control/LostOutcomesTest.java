@@ -1,0 +1,119 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Request;
+
+/** Tests the answers to edits whose outcomes an accepted loss has taken. */
+final class LostOutcomesTest extends NorthScenario {
+  private static final String AURORA = book("aurora", "B1", 0, 10);
+  private static final String RIVAL = book("rival", "B1", 0, 10);
+
+  @Test
+  void aLateCopyOfARejectedEditIsNotAppliedAfterALoss() {
+    cutOffTheSequencer();
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    Request rival = edit(2, RIVAL, "north");
+    assertThat(ask(rival, E)).isInstanceOf(Answer.Rejected.class);
+    loseTheMajority();
+
+    Answer again = ask(rival, D);
+
+    assertThat(again).isEqualTo(Answer.Invalid.BEFORE_LOSS);
+    fleet.runUntil(() -> north.replicas().size() == 3);
+    fleet.runFor(CALM);
+    List.of(A, B, C, D).forEach(via -> assertThat(ask(rival, via)).isEqualTo(again));
+  }
+
+  @Test
+  void aLateCopyOfAHeldEditIsNotAppliedBesideItsRetry() {
+    cutOffTheSequencer();
+    loseTheMajority();
+    assertConfirmed(ask(edit(2, AURORA, "north").retrying(List.of(new EditId("s", "ines", 1))), D));
+    assertConfirmed(ask(edit(3, cancel("aurora"), "north"), D));
+
+    assertThat(ask(edit(1, AURORA, "north"), D)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void theRetryOfAHeldEditThatASurvivorHasAppliedGetsThatOutcome() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("east", A, B, C);
+    assertConfirmed(ask(edit(1, AURORA, "north"), D));
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D));
+    Request note = edit(2, annotate("aurora", 1), "north");
+    beginAsking(note, D);
+    fleet.runFor(NOTICED);
+    beginAsking(edit(3, cancel("aurora"), "east", "north"), A);
+    fleet.runUntil(() -> north.replicas().stream().anyMatch(copy -> !copy.holds().isEmpty()));
+    fleet.network().partition(List.of(E, F));
+    assertThat(((Answer.Rejected) ask(note, E)).reason()).isEqualTo("held");
+    loseTheMajority();
+
+    var retry =
+        edit(4, annotate("aurora", 1), "north").retrying(List.of(new EditId("s", "ines", 2)));
+
+    Answer second = ask(retry, A);
+
+    assertConfirmed(second);
+    assertThat(ask(note, D)).isEqualTo(second);
+    assertThat(ask(retry, D)).isEqualTo(second);
+  }
+
+  @Test
+  void aHalfAppliedMoveIsNotCalledReused() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("west", A, B, C);
+    fleet.network().partition(List.of(D));
+    fleet.runFor(NOTICED);
+    Request move = edit(1, AURORA, "north", "west");
+    assertConfirmed(ask(move, E));
+    loseTheMajority();
+    assertConfirmed(ask(edit(1, RIVAL, "north"), D));
+
+    var again = (Answer.Invalid) ask(move, D);
+
+    require(
+        again.reason() != Answer.Invalid.Reason.REUSED, "reused means not applied", "%s", again);
+  }
+
+  private void cutOffTheSequencer() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(D));
+  }
+
+  private void loseTheMajority() {
+    fleet.wipe(E, F);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    acceptLossOf(E, F);
+  }
+
+  private Request.Edit edit(long n, String op, String... boards) {
+    byte[] ops = ("[" + op + "]").getBytes(UTF_8);
+    var parts = Stream.of(boards).map(board -> new Request.Part(board, ops)).toList();
+    return new Request.Edit("s", "ines", n, fleet.server(A).wallMillis(), 0, parts);
+  }
+
+  private static void assertConfirmed(Answer answer) {
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+  }
+}
