@@ -155,8 +155,9 @@ describe("resending", () => {
       [1, 0],
       [1, 0],
       [1, 0],
-      [2, 1],
+      [2, 0],
     ]);
+    expect(cluster.requests("edit").at(-1)?.retries).toMatchObject([{ n: 1 }]);
   });
 
   // The lost connection must carry only the second edit, or the first would be in doubt too.

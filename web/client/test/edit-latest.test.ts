@@ -174,7 +174,41 @@ test("one write to the store exchanges an edit for the one that replaces it", as
   expect(putWithRemoval).toEqual([next.id]);
 });
 
-test.fails("a reload does not send a replaced edit, although its removal has failed", async () => {
+describe("a patch that counts on a pending insertion", () => {
+  const listOnBoard = () =>
+    (world.cluster.board("notes").snapshot().state as { list: unknown[] }).list;
+
+  async function removeBehindInsertion(isRejected: boolean, reloads: boolean) {
+    const { board } = await openBehindMove("notes", json);
+    board.edit({ op: "test", path: "/list/3", value: "d" }, set("/list/0", 1));
+    board.edit({ op: "remove", path: "/list/1" });
+    if (isRejected) {
+      const omar = await world.connect("omar");
+      omar.edit({ board: "notes", ops: [{ op: "remove", path: "/list/3" }] });
+    }
+    await world.run(30);
+    if (reloads) {
+      ines.close();
+      await world.connect("ines", { store: disk.open() });
+    }
+    await world.until(() => disk.edits.size === 0);
+  }
+
+  test.each([false, true])("is applied after it (reload: %s)", async (reloads) => {
+    await removeBehindInsertion(false, reloads);
+    expect(listOnBoard()).toEqual([1, "b", "c", "d"]);
+  });
+
+  test.each([false, true])(
+    "removes no other element if that is rejected (reload: %s)",
+    async (reloads) => {
+      await removeBehindInsertion(true, reloads);
+      expect(listOnBoard()).toEqual(["a", "b", "c"]);
+    },
+  );
+});
+
+test("a reload does not send a replaced edit, although its removal has failed", async () => {
   const { latest } = await openBehindMove("notes", json);
   disk.fails = (_, remove) => remove.length > 0;
   latest("x", set("/list/-", 1));

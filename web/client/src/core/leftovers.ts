@@ -40,6 +40,7 @@ export class Leftovers {
         statusOf: () => undefined,
         caughtUp: () => undefined,
         showsGuessBesides: () => true,
+        neededBy: () => [],
         correct: owner.correct,
         olderEdits: () => void this.send([]),
         predecessorsOn: owner.predecessorsOn,

@@ -63,6 +63,10 @@ export class LocalEdit implements Edit {
   cluster: string | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   undoes: number | undefined;
+  /** See `StoredEdit.needs`. */
+  readonly needs: Set<number>;
+  /** See `StoredEdit.series`. */
+  series: string | undefined;
   /** See `StoredEdit.guesses`. The edit is not sent while it has any. */
   readonly guesses: Map<string, number>;
   /** What is needed of the edit that this one undoes to correct a guess. */
@@ -79,7 +83,7 @@ export class LocalEdit implements Edit {
   #stage: Stage;
   #resolve: (outcome: Outcome) => void = () => {};
 
-  constructor({ id, parts, cluster, name, undoes, guesses = {} }: StoredEdit) {
+  constructor({ id, parts, cluster, name, needs, series, undoes, guesses = {} }: StoredEdit) {
     this.id = id;
     this.standing = new Standing(id);
     this.parts = parts;
@@ -90,6 +94,8 @@ export class LocalEdit implements Edit {
     this.#stage = name ? "following" : "queued";
     this.cluster = cluster;
     this.undoes = undoes;
+    this.needs = new Set(needs);
+    this.series = series;
     this.guesses = new Map(Object.entries(guesses));
     this.outcome = new Promise((resolve) => {
       this.#resolve = resolve;
@@ -136,7 +142,7 @@ export class LocalEdit implements Edit {
   /** Returns the ids of the edits that must be applied before this one, and may not be yet. */
   awaited(): number[] {
     const ids = this.parts.flatMap((part) => part.ops.flatMap((op) => awaitedBy(op) ?? []));
-    return this.undoes === undefined ? ids : [...ids, this.undoes];
+    return [...ids, ...this.needs, ...(this.undoes === undefined ? [] : [this.undoes])];
   }
 
   /**
@@ -158,6 +164,7 @@ export class LocalEdit implements Edit {
   onApplied(board: string, seq: number): void {
     this.seqs.set(board, seq);
     for (const dependent of this.dependents) {
+      dependent.needs.delete(this.id);
       if (dependent.undoes === this.id) {
         // After a reload only the seq can tell whether a guess was right.
         if (dependent.guesses.get(board) === seq) dependent.guesses.delete(board);
@@ -181,9 +188,10 @@ export class LocalEdit implements Edit {
   }
 
   toStored(): StoredEdit {
-    const { id, parts, cluster, name, undoes } = this;
+    const { id, parts, cluster, name, undoes, series } = this;
+    const needs = this.needs.size > 0 ? [...this.needs] : undefined;
     const guesses = this.guesses.size > 0 ? Object.fromEntries(this.guesses) : undefined;
-    return { id, parts, cluster, name, undoes, guesses };
+    return { id, parts, cluster, name, undoes, needs, series, guesses };
   }
 }
 

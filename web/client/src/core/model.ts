@@ -37,6 +37,12 @@ export interface Model<State, Op> {
     shown: () => State | undefined,
   ): Reliance;
 
+  /**
+   * The lists that these operations use. An edit that indexes a list is sent only if the pending
+   * edits that shift it are applied.
+   */
+  listsOf?(ops: readonly Op[], shown: () => State | undefined): Lists;
+
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;
 }
@@ -46,6 +52,13 @@ export interface Model<State, Op> {
  * conflict (`room`), or may do something else (`meaning`).
  */
 export type Reliance = "none" | "room" | "meaning";
+
+export interface Lists {
+  /** Those to which an element comes, or from which one goes. */
+  readonly shifted: readonly string[];
+  /** Those in which a place is chosen by its index alone. */
+  readonly indexed: readonly string[];
+}
 
 /** A mutable copy of a board. The cost of an edit depends on its size, not on the board's. */
 export interface Copy<State, Op> {

@@ -25,6 +25,8 @@ export interface OutboxOwner {
   caughtUp(board: string): Promise<void> | undefined;
   /** Whether the state that the board shows is a guess, and not through this edit alone. */
   showsGuessBesides(board: string, edit: LocalEdit): boolean;
+  /** Is told of each new edit. Returns the pending ones on which its indexes depend. */
+  neededBy(board: string, edit: LocalEdit): readonly LocalEdit[];
   /** Replaces an undo's guesses with the right operations, or gives its rejection. */
   correct(undo: LocalEdit): Promise<Outcome | undefined>;
   /** Resolves once the edits that other clients have left for these boards have their outcomes. */
@@ -96,12 +98,19 @@ export class Outbox implements Names {
   }
 
   restore(stored: readonly StoredEdit[]): void {
-    for (const record of stored.toSorted((a, b) => a.id - b.id)) {
+    const records = stored.toSorted((a, b) => a.id - b.id);
+    const lastOfSeries = new Map(records.map((it) => [it.series, it]));
+    for (const record of records) {
       const edit = new LocalEdit(record);
       this.#lastId = edit.id;
       this.#lastRestoredId = edit.id;
       edit.isKept = true;
       edit.isStored = true;
+      if (record.series !== undefined && lastOfSeries.get(record.series) !== record) {
+        // The store had failed to remove it when it was replaced.
+        this.#replacedAreGone = Promise.all([this.#replacedAreGone, this.#keeper.remove(edit, [])]);
+        continue;
+      }
       for (const name of withEarlier(edit.name)) this.#named.set(keyOf(name), edit);
       this.#enqueue(edit);
     }
@@ -131,8 +140,11 @@ export class Outbox implements Names {
       board,
       ops: this.withVersions(board, ops),
     }));
+    for (const board of edit.boards)
+      for (const { id } of this.#owner.neededBy(board, edit)) edit.needs.add(id);
     if (key !== undefined) {
       const former = this.#latest.get(key);
+      edit.series = former?.stage === "withdrawn" ? former.series : `${this.#random} ${edit.id}`;
       if (former?.stage === "withdrawn") this.#replace(former, edit);
       edit.key = key;
       this.#latest.set(key, edit);
@@ -262,7 +274,12 @@ export class Outbox implements Names {
       return name?.client === (edit.name?.client ?? this.client) ? name.n : 0;
     };
     const isPlain = edit.parts.length === 1 && edit.undoes === undefined && edit.guesses.size === 0;
-    if (!isPlain || isMisdirected(this.#fleet, edit) || !edit.awaited().every(nOf))
+    if (
+      !isPlain ||
+      edit.needs.size > 0 ||
+      isMisdirected(this.#fleet, edit) ||
+      !edit.awaited().every(nOf)
+    )
       return undefined;
     return edit.parts.map(({ board, ops }) => ({
       board,

@@ -1,6 +1,7 @@
 import type { Applied, Edit, PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
-import type { Conflict, Copy, IsReplaced, Model } from "./model.ts";
+import type { Conflict, Copy, IsReplaced, Lists, Model } from "./model.ts";
+import { Positions } from "./positions.ts";
 import { Replacements } from "./replacements.ts";
 import type { Snapshot } from "./wire.ts";
 
@@ -19,6 +20,7 @@ export class Replica<State, Op> {
   mismatches = 0;
   readonly replacements = new Replacements();
 
+  readonly #positions = new Positions();
   readonly #board: string;
   readonly #model: Model<State, Op>;
   #agreed: Copy<State, Op>;
@@ -92,6 +94,30 @@ export class Replica<State, Op> {
     // A rebase finds out whether the confirmed edits fit on the earlier state.
     if (this.#before) this.rebased();
     return this.#unsure.size === 0 || this.#before !== undefined;
+  }
+
+  /** Takes note of a new edit, and returns the pending ones on which its indexes depend. */
+  neededBy(edit: LocalEdit): LocalEdit[] {
+    const lists = this.#listsOf(edit);
+    const all = lists ? this.#shownOf(this.#positions.add(edit, this.#board, lists)) : [];
+    const implied = new Set(all.flatMap((it) => [...it.needs]));
+    return all.filter((it) => !implied.has(it.id));
+  }
+
+  #listsOf(edit: LocalEdit): Lists | undefined {
+    const shown = () => (this.seq >= 0 ? this.rebased().shown.state() : undefined);
+    try {
+      return this.#model.listsOf?.(edit.opsOn(this.#board) as readonly Op[], shown);
+    } catch {
+      return undefined; // The edit is malformed, which the server will say.
+    }
+  }
+
+  /** Leaves out the edits that conflict, since the user does not see those. */
+  #shownOf(edits: readonly LocalEdit[]): LocalEdit[] {
+    if (edits.length === 0) return [];
+    const hidden = new Set(this.rebased().pending.flatMap((it) => (it.conflict ? it.edit : [])));
+    return edits.filter((edit) => !hidden.has(edit));
   }
 
   /** Whether one of the later edits builds on this one, which is withdrawn. */

@@ -94,6 +94,7 @@ export class Session implements Client {
       showsGuessBesides: (board, edit) =>
         this.#live(board)?.replica.showsGuessBesides(edit) ?? true,
       correct,
+      neededBy: (board, edit) => this.#live(board)?.replica.neededBy(edit) ?? [],
       olderEdits: (boards) => this.#leftovers.send(boards),
       predecessorsOn: () => [],
     });

@@ -47,6 +47,10 @@ export interface StoredEdit {
   readonly name?: Name | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   readonly undoes?: number | undefined;
+  /** The ids of the edits on which its indexes depend, until those are known to have been applied. */
+  readonly needs?: readonly number[] | undefined;
+  /** Edits that have replaced each other share this. Only the last of them may be sent. */
+  readonly series?: string | undefined;
   /**
    * The boards on which an undo was worked out before its edit was seen applied. Each has the `seq`
    * that this edit must get for the guess to be right, or 0 if no `seq` would prove that.

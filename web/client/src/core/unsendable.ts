@@ -34,7 +34,9 @@ export function orphaned(edit: LocalEdit, versions: Versions): Outcome | undefin
   const inDoubt = "it builds on an earlier edit whose outcome is unknown";
   if (edit.name) return { status: "unknown", reason: "changed", message: inDoubt };
   const fates = edit.parts.flatMap(({ board, ops }) =>
-    [edit.undoes, ...ops.map(awaitedBy)].flatMap((id) => (id ? versions.fateOf(board, id) : [])),
+    [edit.undoes, ...edit.needs, ...ops.map(awaitedBy)].flatMap((id) =>
+      id ? versions.fateOf(board, id) : [],
+    ),
   );
   if (fates.includes("unknown")) return { status: "failed", reason: "changed", message: inDoubt };
   if (fates.includes("forgotten")) {

@@ -85,6 +85,6 @@ export function merged(rows: readonly Row[], nextId: (former: number) => number)
         ops: withVersions(ops, (id) => -idOf(id)),
       }));
       const undoes = row.undoes === undefined ? undefined : idOf(row.undoes);
-      return { ...row, parts, undoes, id: idOf(row.id) };
+      return { ...row, parts, undoes, needs: row.needs?.map(idOf), id: idOf(row.id) };
     });
 }

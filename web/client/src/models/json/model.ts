@@ -1,7 +1,7 @@
 import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
 import { inverseOf, replacedBy } from "./inverse.ts";
 import type { Json, PatchOp } from "./patch.ts";
-import { relianceOf } from "./reliance.ts";
+import { listsOf, relianceOf } from "./reliance.ts";
 import { Tree } from "./tree.ts";
 
 export const json: Model<Json, PatchOp> = {
@@ -10,6 +10,7 @@ export const json: Model<Json, PatchOp> = {
   load: (state) => new Document(state as Json),
   replacedBy,
   relianceOf,
+  listsOf,
   explain(reason, message) {
     const [, id] = /^operation \d+: [^"]*"(.*)"/s.exec(message) ?? [];
     return { reason, message, hit: id === undefined ? [] : [{ kind: "path", id }] };

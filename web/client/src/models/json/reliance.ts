@@ -1,4 +1,4 @@
-import type { Reliance } from "../../core/model.ts";
+import type { Lists, Reliance } from "../../core/model.ts";
 import { valueAt } from "./inverse.ts";
 import { isArray, type Json, type PatchOp, stepsOf } from "./patch.ts";
 
@@ -17,17 +17,38 @@ export function relianceOf(
   return later.some((op) => usesOne(op) || shiftsOne(op)) ? "meaning" : "none";
 }
 
+/** A patch with a `test` says for itself what it relies on. */
+export function listsOf(ops: readonly PatchOp[], shown: () => Json | undefined): Lists {
+  const paths = ops.flatMap((op) =>
+    op.op === "move" || op.op === "copy" ? [op.from, op.path] : [op.path],
+  );
+  const indexed = paths.flatMap((path) =>
+    [...path.matchAll(/\/\d+(?=\/|$)/g)].map(({ index }) => path.slice(0, index)),
+  );
+  const shifted = ops.flatMap(placesOf).flatMap((path) => arrayAround(path, shown) ?? []);
+  const isGuarded = ops.some((op) => op.op === "test");
+  return { shifted: [...new Set(shifted)], indexed: isGuarded ? [] : [...new Set(indexed)] };
+}
+
 function writtenBy(op: PatchOp, shown: () => Json | undefined): string[] {
   if (op.op === "test") return [];
   if (op.op === "replace") return [op.path];
   // An element that comes or goes gives the others new indexes, and so writes the whole array.
-  const paths = op.op === "move" ? [op.from, op.path] : [op.path];
-  return paths.map((path) => {
-    const parent = path.replace(/\/(\d+|-)$/, "");
-    if (parent === path) return path;
-    const container = valueAt(shown(), stepsOf(parent));
-    return container === undefined || isArray(container) ? parent : path;
-  });
+  return placesOf(op).map((path) => arrayAround(path, shown) ?? path);
+}
+
+/** The places at which a value comes or goes. */
+function placesOf(op: PatchOp): string[] {
+  if (op.op === "test" || op.op === "replace") return [];
+  return op.op === "move" ? [op.from, op.path] : [op.path];
+}
+
+/** Returns the path of what may be the array that has this place. */
+function arrayAround(path: string, shown: () => Json | undefined): string | undefined {
+  const parent = path.replace(/\/(\d+|-)$/, "");
+  if (parent === path) return undefined;
+  const container = path.endsWith("-") ? undefined : valueAt(shown(), stepsOf(parent));
+  return container === undefined || isArray(container) ? parent : undefined;
 }
 
 function isIn(path: string, container: string): boolean {

@@ -34,6 +34,7 @@ final class ConnectionPool implements ServerLink.Owner {
   final RoutingTable routingTable;
   final SessionRoutes routes;
   final RetryScheduler retries;
+  final HttpSlots httpSlots = new HttpSlots();
   final Counters counters;
   final long patienceNanos;
 

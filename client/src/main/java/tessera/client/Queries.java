@@ -142,7 +142,7 @@ final class Queries {
 
   private CompletableFuture<ServerMessage> http(
       String board, String method, String path, String body) {
-    return Query.ask(persistence, pool, board, (to, ref) -> to.http(ref, method, path, body));
+    return Query.askByHttp(persistence, pool, board, (to, ref) -> to.http(ref, method, path, body));
   }
 
   private Event.Snapshot snapshot(ServerMessage message) {

@@ -23,6 +23,7 @@ final class Query extends RetryingRequest {
   private final CompletableFuture<ServerMessage> result = new CompletableFuture<>();
 
   private final Persistence persistence;
+  private boolean isHttp;
 
   private Query(ConnectionPool pool, String board, Persistence persistence, Question question) {
     super(pool, board);
@@ -37,6 +38,38 @@ final class Query extends RetryingRequest {
     return query.result;
   }
 
+  static CompletableFuture<ServerMessage> askByHttp(
+      Persistence persistence, ConnectionPool pool, String board, Question question) {
+    var query = new Query(pool, board, persistence, question);
+    query.isHttp = true;
+    query.send();
+    return query.result;
+  }
+
+  @Override
+  void send() {
+    if (isHttp) {
+      pool.httpSlots.await(this);
+    } else {
+      super.send();
+    }
+  }
+
+  void onSlotGranted() {
+    super.send();
+  }
+
+  @Override
+  void onRetrying(ServerMessage setback) {
+    releaseSlot();
+  }
+
+  private void releaseSlot() {
+    if (isHttp) {
+      pool.httpSlots.release(this);
+    }
+  }
+
   @Override
   public void transmit(Environment.Connection connection, long ref, long serverMillis) {
     question.ask(connection, ref);
@@ -44,6 +77,7 @@ final class Query extends RetryingRequest {
 
   @Override
   void onOutcome(ServerLink link, ServerMessage answer) {
+    releaseSlot();
     if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);
     } else {
@@ -62,6 +96,7 @@ final class Query extends RetryingRequest {
 
   @Override
   void giveUp(String reason, String message) {
+    releaseSlot();
     result.completeExceptionally(new TesseraException(reason, message));
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.client.ScriptedEnvironment.Request;
 
 /** Tests how much a session sends, and to whom, when servers are late, refusing or gone. */
@@ -277,7 +276,6 @@ final class RetryPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("Each open HTTP request takes a connection, and nothing bounds them")
   void aSessionStaysWithinItsConnectionsWhileItReadsManyHistories() {
     for (int i = 0; i < 1_000; i++) {
       var unused = session.history("east", 0, 10);
@@ -285,6 +283,9 @@ final class RetryPolicyTest {
     world.pass(10);
 
     assertThat(world.requests.stream().filter(it -> it.is("http")).count()).isLessThan(64);
+    for (int i = 0; i < 1_000; i++) {
+      world.next().answer("'events':[]");
+    }
   }
 
   @Test
