@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.base.Formats;
 
 /** Tests an app's reasons that mean something else to clients. */
 final class ReservedReasonsTest {
@@ -11,6 +12,8 @@ final class ReservedReasonsTest {
 
   @Test
   void theyGetAPrefixAndSoAreFinal() {
+    replica.board.machine().adopt(Formats.RESERVED_REASONS);
+
     assertThat(reasonOf(1, "aborted")).isEqualTo("app_aborted");
     assertThat(reasonOf(2, "held")).isEqualTo("app_held");
     assertThat(reasonOf(3, "overloaded")).isEqualTo("overloaded");

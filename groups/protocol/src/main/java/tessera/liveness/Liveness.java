@@ -1,5 +1,6 @@
 package tessera.liveness;
 
+import java.util.Collection;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.base.ServerId;
@@ -95,7 +96,12 @@ public interface Liveness {
   /** Estimates the server's wall clock from its last heartbeat, if it is alive. */
   OptionalLong wallMillis(ServerId server);
 
-  /** Does the same for a server that may have failed since. */
+  /** Estimates the wall clock of each live neighbour that is no lane of these servers. */
+  default long[] wallMillisBesides(Collection<ServerId> servers) {
+    return new long[0];
+  }
+
+  /** Estimates the wall clock of a server that may have failed since. */
   default OptionalLong lastWallMillis(ServerId server) {
     return wallMillis(server);
   }

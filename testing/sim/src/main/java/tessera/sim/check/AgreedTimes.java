@@ -3,9 +3,7 @@ package tessera.sim.check;
 import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
@@ -20,15 +18,22 @@ final class AgreedTimes implements Observer {
   private record Place(String board, long seq) {}
 
   private final Map<Place, Long> times = new HashMap<>();
-  private final Set<ServerId> everWrong = new HashSet<>();
+  private final Map<ServerId, Long> offsetsMillis = new HashMap<>();
+
+  /** Whether two clocks have been far off at the same moment, and in the same direction. */
+  private boolean hadWrongPair;
+
   private long fastestMillis;
   private long slowestMillis;
 
   @Override
   public void onClockSet(ServerId server, long offsetMillis) {
-    if (Math.abs(offsetMillis) > LEAST_CORRECTION_MILLIS / 2) {
-      everWrong.add(server);
-    }
+    offsetsMillis.put(server, offsetMillis);
+    hadWrongPair |=
+        offsetsMillis.values().stream()
+                .filter(each -> each * Long.signum(offsetMillis) > LEAST_CORRECTION_MILLIS / 2)
+                .count()
+            > 1;
     fastestMillis = Math.max(fastestMillis, offsetMillis);
     slowestMillis = Math.min(slowestMillis, offsetMillis);
   }
@@ -48,8 +53,7 @@ final class AgreedTimes implements Observer {
   }
 
   private boolean mayFollow(long earlier, long later) {
-    return earlier <= later
-        || (everWrong.size() > 1 && earlier - later <= fastestMillis - slowestMillis);
+    return earlier <= later || (hadWrongPair && earlier - later <= fastestMillis - slowestMillis);
   }
 
   private void check(Object client, Event.Edit edit) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
@@ -59,7 +60,12 @@ public final class SimulatedFeed {
   }
 
   private long settled() {
-    return items.stream().skip(ended).mapToLong(item -> item.n).min().orElse(lastN + 1) - 1;
+    return items.stream()
+            .skip(ended)
+            .mapToLong(item -> item.earlier.isEmpty() ? item.n : item.earlier.get(0).n())
+            .min()
+            .orElse(lastN + 1)
+        - 1;
   }
 
   /** One edit, under all the names that it takes. */
@@ -69,6 +75,7 @@ public final class SimulatedFeed {
     private final @Nullable Item writer;
     private final long writersN;
     private final List<Answer> answers = new ArrayList<>();
+    private final List<EditId> earlier = new ArrayList<>();
     private Tag tag = Tag.NONE;
     private long n;
     private long atMillis;
@@ -91,6 +98,9 @@ public final class SimulatedFeed {
     }
 
     private void rename(ServerId server) {
+      if (n != 0 && earlier.size() < Request.Edit.MAX_RETRIES) {
+        earlier.add(new EditId("planner", name, n));
+      }
       n = ++lastN;
       atMillis = fleet.server(server).wallMillis();
       tag = new Tag(fleet.world().newId());
@@ -106,7 +116,15 @@ public final class SimulatedFeed {
       var part = new Request.Part(board.name(), Ops.tagged(tag, guarded));
       long follows = index > ended ? items.get(index - 1).n : 0;
       return new Request.Edit(
-          "planner", name, n, atMillis, settled(), List.of(part), follows, false);
+          "planner",
+          name,
+          n,
+          atMillis,
+          settled(),
+          List.of(part),
+          follows,
+          List.copyOf(earlier),
+          false);
     }
 
     private void attempt(ServerId server) {
@@ -124,6 +142,13 @@ public final class SimulatedFeed {
             answers.size(),
             server -> {
               rename(server);
+              attempt(server);
+            });
+      } else if (attempt.lastAnswer().equals(Answer.Invalid.BEFORE_LOSS)) {
+        client.retry(
+            answers.size(),
+            server -> {
+              atMillis = Math.max(atMillis, fleet.server(server).wallMillis());
               attempt(server);
             });
       } else if (attempt.isFinal()) {

@@ -19,7 +19,7 @@ public final class Submission {
 
   private final SimulatedFleet fleet;
   private final SimulatedClient planner;
-  private final Request request;
+  private Request request;
   private final long firstTimeoutNanos;
   private final long timeoutNanos;
   private final int maxAttempts;
@@ -140,6 +140,24 @@ public final class Submission {
       end();
       return;
     }
+    if (outcome == null
+        && isAnswered()
+        && lastAnswer().equals(Answer.Invalid.BEFORE_LOSS)
+        && request instanceof Request.Edit edit) {
+      // Like the libraries, it says by a new time that it has had no outcome.
+      long atMillis = Math.max(edit.atMillis(), fleet.server(server).wallMillis());
+      request =
+          new Request.Edit(
+              edit.subject(),
+              edit.client(),
+              edit.n(),
+              atMillis,
+              edit.settled(),
+              edit.parts(),
+              edit.follows(),
+              edit.retries(),
+              false);
+    }
     long allowedNanos = answers.isEmpty() ? firstTimeoutNanos : timeoutNanos;
     Runnable onLost = () -> onAnswer.accept(LOST);
     fleet
@@ -159,6 +177,9 @@ public final class Submission {
   }
 
   private boolean isFinal(Answer answer) {
+    if (answer.equals(Answer.Invalid.BEFORE_LOSS)) {
+      return false;
+    }
     if (answer instanceof Answer.Invalid invalid) {
       if (request instanceof Command.Delete
           && invalid.reason() == Answer.Invalid.Reason.NOT_POSSIBLE) {

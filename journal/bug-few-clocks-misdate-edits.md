@@ -1,0 +1,23 @@
+# A few wrong clocks outvoted the right ones
+
+## How it showed
+
+An independent test of clocks found two cases. When most of a board's clocks fell behind, edits were dated before earlier ones. When a member stopped with a fast clock and another's then ran fast, edits were dated ahead. By reading, one slow clock also won beside a member that had never been heard.
+
+## Cause
+
+Only the roster's clocks counted. Among those, each case is the mirror image of one in which the same choice is right.
+
+## Fix
+
+A server also uses the clocks of its other neighbours. A board's time is set back only if every clock that the server hears is over a minute behind it. If a member is down and the others disagree, the median of all live clocks decides between them (`MajorityClock`).
+
+Two cases cannot be decided. If all clocks that a server hears go back, it sees just what it sees when clocks that were ahead from the start are corrected, and then the time must follow. And two clocks that differ, with no third, do not say which is right.
+
+## Test
+
+The last three tests of `EditTimesTest`. `AgreedTimes` allows a decrease only once two clocks have been wrong together, in one direction.
+
+## Cost
+
+While a member is down and the others differ by a second, each edit reads all neighbours' clocks. A wrong time stays until the last fast clock in reach is corrected.
