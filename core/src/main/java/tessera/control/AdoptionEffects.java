@@ -1,5 +1,6 @@
 package tessera.control;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -40,6 +41,19 @@ record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
       }
     }
     return new AdoptionEffects(held.server(), boards);
+  }
+
+  /** Returns the listed boards whose present era the server knows to have been deleted. */
+  static Stream<Report.Adoption.Effect> deletions(Report.ServerHoldings held, Directory adopter) {
+    int shared = held.lanes().get(0).cluster().generationsSharedWith(adopter.clusterId());
+    return Stream.ofNullable(held.seals())
+        .flatMap(List::stream)
+        .flatMap(
+            seal ->
+                Stream.ofNullable(adopter.boardOf(new GroupId(seal.group())))
+                    .filter(board -> board.roster().era() == seal.era() && !board.isClosing())
+                    .filter(board -> Directory.issuerOf(board.group(), seal.era()) < shared))
+        .map(board -> new Report.Adoption.Effect(held.server(), board.name(), "deleted"));
   }
 
   /** Judges a group that is not listed. A forgotten one returns read-only if its name is in use. */

@@ -142,6 +142,7 @@ public record ServerAdoption(
     private final Map<ServerId, Address> met = new TreeMap<>();
 
     private final Map<ServerId, Report.Holdings> foreign = new TreeMap<>();
+    private final List<Report.Adoption.Effect> deletions = new ArrayList<>();
 
     Attempt(Command.AdoptServers order, OpenCommand command) {
       this.order = order;
@@ -184,6 +185,7 @@ public record ServerAdoption(
                       + ": start it"));
           return;
         }
+        AdoptionEffects.deletions(held, mirror.directory()).forEach(deletions::add);
         for (Report.Holdings lane : held.lanes()) {
           long cluster = lane.cluster().id();
           if (cluster != 0 && cluster != mirror.directory().cluster()) {
@@ -246,8 +248,8 @@ public record ServerAdoption(
           new Report.Adoption(
               order.isConfirmed(),
               servers,
-              effects.stream()
-                  .flatMap(it -> it.describe(order.setsAside()).stream())
+              Stream.concat(effects.stream()
+                  .flatMap(it -> it.describe(order.setsAside()).stream()), deletions.stream())
                   .distinct()
                   .toList());
       if (!order.isConfirmed()) {

@@ -672,7 +672,7 @@ public final class Directory implements State, StreamedState, EraAware {
    * Returns the boards that are known to be deleted for good. In an excerpt their names are empty.
    * What they owe is left out, since it could overfill an offer to the directory.
    */
-  List<DeletedBoard> knownDeletedBoards() {
+  public List<DeletedBoard> knownDeletedBoards() {
     return orphans == null
         ? deletedBoards.all().stream()
             .filter(board -> board.writtenOff() == null)

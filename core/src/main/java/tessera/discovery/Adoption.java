@@ -1,5 +1,8 @@
 package tessera.discovery;
 
+import static java.util.Objects.requireNonNull;
+import tessera.api.Report.ServerHoldings.Seal;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -180,6 +183,18 @@ public final class Adoption {
       }
     }
     return holdings;
+  }
+
+  /** Lists the deletions that this lane's replicas and its mirror show. */
+  public List<Seal> seals() {
+    return Stream.concat(
+            boards.all().stream()
+                .filter(Board::isSealed)
+                .map(it -> new Seal(it.group().id().number(), it.group().logEra())),
+            mirror.directory().knownDeletedBoards().stream()
+                .filter(it -> it.sealedEra() != null)
+                .map(it -> new Seal(it.group().number(), requireNonNull(it.sealedEra()))))
+        .toList();
   }
 
   /**

@@ -1,5 +1,7 @@
 package tessera.fence;
 
+import tessera.api.Report.ServerHoldings.Seal;
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -37,6 +39,9 @@ public final class Adoptee {
   /** A refusal seldom changes, and each request lists all of this server's boards. */
   private static final long REFUSED_PAUSE_NANOS = SECONDS.toNanos(10);
 
+  /** So many fit in a call's time. Those of the latest boards are shown. */
+  private static final int MAX_SEALS = 10_000;
+
   private final ServerId self;
   private final Siblings<Adoptee> lanes;
   private final Adoption adoption;
@@ -62,7 +67,7 @@ public final class Adoptee {
     this.fence = fence;
     this.calls = calls;
     this.clock = clock;
-    calls.serve(Command.ShowHoldings.class, (unused, answer) -> showHoldings(answer::accept));
+    calls.serve(Command.ShowHoldings.class, (unused, answer) -> showWithSeals(answer));
     calls.serve(Command.TakeCluster.class, this::passOn);
   }
 
@@ -73,6 +78,22 @@ public final class Adoptee {
     }
     nextRequestNanos = Clock.NEVER;
     showHoldings(shown -> askToJoin(descendant, shown));
+  }
+
+  private void showWithSeals(Consumer<Answer> answer) {
+    lanes.readAll(
+        lane -> lane.adoption.seals(),
+        all -> {
+          List<Seal> seals =
+              all.stream()
+                  .flatMap(List::stream)
+                  .sorted(Comparator.comparingInt(Seal::group).reversed())
+                  .distinct()
+                  .limit(MAX_SEALS)
+                  .toList();
+          showHoldings(
+              held -> answer.accept(new Report.ServerHoldings(held.server(), held.lanes(), seals)));
+        });
   }
 
   private void showHoldings(Consumer<Report.ServerHoldings> then) {

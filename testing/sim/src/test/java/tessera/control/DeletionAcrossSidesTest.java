@@ -173,10 +173,27 @@ final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
     }
   }
 
+  @Test
+  void anAdoptionAnnouncesADeletionByTheBoardsMajority() {
+    beginWithNorthOn(5, A, B, D);
+    cutOff(List.of(A, B));
+    order(new Command.Delete("north"), A);
+    recoverDirectoryFromC();
+    healAndWait();
+
+    var dryRun = (Report.Adoption) ask(new Command.AdoptServers(List.of(A), false, false), C);
+    adopt(List.of(A), C);
+
+    assertThat(dryRun.effects()).containsExactly(new Report.Adoption.Effect(A, "north", "deleted"));
+    assertThat(fleet.server(C).directory().wasDeleted("north")).isTrue();
+  }
+
   private void assertNorthOutlivesTheAdoptionOfAAndB() {
     recoverDirectoryFromC();
     confirm("late", D);
     healAndWait();
+    var dryRun = (Report.Adoption) ask(new Command.AdoptServers(List.of(A, B), false, false), C);
+    assertThat(dryRun.effects()).noneMatch(it -> it.effect().equals("deleted"));
     adopt(List.of(A, B), C);
     fleet.runFor(AGES);
 
