@@ -1,10 +1,10 @@
 package tessera.control;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;

@@ -248,8 +248,9 @@ public record ServerAdoption(
           new Report.Adoption(
               order.isConfirmed(),
               servers,
-              Stream.concat(effects.stream()
-                  .flatMap(it -> it.describe(order.setsAside()).stream()), deletions.stream())
+              Stream.concat(
+                      effects.stream().flatMap(it -> it.describe(order.setsAside()).stream()),
+                      deletions.stream())
                   .distinct()
                   .toList());
       if (!order.isConfirmed()) {

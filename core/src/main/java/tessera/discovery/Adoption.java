@@ -1,8 +1,6 @@
 package tessera.discovery;
 
 import static java.util.Objects.requireNonNull;
-import tessera.api.Report.ServerHoldings.Seal;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,10 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Report;
+import tessera.api.Report.ServerHoldings.Seal;
 import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.ServerId;

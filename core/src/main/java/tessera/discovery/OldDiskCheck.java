@@ -64,7 +64,7 @@ public final class OldDiskCheck {
         && own.group().roster().servers().equals(List.of(self))
         && own.group().status() == Group.Status.CATCHING_UP) {
       LOG.warn(
-          "This server is the directory's only member, so nobody can tell whether its disk is an old copy. If it is not, run `tessera board vouch .directory --server {} --yes`",
+          "This server is the directory's only member, so nobody can tell whether its disk is an old copy. If it is not, run `tessera board vouch .directory --server {} --yes`. If it is, empty the data folder, and accept the loss of .directory through another server",
           self);
     }
   }

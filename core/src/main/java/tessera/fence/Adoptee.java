@@ -1,10 +1,9 @@
 package tessera.fence;
 
-import tessera.api.Report.ServerHoldings.Seal;
-import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Report.ServerHoldings.Seal;
 import tessera.api.Siblings;
 import tessera.api.Standing;
 import tessera.base.ActiveFormat;

@@ -72,7 +72,8 @@ final class FenceReport {
               + " lacks.";
       case "supersedes" ->
           "the board goes on from this server's later era, and this side's copies freeze.";
-      case "deleted" -> "the board's majority has deleted it on the other side, so it ends here too.";
+      case "deleted" ->
+          "the board's majority has deleted it on the other side, so it ends here too.";
       default -> "this copy becomes a read-only kept copy.";
     };
   }

@@ -41,22 +41,6 @@ final class SoleSeedProofTest {
     assertThat(readNorth()).isInstanceOf(Answer.Found.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aDirectoryThatNeverGrewGoesOnFromTheOldDiskOnlyAtAnOperatorsWord(boolean staysBooted) {
-    SimulatedFolder.Image early = found();
-    seed.stayBooted(true);
-    fleet.restart(A);
-    startOthers();
-    fleet.createBoard("north", B, C, D);
-
-    goBackTo(early, staysBooted);
-    assertThat(fleet.directory().hasView(A)).isFalse();
-    fleet.ask(new Command.Vouch(A, DirectoryApp.NAME, true), A);
-
-    fleet.runUntil(() -> fleet.directory().hasView(A));
-  }
-
   @Test
   void aRestartWithoutARebootNeedsNoOperator() {
     found();
@@ -99,6 +83,42 @@ final class SoleSeedProofTest {
 
       alone.foundCluster();
     }
+  }
+
+  @Test
+  void aDirectoryThatNeverGrewGoesOnAfterARebootOnlyAtAnOperatorsWord() {
+    goBackWithoutGrowing(false);
+
+    fleet.ask(new Command.Vouch(A, DirectoryApp.NAME, true), A);
+
+    fleet.runUntil(() -> fleet.directory().hasView(A));
+  }
+
+  @Test
+  void aDiskThatIsKnownToBeOldTakesNoVouchAndTheDirectoryIsRebuiltFromAMirror() {
+    goBackWithoutGrowing(true);
+
+    fleet.ask(new Command.Vouch(A, DirectoryApp.NAME, true), A);
+    fleet.runFor(ofSeconds(5));
+    assertThat(seed.isRunning()).isTrue();
+    assertThat(fleet.directory().hasView(A)).isFalse();
+
+    fleet.wipe(A);
+    fleet.runFor(ofSeconds(5));
+    fleet.ask(new Command.AcceptLoss(List.of(A), DirectoryApp.NAME, true), B);
+    fleet.restart(A);
+    fleet.runUntil(seed::isReady);
+    assertThat(readNorth()).isInstanceOf(Answer.Found.class);
+  }
+
+  private void goBackWithoutGrowing(boolean staysBooted) {
+    SimulatedFolder.Image early = found();
+    seed.stayBooted(true);
+    fleet.restart(A);
+    startOthers();
+    fleet.createBoard("north", B, C, D);
+    goBackTo(early, staysBooted);
+    assertThat(fleet.directory().hasView(A)).isFalse();
   }
 
   private Answer readNorth() {

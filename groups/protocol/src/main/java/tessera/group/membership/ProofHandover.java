@@ -180,7 +180,11 @@ public final class ProofHandover {
   public boolean vouch() {
     boolean mayStillBeGiven =
         hasKeeperThat((keeper, deposit) -> !isInReach(keeper) || canAnswer(keeper, deposit));
-    if (mayStillBeGiven || (hardState.isProofElsewhere() && hardState.roster().size() > 1)) {
+    // A sole survivor has no other way to go on, and a sole member none to move its disk.
+    boolean heedsPlace =
+        hardState.roster().size() > 1
+            || (hardState.roster().era() == 0 && hardState.isDiskKnownOld());
+    if (mayStillBeGiven || (hardState.isProofElsewhere() && heedsPlace)) {
       return false;
     }
     long passed = passedNumber();

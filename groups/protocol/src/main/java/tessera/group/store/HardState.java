@@ -231,6 +231,11 @@ public final class HardState {
     return custody.isElsewhere();
   }
 
+  /** Whether this machine has seen the disk lack what its server last wrote. */
+  public boolean isDiskKnownOld() {
+    return custody.isDiskKnownOld();
+  }
+
   /** Whether the replica must neither promise nor acknowledge anything. */
   public boolean isSilent() {
     return isFrozen() || hasDeposited;
