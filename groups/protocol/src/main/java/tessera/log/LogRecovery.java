@@ -2,6 +2,7 @@ package tessera.log;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -166,6 +167,8 @@ final class LogRecovery implements LogScanner.Listener {
   }
 
   private final Set<Long> segments;
+  private final long maxRecords;
+  private final IndexHorizon horizon;
   private final Long2ObjectHashMap<Recovered> ledgers = new Long2ObjectHashMap<>();
   private final List<LedgerOperation> parts = new ArrayList<>();
   private long changeStart = LogOffset.NONE;
@@ -178,11 +181,13 @@ final class LogRecovery implements LogScanner.Listener {
   private final boolean isSecondPass;
   private boolean hasFlawVanished;
 
-  LogRecovery(List<Long> segments) {
-    this(Set.copyOf(segments), new HashMap<>());
+  LogRecovery(List<Long> segments, long maxRecords) {
+    this(Set.copyOf(segments), maxRecords, new HashMap<>());
   }
 
-  private LogRecovery(Set<Long> segments, Map<Long, Set<Skipped>> skipped) {
+  private LogRecovery(Set<Long> segments, long maxRecords, Map<Long, Set<Skipped>> skipped) {
+    this.maxRecords = maxRecords;
+    this.horizon = new IndexHorizon(maxRecords);
     this.segments = segments;
     this.skipped = skipped;
     this.isSecondPass = !skipped.isEmpty();
@@ -191,12 +196,15 @@ final class LogRecovery implements LogScanner.Listener {
   /** Returns the recovery to read the log with again, if this one has applied skipped changes. */
   Optional<LogRecovery> secondPass() {
     return hasFlawVanished && !isSecondPass
-        ? Optional.of(new LogRecovery(segments, skipped))
+        ? Optional.of(new LogRecovery(segments, maxRecords, skipped))
         : Optional.empty();
   }
 
   @Override
   public void onFrame(LogFrame frame, long position) {
+    if (frame.kind() == Kind.RECORD && horizon.add(LogOffset.segment(position))) {
+      forgetWhatIsBeforeHorizon();
+    }
     if (frame.has(LogFrame.OPENS)) {
       abandonChange(); // A crash interrupted any change that is still open.
       if (frame.has(LogFrame.CLOSES)) {
@@ -213,6 +221,14 @@ final class LogRecovery implements LogScanner.Listener {
     if (frame.has(LogFrame.CLOSES)) {
       ledger(frame.key()).onChange(parts, changeStart);
       abandonChange();
+    }
+  }
+
+  private void forgetWhatIsBeforeHorizon() {
+    long oldest = Collections.min(segments);
+    for (Recovered ledger : ledgers.values()) {
+      LedgerContents contents = ledger.contents;
+      contents.records().dropBefore(horizon.segment(), oldest, contents.checkpointIndex());
     }
   }
 

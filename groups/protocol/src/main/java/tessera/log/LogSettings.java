@@ -144,6 +144,21 @@ public record LogSettings(
         length.forDisk(diskBytes));
   }
 
+  /** Takes the whole process's heap, since a log of an earlier release is its only long one. */
+  public LogSettings forHeap(long heapBytes) {
+    return new LogSettings(
+        segmentBytes,
+        batchBytes,
+        spareSegments,
+        budgetBytes,
+        backlogBytes,
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos,
+        maxBatchDelayNanos,
+        length.forHeap(heapBytes));
+  }
+
   public LogSettings withMaxBatchDelayNanos(long nanos) {
     return new LogSettings(
         segmentBytes,

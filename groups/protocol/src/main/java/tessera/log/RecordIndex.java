@@ -90,10 +90,14 @@ final class RecordIndex {
     }
   }
 
-  /** Drops the records that start before the segment. None starts before {@code oldest}. */
-  void dropBefore(long segment, long oldest) {
+  /**
+   * Drops the records up to an index that start before the segment. None starts before {@code
+   * oldest}.
+   */
+  void dropBefore(long segment, long oldest, long lastIndex) {
     long kept = first;
     while (has(kept)
+        && kept <= lastIndex
         && LogOffset.segment(FrameLocation.position(firstPlaceOf(kept), oldest)) < segment) {
       kept++;
     }

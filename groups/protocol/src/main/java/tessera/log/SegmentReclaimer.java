@@ -193,9 +193,7 @@ final class SegmentReclaimer {
       }
       round.addAll(pins.pinning(oldest));
       nextRoundNanos = clock.nanos() + settings.retryNanos();
-      carrier.setCopiesInVain(
-          segments.isFull()
-              && !writer.canAfford(round.stream().mapToLong(StoredLedger::bytesToCopy).sum()));
+      carrier.setCopiesInVain(segments.isFull() && !doCopiesFit());
     }
     if (writer.backlogBytes() > settings.backlogBytes() / 2) {
       return; // The next sync wakes the reclaimer.
@@ -216,6 +214,12 @@ final class SegmentReclaimer {
       }
     }
     wake();
+  }
+
+  private boolean doCopiesFit() {
+    return writer.canAffordCopies(
+        round.stream().mapToLong(StoredLedger::bytesToCopy).sum(),
+        new MoveCosts(segments.segmentBytes(), settings.batchBytes(), writer.sectorBytes()));
   }
 
   private void move(StoredLedger ledger) {

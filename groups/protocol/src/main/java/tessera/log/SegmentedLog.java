@@ -111,7 +111,7 @@ public final class SegmentedLog implements Log {
       Clock clock,
       RandomGenerator random,
       Metrics metrics) {
-    var recovery = new LogRecovery(disk.segments());
+    var recovery = new LogRecovery(disk.segments(), settings.length().maxRecords());
     var scanner = new LogScanner(disk, build, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
     Optional<LogRecovery> again = recovery.secondPass();

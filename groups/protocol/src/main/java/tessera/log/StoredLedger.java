@@ -423,7 +423,7 @@ final class StoredLedger implements Ledger {
    */
   void forgetReclaimed() {
     if (oldestSegment < segments.oldest()) {
-      contents.records().dropBefore(segments.oldest(), oldestSegment);
+      contents.records().dropBefore(segments.oldest(), oldestSegment, Long.MAX_VALUE);
       oldestSegment = segments.oldest();
     }
   }
@@ -471,7 +471,7 @@ final class StoredLedger implements Ledger {
     } else if (isDivisible) {
       costs.addParts(segment, baseBytes(), contents.frames());
     } else {
-      costs.addWhole(segment, baseBytes() + contents.bytesAfterBase(), contents.frames());
+      costs.addLedger(segment, baseBytes(), contents.bytesAfterBase(), contents.frames());
     }
   }
 

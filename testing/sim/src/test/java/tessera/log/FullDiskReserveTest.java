@@ -171,22 +171,28 @@ final class FullDiskReserveTest {
   }
 
   @Test
+  void theReserveOutgrowsAQuarterOfTheBudgetForOneLargeLedger() {
+    goRoundWithTwelveSegmentsOn(45);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "the reserve grows only to a quarter of the log's budget",
+      value = "a ledger moves as a whole, so the disk must hold it twice, with its padding",
       withExceptions = AssertionError.class)
   void aLedgerOfOverAQuarterOfTheBudgetIsMoved() {
+    goRoundWithTwelveSegmentsOn(36);
+  }
+
+  private void goRoundWithTwelveSegmentsOn(long diskSegments) {
     rig = new LogFixture(1, SETTINGS.withBudgetBytes(40L * SEGMENT_BYTES));
     writeLedger(1, 12 * SEGMENT_BYTES);
     rig.settle();
-    rig.disk.setCapacity(36L * SEGMENT_BYTES);
+    rig.disk.setCapacity(diskSegments * SEGMENT_BYTES);
 
     goRound(100);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the check that copies fit together leaves out the padding of their steps",
-      withExceptions = AssertionError.class)
   void copiesThatOnlyJustSeemToFitFreeASegmentOrAreNotBegun() {
     for (int records = 60; records < 150; records++) {
       rig = new LogFixture(1, SETTINGS);
