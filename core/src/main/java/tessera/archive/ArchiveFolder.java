@@ -59,5 +59,10 @@ public interface ArchiveFolder {
   /** Removes the file if it exists. A crash may bring it back. */
   void delete(String name) throws IOException;
 
+  /** Returns whether another program has emptied or shortened a file since the last call. */
+  default boolean pollShortened() {
+    return false;
+  }
+
   Space space() throws IOException;
 }

@@ -33,6 +33,7 @@ final class Upkeep {
       long lastBatch,
       long damagedPacks,
       long readabilityChanges,
+      boolean wasFileShortened,
       Optional<Merge> merge) {}
 
   private final PackStore store;
@@ -157,6 +158,7 @@ final class Upkeep {
               store.lastBatch(),
               store.damagedPacks(),
               store.readabilityChanges(),
+              store.folder().pollShortened(),
               Merge.due(store, settings, now));
         },
         look -> choose(look, maySurvey),
@@ -173,6 +175,9 @@ final class Upkeep {
       damaged.add(look.damagedPacks - damagedPacks);
       damagedPacks = look.damagedPacks;
       surveyDueNanos = clock.nanos();
+    }
+    if (look.wasFileShortened) {
+      scrub = new Scrub(store); // The peers' files may be next.
     }
     if (look.readabilityChanges != readabilityChanges) {
       readabilityChanges = look.readabilityChanges;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.archive.ArchiveFolder;
 import tessera.io.DiskErrors;
 import tessera.io.FileGuard;
@@ -22,6 +23,7 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   private final File parent;
   private final double share;
   private final WorkerThread thread;
+  private final AtomicBoolean wasShortened = new AtomicBoolean();
 
   /**
    * Opens the files, and starts the threads. The folder is made with its first file.
@@ -30,6 +32,7 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
    */
   ArchiveFiles(Path folder, double share, Executor protocolThread) {
     this.files = new GuardedFolder(folder, name -> name.endsWith(".pack"));
+    files.onShortened(name -> wasShortened.set(true));
     this.guard = FileGuard.start("archive-guard", files::putBack);
     this.parent = folder.toAbsolutePath().toFile().getParentFile();
     this.share = share;
@@ -69,6 +72,11 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   @Override
   public void delete(String name) throws IOException {
     files.delete(name);
+  }
+
+  @Override
+  public boolean pollShortened() {
+    return wasShortened.getAndSet(false);
   }
 
   @Override

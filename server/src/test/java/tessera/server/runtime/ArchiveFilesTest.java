@@ -38,6 +38,19 @@ class ArchiveFilesTest {
     assertThat(folder).isEmptyDirectory();
   }
 
+  @Test
+  void aFileThatIsEmptiedInPlaceIsReportedOnce(@TempDir Path folder) throws IOException {
+    Path pack = Files.writeString(folder.resolve("1-1.pack"), "edits");
+    ArchiveFiles files = open(folder);
+
+    try (files) {
+      Files.write(pack, new byte[0]);
+    }
+
+    assertThat(files.pollShortened()).isTrue();
+    assertThat(files.pollShortened()).isFalse();
+  }
+
   private static ArchiveFiles open(Path folder) {
     return new ArchiveFiles(folder, 1, Runnable::run);
   }

@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import tessera.base.ServerId;
 
 /**
@@ -35,7 +37,25 @@ final class RecoveredSectorsTest extends GroupScenario {
   }
 
   @Test
-  void soDoesTheWholeCluster() {
+  @ExpectedToFail(
+      value = "only a start reads the images of the log",
+      withExceptions = AssertionFailedError.class)
+  void itComesBackWithoutARestart() {
+    beginWithEdits();
+    MEMBERS.forEach(fleet::crash);
+    MEMBERS.forEach(server -> spoil(server, 0.8, 1));
+    MEMBERS.forEach(fleet::restart);
+
+    MEMBERS.forEach(server -> fleet.server(server).disk().recoverSectors());
+    fleet.runFor(ofSeconds(30));
+    var edit = submitVia(D);
+    fleet.runFor(AGES);
+
+    assertThat(edit.isConfirmed()).isTrue();
+  }
+
+  @Test
+  void aWholeClusterComesBack() {
     beginWithEdits();
     fleet.serverIds().forEach(fleet::crash);
     fleet.serverIds().forEach(server -> spoil(server, 0, 0.7));

@@ -29,6 +29,23 @@ final class StorageLimitsTest {
     assertKept();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an unreadable last batch looks like a torn one, and is overwritten",
+      withExceptions = AssertionError.class)
+  void aLastBatchThatIsUnreadableAfterALossOfPowerComesBack() {
+    rig.group(1).append(2, bytes("last"));
+    rig.sync();
+    rig.disk.spoilSector(0, LogOffset.offset(rig.find("last")));
+    rig.restart();
+    rig.settle();
+
+    rig.disk.recoverSectors();
+
+    rig.restart();
+    assertThat(replay(rig.group(1))).containsExactly("confirmed", "last");
+  }
+
   private void assertKept() {
     rig.restart();
     assertThat(replay(rig.group(1))).containsExactly("confirmed");
