@@ -27,6 +27,6 @@ A merge that meets it ends without effect. The file goes once nothing unreadable
 
 ## What remains
 
-- A start records the damage of a bad sector for good. If that happens on a majority and the sectors recover later, the board does not come back by itself, and can lack edits (`StorageLimitsTest`). The file is kept as `*.unreadable`, but no command reads it.
-- A segment that is unreadable for good, beyond those limits, keeps its server from starting until an operator moves the file away.
+- The verdict was final, and had a limit of size. [Images of the log](log-images.md) have since ended [both](bug-large-bad-area-stops-the-log.md).
+- A segment that is wholly unreadable for good keeps its server from starting.
 - A file of the history whose index stays unreadable is never freed.
