@@ -12,7 +12,7 @@ A newcomer asks for every edit from the first on, and waited for the silent memb
 
 ## Fix
 
-It stops waiting for the oldest edits if more members have discarded them than are silent.
+It stops waiting for edits if more members have discarded them than are silent. A later independent test showed that such edits were reported as lost by a server that still had older ones, which they no longer are.
 
 ## Cost
 

@@ -12,7 +12,7 @@ Silent peers were taken for absent ones.
 
 ## Fix
 
-One disk is enough only for a server that is the whole directory or knows no other, for the commands that rescue a server without peers, and for a deletion or a backup while a disk is full.
+One disk is enough only for a server that is the whole directory or knows no other, for the commands that rescue a server without peers or delete its own kept copy, and for a deletion or a backup while a disk is full.
 
 Those exceptions cannot go. A sole survivor has no second disk, and a deletion is how full disks are freed.
 

@@ -12,9 +12,7 @@ The import reads messages from before the group's checkpoint. A snapshot and a s
 
 ## Fix
 
-While `Application.needsLoggedMessages` is true, a replica waits before a snapshot, and stays frozen instead of being set aside. An import never gives up. After one failed pass it also asks the peers, and reads of those edits are refused instead of being answered as lacking.
-
-Two commands still set a replica aside at once: an adoption that disowns its era, and the discovery that it is an old copy of a sole member's log.
+While `Application.needsLoggedMessages` is true, a replica waits before a snapshot, and stays frozen instead of being set aside. An import never gives up. After one failed pass it also asks the peers, and reads of those edits are refused instead of being answered as lacking. An adoption waits for it too.
 
 ## Cost
 
@@ -22,4 +20,4 @@ A replica that needs a snapshot rejoins only after its import, and `status` show
 
 ## Test
 
-`Format7HistoryTest.aPeersSnapshotDoesNotEndAnImport`, `anImportOutlastsAnHourOfReadErrors` and `whatStaysUnreadableIsNotDeniedAndIsTakenFromAPeer`.
+`Format7HistoryTest.aPeersSnapshotDoesNotEndAnImport`, `anImportOutlastsAnHourOfReadErrors` and `whatStaysUnreadableIsNotDeniedAndIsTakenFromAPeer`. `HistoryHandoverTest`, `KeptCopyTest` and `ReturningServerTest` each have one for a wait.

@@ -15,6 +15,11 @@ These were weighed by reasoning, and only the chosen ones were built.
 | How it is restored | Through the board's own order, before it opens, so it is as durable as an edit and the upload can resume. | Straight into each replica's archive: that needs its own durability and resumption. After opening: a new edit would have no place in the history yet. |
 | The numbers | Old edits keep their `seq`s, and the restore is a jump like that of a loss, which clients already handle. | New numbers just below the restored `seq`: versions and exports would no longer match. |
 
+## What failed
+
+An independent test found two flaws in the first version. It began at one replica's oldest edit, although another kept older ones. And the file with the states alone replaced the last one that had a history, which is now kept until a later backup is whole.
+A dead server also made each old board's first page a refusal, so that no history was saved. `RestoredHistoryTest` and `BackupDestinationTest` have a test for each.
+
 ## What is left
 
 A board's tallies of moves are not saved, so a restored board lists no half moves from before the backup. Its history and its partner's still show them.

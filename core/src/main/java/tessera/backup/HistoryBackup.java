@@ -10,6 +10,7 @@ import tessera.api.BackupRequest.ReadHistory;
 import tessera.api.Event;
 import tessera.api.HistoryItem;
 import tessera.api.Report;
+import tessera.routing.RoutingRefusals;
 
 /** Saves one board's history up to its cut, a page at a time. No answer makes it fail a backup. */
 final class HistoryBackup {
@@ -19,6 +20,9 @@ final class HistoryBackup {
   private final ToIntFunction<byte[]> archive;
   private final Consumer<BackupManifest.History> done;
   private final List<Integer> records = new ArrayList<>();
+
+  /** Whether a silent server may have edits that were passed over. */
+  private boolean isInDoubt;
 
   HistoryBackup(
       ClusterClient cluster,
@@ -44,7 +48,8 @@ final class HistoryBackup {
           if (answer instanceof Answer.Edits page) {
             readAfter(save(seq, page.events()));
           } else if (isGone(answer)) {
-            skipWhatIsGoneAfter(seq);
+            isInDoubt |= answer instanceof Answer.Refused;
+            onGoneAfter(seq);
           } else {
             finish(false);
           }
@@ -70,13 +75,30 @@ final class HistoryBackup {
     return reached;
   }
 
+  /** If expiry has overtaken this backup, what it has saved so far would leave a gap. */
+  private void onGoneAfter(long seq) {
+    Runnable skip = () -> skipWhatIsGoneAfter(seq);
+    if (records.isEmpty() || isInDoubt) {
+      skip.run();
+    } else {
+      probe(
+          seq - 1,
+          () -> {
+            records.clear();
+            skip.run();
+          },
+          skip);
+    }
+  }
+
+  /** One replica's oldest edit usually ends the gap, but another may keep older ones. */
   private void skipWhatIsGoneAfter(long seq) {
     cluster.ask(
         new BackupRequest.Retain(board, 0),
         answer -> {
           if (answer instanceof Report.Retention kept && kept.oldestSeq() - 1 > seq) {
-            records.clear(); // Those edits have expired meanwhile.
-            readAfter(kept.oldestSeq() - 1);
+            long end = Math.min(cutSeq, kept.oldestSeq() - 1);
+            probe(end - 1, () -> readAfter(end), () -> findEndOfGap(seq, end - 1, 1));
           } else {
             findEndOfGap(seq, cutSeq, 1);
           }
@@ -89,14 +111,21 @@ final class HistoryBackup {
       readAfter(kept);
       return;
     }
-    long probe = gone + Math.min(step, (kept - gone) / 2);
+    long next = gone + Math.min(step, (kept - gone) / 2);
+    probe(
+        next,
+        () -> findEndOfGap(next, kept, 2 * (next - gone)),
+        () -> findEndOfGap(gone, next, step));
+  }
+
+  private void probe(long after, Runnable ifGone, Runnable ifKept) {
     cluster.ask(
-        new ReadHistory(board, probe, 1),
+        new ReadHistory(board, after, 1),
         answer -> {
           if (isGone(answer)) {
-            findEndOfGap(probe, kept, 2 * (probe - gone));
+            ifGone.run();
           } else if (answer instanceof Answer.Edits) {
-            findEndOfGap(gone, probe, step);
+            ifKept.run();
           } else {
             finish(false);
           }
@@ -105,7 +134,8 @@ final class HistoryBackup {
 
   private static boolean isGone(Answer answer) {
     return answer instanceof Answer.Invalid invalid
-        && invalid.reason() == Answer.Invalid.Reason.GONE;
+        ? invalid.reason() == Answer.Invalid.Reason.GONE
+        : answer.equals(RoutingRefusals.historyInDoubt());
   }
 
   private void append(List<HistoryItem> items) {
@@ -116,6 +146,6 @@ final class HistoryBackup {
     if (isWhole || !records.isEmpty()) {
       append(List.of(new HistoryItem.End(cutSeq)));
     }
-    done.accept(new BackupManifest.History(List.copyOf(records), isWhole));
+    done.accept(new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt));
   }
 }

@@ -38,7 +38,7 @@ import tessera.runtime.Clock;
  * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
  * member has said that it lacks are <em>lost</em>: nobody waits for them any more, but they are
  * still asked for now and then. A member that is silent may have them, however long that lasts. It
- * is passed over only for the oldest edits, if more members than are silent have discarded those.
+ * is passed over only if more members than are silent have discarded those edits.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  */
@@ -124,7 +124,7 @@ public final class HistoryCopier {
 
   /** Returns the first stretches of edits that this replica has found to be lost. */
   public static List<Report.Gap> gapsOf(Board board) {
-    return board.editHistory().lost().ranges().stream()
+    return board.editHistory().gaps().ranges().stream()
         .limit(MAX_GAPS_SHOWN)
         .map(range -> gapOf(board, range))
         .toList();
@@ -197,7 +197,7 @@ public final class HistoryCopier {
       this.board = board;
       this.history = board.editHistory();
       this.view = board.group().view().number();
-      this.reported = history.lost();
+      this.reported = history.gaps();
     }
 
     void onBoardChanged() {
@@ -245,7 +245,7 @@ public final class HistoryCopier {
     }
 
     private void reportLosses() {
-      for (Ranges.Range range : history.lost().minus(reported).ranges()) {
+      for (Ranges.Range range : history.gaps().minus(reported).ranges()) {
         lostEdits.add(range.last() - range.after());
         Report.Gap gap = gapOf(board, range);
         LOG.error(
@@ -254,7 +254,7 @@ public final class HistoryCopier {
             gap.firstSeq(),
             gap.lastSeq());
       }
-      reported = history.lost();
+      reported = history.gaps();
     }
 
     private void onCopied() {
@@ -333,7 +333,7 @@ public final class HistoryCopier {
         if (asked < peers.size()) {
           long deadlineNanos = clock.nanos() + PAGE_NANOS;
           sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
-        } else if (silent > 0 && !(discarders > silent && history.wouldBeginAfter(after))) {
+        } else if (silent > 0 && discarders <= silent) {
           skipThrough(lackingThrough);
         } else {
           history.salvage(after, lackingThrough, this::onSalvaged);

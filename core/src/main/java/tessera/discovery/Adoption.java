@@ -171,6 +171,11 @@ public final class Adoption {
         : ClusterId.NONE;
   }
 
+  /** Returns whether a replica would lose history if an adoption set it aside now. */
+  public boolean mustWait() {
+    return boards.all().stream().anyMatch(Board::needsLoggedMessages);
+  }
+
   /** Lists the boards on which an adoption could have an effect, by their groups' numbers. */
   public List<Holding> holdings() {
     var holdings = new ArrayList<>(held());

@@ -140,6 +140,11 @@ public final class Adoptee {
   }
 
   private void obey(Command.TakeCluster order, Consumer<Answer> answer) {
+    if (adoption.mustWait()) {
+      String why = self + " is still importing the history of an earlier release";
+      answer.accept(new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, why, 1_000));
+      return;
+    }
     Report.Holdings now = holdings();
     if (!order.shown().equals(now) && !order.shown().equals(now.withoutUnsealedEras())) {
       answer.accept(

@@ -435,9 +435,7 @@ final class RequestForwarder {
           && goneAnswers > 0
           && !(answer instanceof Answer.Invalid invalid && !invalid.isGoneHere())
           && goneAnswers < route.roster().size()) {
-        finish(
-            RoutingRefusals.noMajority("a server that may keep that history has not answered"),
-            null);
+        finish(RoutingRefusals.historyInDoubt(), null);
       } else {
         finish(answer, null);
       }

@@ -17,4 +17,8 @@ public final class RoutingRefusals {
   public static Answer.Refused overloaded(String message) {
     return new Answer.Refused(Answer.Refused.Reason.OVERLOADED, message, 50);
   }
+
+  public static Answer historyInDoubt() {
+    return noMajority("a server that may keep that history has not answered");
+  }
 }

@@ -49,6 +49,7 @@ public final class EditHistory {
 
   private long lastInSnapshot;
   private long lastTrusted;
+  private long discardedElsewhere;
 
   /** Beyond this ordinal, what the replica has recorded itself may well be wrong. */
   private long lastUnrefuted = Long.MAX_VALUE;
@@ -297,9 +298,9 @@ public final class EditHistory {
         events.stream().map(it -> ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it)).toList());
   }
 
-  /** Returns whether no edit up to this ordinal is kept or awaited. */
-  public boolean wouldBeginAfter(long ordinal) {
-    return ordinal < stream.first();
+  /** Returns the {@link #lost} ordinals that no member has discarded for their age or for room. */
+  public Ranges gaps() {
+    return lost().minus(Ranges.of(0, discardedElsewhere));
   }
 
   /** Stops keeping, and asking for, the edits up to this ordinal. */
@@ -312,9 +313,10 @@ public final class EditHistory {
    * them, and a member has discarded them for their age or for room.
    */
   public void onLackingEverywhere(long after, long last, boolean isDiscarded) {
-    if (isDiscarded && wouldBeginAfter(after)) {
+    if (isDiscarded && after < stream.first()) {
       discardThrough(last);
     } else {
+      discardedElsewhere = Math.max(discardedElsewhere, isDiscarded ? last : 0);
       stream.markLost(Ranges.of(after, last));
     }
   }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
+import tessera.api.KeptCopyName;
 import tessera.api.Request;
 import tessera.base.ServerId;
 
@@ -46,7 +47,9 @@ public record AdminAction(
   Minimum minimum() {
     return switch (action) {
       case "vouch", "accept-loss", "adopt", "remove" -> Minimum.ONE_DISK;
-      case "delete", BACKUP -> Minimum.ONE_DISK_IF_ANY_IS_FULL;
+      case "delete" ->
+          KeptCopyName.matches(target) ? Minimum.ONE_DISK : Minimum.ONE_DISK_IF_ANY_IS_FULL;
+      case BACKUP -> Minimum.ONE_DISK_IF_ANY_IS_FULL;
       default -> Minimum.TWO_SERVERS;
     };
   }

@@ -166,7 +166,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       } finally {
         window.release(bytes.length);
       }
-      boolean mayPass = answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
+      boolean mayPass = ClusterClient.isWorthRetrying(answer);
       if (!mayPass || (hasTriedEntrance && System.nanoTime() - deadlineNanos > 0)) {
         if (mayPass) {
           hasGivenUp = true;

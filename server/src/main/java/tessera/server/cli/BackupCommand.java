@@ -92,6 +92,9 @@ final class BackupCommand implements Callable<Integer> {
       BackupManifest states, Backup backup, HttpCluster cluster, BackupWriter writer)
       throws IOException, InterruptedException {
     boolean isFile = writer.destination() instanceof BackupDestination.RegularFile;
+    if (!options.isWithoutHistory) {
+      writer.destination().keepPrevious();
+    }
     long bytes = isFile ? writer.publish() : 0;
     boolean isPublishing = false;
     if (!options.isWithoutHistory) {
@@ -100,7 +103,11 @@ final class BackupCommand implements Callable<Integer> {
             cluster.await(done -> backup.addHistories(states, longer::append, done));
         longer.finish(all).close();
         isPublishing = true;
-        return new Published(all, longer.publish());
+        var published = new Published(all, longer.publish());
+        if (all.boardsWithoutHistory() == 0) {
+          longer.destination().dropPrevious();
+        }
+        return published;
       } catch (IOException | UncheckedIOException e) {
         if (isPublishing) {
           throw e;

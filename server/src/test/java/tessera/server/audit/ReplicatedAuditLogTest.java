@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.link.TestNetwork;
 import tessera.server.audit.AuditCluster.Server;
@@ -226,6 +227,13 @@ final class ReplicatedAuditLogTest {
         .containsExactly(
             new AuditLog.Span(journal, 0, second, false),
             new AuditLog.Span(journal, second, text.length(), true));
+  }
+
+  @Test
+  void aServerThatIsAloneMayDeleteItsKeptCopy() {
+    network.blocked = datagram -> true;
+    a.delete(KeptCopyName.of(a.process.id, "first", "north"), DONE);
+    network.runUntil(() -> !a.started.isEmpty(), 1_100);
   }
 
   private void recordTwoDeletions() {

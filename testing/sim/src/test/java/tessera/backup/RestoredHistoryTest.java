@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -36,7 +37,7 @@ import tessera.sim.fleet.SimulatedOperator;
 final class RestoredHistoryTest {
   private static final int EDITS = 150;
 
-  private SimulatedFleet fleet = SimulatedFleet.withSeed(3, FleetLayout.of(3));
+  private SimulatedFleet fleet = SimulatedFleet.withSeed(3, FleetLayout.of(3).withSmallSettings());
   private final List<Event.Edit> past = live();
 
   @ParameterizedTest
@@ -79,6 +80,36 @@ final class RestoredHistoryTest {
     assertThat(historyAfter(70)).hasSize(EDITS - 70);
     assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory())
         .containsExactly(new Report.Gap("north", 51, 70));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aBackupHasWhatTheLongestReplicaKeeps(int roomy) {
+    for (ServerId server : fleet.serverIds()) {
+      cutHistory(server, server.equals(fleet.serverIds().get(roomy)) ? 80 : 30);
+    }
+
+    restore(backUp(UnaryOperator.identity()), false);
+
+    assertThat(historyAfter(EDITS / 2)).hasSize(EDITS / 2);
+  }
+
+  @Test
+  void aDeadServerDoesNotKeepAnOldBoardsHistoryFromBeingSaved() {
+    fleet.serverIds().forEach(server -> cutHistory(server, 80));
+    fleet.crash(C);
+
+    restore(backUp(UnaryOperator.identity()), false);
+
+    assertThat(historyAfter(EDITS / 2)).hasSize(EDITS / 2);
+  }
+
+  private void cutHistory(ServerId server, int percent) {
+    fleet.runFor(Duration.ofSeconds(30));
+    var folder = fleet.server(server).disk().archive();
+    folder.allow(folder.usedBytes() * percent / 100);
+    fleet.runFor(Duration.ofSeconds(30));
+    assertThat(fleet.server(server).metric("archive_edits_cut_total")).isPositive();
   }
 
   @Test
@@ -157,11 +188,24 @@ final class RestoredHistoryTest {
           return records.size() - 1;
         };
     var made = new ArrayList<BackupManifest>();
-    var backup = new Backup(filter.apply(new SimulatedOperator(fleet, 1)), file, 2);
+    var backup = new Backup(filter.apply(this::askAsCommand), file, 2);
     backup.start(states -> backup.addHistories(states, file, made::add));
     fleet.runUntil(() -> !made.isEmpty());
     var manifest = BackupManifest.fromBytes(made.get(0).toBytes());
     return new BackupArchive(manifest, records::get, List.of(new BerthPlanApp()));
+  }
+
+  private void askAsCommand(BackupRequest request, Consumer<Answer> then) {
+    Consumer<Answer> onAnswer =
+        answer ->
+            fleet
+                .world()
+                .after(
+                    SECONDS / 100,
+                    ClusterClient.isWorthRetrying(answer)
+                        ? () -> askAsCommand(request, then)
+                        : () -> then.accept(answer));
+    fleet.server(A).connect(() -> {}).orElseThrow().submitUnseen(request, SECONDS, onAnswer);
   }
 
   private void found(long seed) {

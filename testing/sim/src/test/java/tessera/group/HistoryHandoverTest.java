@@ -96,6 +96,25 @@ final class HistoryHandoverTest extends HistoryScenario {
   }
 
   @Test
+  void editsThatThePeersCutWhileAServerWasDownAreNoLoss() {
+    beginWithALongHistory();
+    fleet.crash(F);
+    makeHistory();
+    for (var server : List.of(D, E)) {
+      var folder = fleet.server(server).disk().archive();
+      folder.allow(folder.usedBytes() / 4);
+    }
+    fleet.runFor(ofSeconds(30));
+
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.server(F).isReady());
+
+    assertThat(status().lostHistory()).isEmpty();
+    assertThat(fleet.server(F).metric("history_edits_lost_total")).isZero();
+    assertThat(editsOn(F)).as("it keeps its own older edits").isPositive();
+  }
+
+  @Test
   void aCopyWaitsForTheOnlyHolderThoughAnotherPeerHasCutThoseEdits() {
     beginWithALongHistory();
     var folder = fleet.server(D).disk().archive();
