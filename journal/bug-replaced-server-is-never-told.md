@@ -32,7 +32,7 @@ Wire 5: three more fields in a hello. Refused hellos are now answered, with a da
 
 ## What is left
 
-A process that reaches no server that knows of its successor cannot be told. A frozen process that wakes after its successor has registered stops even if the successor has stopped too; start it again.
+A process that reaches no server that knows of its successor cannot be told. A frozen process that wakes after its successor has registered stopped even if the successor had stopped too, which [is fixed](bug-server-stops-for-a-namesake-that-is-gone.md).
 
 ## The attempt to break it
 

@@ -21,10 +21,14 @@ final class NameClaim {
   /** This leaves a running server time to find another source for its mirror. */
   private static final long GRACE_NANOS = SECONDS.toNanos(3);
 
+  /** A process that has been replaced also leaves its successor the time for a restart. */
+  private static final long SUCCESSORS_GRACE_NANOS = SECONDS.toNanos(15);
+
   /** One refutation is not enough, because it may have been under way when its sender died. */
   private static final int DECISIVE_REFUTATIONS = 2;
 
   private final ServerEntry incumbent;
+  private final long graceNanos;
   private final DatagramLinks links;
   private final DirectoryClient directory;
   private final Clock clock;
@@ -33,7 +37,13 @@ final class NameClaim {
   private int refutations;
   private boolean isGranted;
 
-  NameClaim(ServerEntry incumbent, DatagramLinks links, DirectoryClient directory, Clock clock) {
+  NameClaim(
+      ServerEntry incumbent,
+      boolean hadName,
+      DatagramLinks links,
+      DirectoryClient directory,
+      Clock clock) {
+    this.graceNanos = hadName ? SUCCESSORS_GRACE_NANOS : GRACE_NANOS;
     this.links = links;
     this.incumbent = incumbent;
     this.directory = directory;
@@ -77,7 +87,7 @@ final class NameClaim {
       downSinceNanos = clock.nanos();
     } else if (answer instanceof Answer.Rejected) {
       downSinceNanos = Math.min(downSinceNanos, clock.nanos());
-      isGranted = sentNanos - downSinceNanos >= GRACE_NANOS;
+      isGranted = sentNanos - downSinceNanos >= graceNanos;
     } else {
       // The incumbent may have been unable to use the directory as well.
       downSinceNanos = downSinceNanos == Clock.NEVER ? Clock.NEVER : clock.nanos();

@@ -30,7 +30,7 @@ import tessera.runtime.Clock;
 
 /**
  * Registers this server with the directory at each start, and lets the links look up addresses in
- * the mirror. It stops the server if another process has its name.
+ * the mirror. It stops the server if another process has its name, and is running.
  *
  * <p>Lane 0 registers all lanes in one change, so placement never sees only some of them. The other
  * lanes wait to be listed.
@@ -176,14 +176,17 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
 
   @Override
   public Holder holderOf(ServerId name) {
-    ServerEntry entry = recorded(name);
+    FleetPosition position = mirror.directory().position(name);
     if (mirror.needsSnapshot()) {
       return Holder.UNKNOWN;
     }
     long epoch = mirror.directory().roster().epoch();
-    return entry == null
-        ? new Holder(0, history(), 0, epoch)
-        : new Holder(entry.member().incarnation(), history(), mirror.seq(), epoch);
+    if (position == null) {
+      return new Holder(0, history(), 0, epoch);
+    }
+    // A holder that is down is no reason to stop a process that it has replaced.
+    long seq = position.isDown() ? 0 : mirror.seq();
+    return new Holder(position.server().member().incarnation(), history(), seq, epoch);
   }
 
   private long history() {
@@ -228,7 +231,7 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
         && ClusterId.lineageOf(identity.cluster()) != ClusterId.lineageOf(listed.id())) {
       fatal.accept("the data folder belongs to another cluster than the seeds do");
     }
-    if (!joined) {
+    if (!joined || !hasJoined()) {
       poller.setWithin(0);
     }
   }
@@ -299,11 +302,13 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
         LOG.info("{} has joined cluster {}", self.id(), Long.toHexString(identity.cluster()));
       }
       joined = true;
-    } else if (joined && recorded != null) {
-      // If this server registered again, the two would take the name from each other for ever.
+    } else if (joined
+        && recorded != null
+        && (isRefused() || recorded.address().equals(self.address()))) {
+      // At one address, the two would take the name from each other for ever.
       fatal.accept(
           "another server, at " + recorded.address() + ", has taken the name " + self.id());
-    } else if (links.isNameTaken() || (claim != null && claim.isRefuted())) {
+    } else if (isRefused()) {
       fatal.accept(
           "another server named " + self.id() + " is running: stop it, or choose another name");
     } else {
@@ -315,13 +320,17 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     }
   }
 
+  private boolean isRefused() {
+    return links.isNameTaken() || (claim != null && claim.isRefuted());
+  }
+
   /** Two processes cannot listen at one address, so a restart in place need not ask. */
   private boolean mayReplace(@Nullable ServerEntry recorded) {
     if (recorded == null || recorded.address().equals(self.address())) {
       return true;
     }
     if (claim == null || !claim.incumbent().equals(recorded.member())) {
-      claim = new NameClaim(recorded, links, directory, clock);
+      claim = new NameClaim(recorded, joined, links, directory, clock);
     }
     claim.step();
     return claim.isGranted();
