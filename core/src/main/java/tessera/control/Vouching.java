@@ -26,8 +26,8 @@ record Vouching(Command.Vouch vouch, FleetSurvey fleetSurvey, OpenCommand comman
           + " be lost without a trace.";
 
   private static final String NOT_TAKEN =
-      "not every replica took the order: look at the status. A disk that has moved must go back to"
-          + " its former machine, host name and path, and one that left its proof with a missing"
+      "not every replica took the order: look at the status. A disk that was moved or copied must go back to"
+          + " its former machine, host name and folder, and one that left its proof with a missing"
           + " server needs that server back. One that lacks what its server last wrote is an old copy."
           + " Otherwise use accept-loss";
 

@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -20,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import tessera.runtime.BootMark;
@@ -36,10 +34,6 @@ import tessera.runtime.BootMark;
 final class MappedBootMark implements BootMark, Closeable {
   static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
-  /** A container may lack the first, and a cloned machine may differ only in the second. */
-  private static final List<Path> NAMES_OF_MACHINE =
-      List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
-
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final int WRITER = 0;
@@ -49,9 +43,9 @@ final class MappedBootMark implements BootMark, Closeable {
 
   private final FileChannel file;
   private final ByteBuffer memory;
-  private final long place;
+  private final FolderPlace place;
 
-  private MappedBootMark(FileChannel file, long place) throws IOException {
+  private MappedBootMark(FileChannel file, FolderPlace place) throws IOException {
     this.place = place;
     this.file = file;
     this.memory = file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
@@ -85,7 +79,7 @@ final class MappedBootMark implements BootMark, Closeable {
         // A full tmpfs must fail here, and not later.
         file.write(ByteBuffer.allocate((int) (BYTES - size)), size);
       }
-      var mark = new MappedBootMark(file, placeOf(tmpfs, folder));
+      var mark = new MappedBootMark(file, FolderPlace.of(folder, path));
       long seal = sealOf(path);
       // A server of disk format 11 leaves a mark without a seal, which must outlast its upgrade.
       if (size != SEAL && mark.load(SEAL) != seal) {
@@ -108,21 +102,20 @@ final class MappedBootMark implements BootMark, Closeable {
     return tmpfs.resolve("tessera-" + UUID.nameUUIDFromBytes(name));
   }
 
-  /** Returns the {@link #place} of a folder, whether or not the tmpfs can be used. */
-  static long placeOf(Path tmpfs, Path folder) throws IOException {
-    var names = new ByteArrayOutputStream();
-    for (Path name : NAMES_OF_MACHINE) {
-      if (Files.isReadable(name)) {
-        Files.copy(name, names);
-      }
-    }
-    names.writeBytes(pathOf(tmpfs, folder).toString().getBytes(UTF_8));
-    return UUID.nameUUIDFromBytes(names.toByteArray()).getLeastSignificantBits(); // It is never 0.
+  /** Returns a mark that knows only its place, for when the tmpfs cannot be used. */
+  static BootMark standIn(Path tmpfs, Path folder) throws IOException {
+    FolderPlace place = FolderPlace.of(folder, pathOf(tmpfs, folder));
+    return BootMark.forgetful(place.exact(), place.byName());
   }
 
   @Override
   public long place() {
-    return place;
+    return place.exact();
+  }
+
+  @Override
+  public long placeByName() {
+    return place.byName();
   }
 
   @Override

@@ -45,6 +45,16 @@ class MappedBootMarkTest {
         .isNotEqualTo(placeAfterReboot(other));
   }
 
+  /** It looks the same as a folder on a machine with this one's host name and id. */
+  @Test
+  void aCopyUnderTheSamePathHasAnotherPlace() throws IOException {
+    Path data = Files.createDirectory(folder.resolve("data"));
+    long original = placeAfterReboot(data);
+    Files.move(data, folder.resolve("original"));
+
+    assertThat(placeAfterReboot(Files.createDirectory(data))).isNotEqualTo(original);
+  }
+
   private static long placeAfterReboot(Path folder) throws IOException {
     try (var mark = MappedBootMark.open(SHARED_MEMORY, folder)) {
       return mark.place();

@@ -63,6 +63,9 @@ public final class Formats {
   /** An heir claims a deposited proof, and a lineage logs the mark from which it was inherited. */
   public static final int CLAIMED_PROOFS = 12;
 
+  /** The place of a proof tells a folder from a copy on a machine with the same names. */
+  public static final int EXACT_PLACES = 12;
+
   /** A host answers for the lanes that it has lost with its disk. */
   public static final int MISSING_LANES = 12;
 

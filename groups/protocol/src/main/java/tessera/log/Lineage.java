@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.util.function.IntSupplier;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
@@ -15,11 +16,25 @@ import tessera.runtime.BootMark;
  * mark it found, and its log stays current for as long as the mark is still that one's.
  *
  * @param id the incarnation of its first process
- * @param place where its mark is
+ * @param mark its mark
+ * @param format the active format
  * @param isDiskOld whether this process found a log that lacks batches which were synced here
  */
-public record Lineage(long id, long place, boolean isDiskOld) {
+public record Lineage(long id, BootMark mark, IntSupplier format, boolean isDiskOld) {
   private static final int LEDGER = 7;
+
+  public Lineage(long id, long place, boolean isDiskOld) {
+    this(id, BootMark.forgetful(place, place), () -> Formats.OLDEST_WRITTEN, isDiskOld);
+  }
+
+  /** Returns where its mark is, in a form that every build of the cluster would recognize. */
+  public long place() {
+    return format.getAsInt() >= Formats.EXACT_PLACES ? mark.place() : mark.placeByName();
+  }
+
+  public boolean isAt(long place) {
+    return place == mark.place() || place == mark.placeByName();
+  }
 
   /** Returns the lineage of this process. Call this before the log's first flush. */
   public static Lineage enter(SegmentedLog log, BootMark mark, long incarnation) {
@@ -44,6 +59,6 @@ public record Lineage(long id, long place, boolean isDiskOld) {
     }
     ledger.putState(out.toBytes());
     log.onBatchSynced(batch -> mark.set(incarnation, batch));
-    return new Lineage(lineage, mark.place(), isDiskOld);
+    return new Lineage(lineage, mark, log::format, isDiskOld);
   }
 }

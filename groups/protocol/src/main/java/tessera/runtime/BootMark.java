@@ -10,10 +10,19 @@ public interface BootMark {
 
   /** Returns a stand-in for a place that has no such memory. */
   static BootMark forgetful(long place) {
+    return forgetful(place, place);
+  }
+
+  static BootMark forgetful(long place, long placeByName) {
     return new BootMark() {
       @Override
       public long place() {
         return place;
+      }
+
+      @Override
+      public long placeByName() {
+        return placeByName;
       }
 
       @Override
@@ -33,6 +42,11 @@ public interface BootMark {
 
   /** Identifies the machine and the folder. It is the same after a reboot. */
   long place();
+
+  /** Returns the place of format 11, which machines with the same names have in common. */
+  default long placeByName() {
+    return place();
+  }
 
   /** Returns the incarnation of the process that last set the mark, or 0. */
   long writer();

@@ -31,7 +31,8 @@ final class ProofCustody {
 
   void read(Decoder in, int format) {
     isHeld = in.fixed64() == lineage.id();
-    place = in.fixed64();
+    long logged = in.fixed64();
+    place = isHeld ? lineage.place() : logged; // The mark also accepts a complete copy at its path.
     deposit = Deposit.read(in, format);
   }
 
@@ -51,7 +52,7 @@ final class ProofCustody {
   }
 
   boolean isElsewhere() {
-    return place != BootMark.NOWHERE && place != lineage.place();
+    return place != BootMark.NOWHERE && !lineage.isAt(place);
   }
 
   boolean isDiskKnownOld() {
@@ -91,7 +92,7 @@ final class ProofCustody {
   void settle(long heir, long placeOfHeir) {
     if (heir == lineage.id() && requireNonNull(deposit).isOpenTo(heir)) {
       take();
-    } else if (place == BootMark.NOWHERE || (placeOfHeir != lineage.place() && !isDiskKnownOld())) {
+    } else if (place == BootMark.NOWHERE || (!lineage.isAt(placeOfHeir) && !isDiskKnownOld())) {
       place = placeOfHeir;
     }
     deposit = null;

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
 import tessera.log.Ledger;
 import tessera.log.Lineage;
+import tessera.runtime.BootMark;
 
 class HardStateTest {
   /** Disk format 6 ends the state before the flag for a replica that was declared lost. */
@@ -28,6 +30,28 @@ class HardStateTest {
     assertThat(hardState.promise()).isEqualTo(9);
     assertThat(hardState.trust()).isEqualTo(LogTrust.INTACT);
     assertThat(hardState.isDeclaredLost()).isFalse();
+  }
+
+  @Test
+  void aCloneIsToldFromItsOriginalOnceThePlaceIsLoggedInFormat12() {
+    assertThat(isElsewhereAfterAReboot(12, BootMark.forgetful(100, 5))).isFalse();
+    assertThat(isElsewhereAfterAReboot(12, BootMark.forgetful(200, 5))).isTrue();
+  }
+
+  @Test
+  void aPlaceOfFormat11IsKnownToThisBuildAndToTheEarlierOne() {
+    assertThat(isElsewhereAfterAReboot(11, BootMark.forgetful(100, 5))).isFalse();
+    assertThat(isElsewhereAfterAReboot(11, BootMark.forgetful(5, 5))).isFalse();
+  }
+
+  private static boolean isElsewhereAfterAReboot(int format, BootMark reader) {
+    var written = new ProofCustody(new Lineage(1, BootMark.forgetful(100, 5), () -> format, false));
+    written.take();
+    var out = new Encoder();
+    written.write(out, true);
+    var read = new ProofCustody(new Lineage(2, reader, () -> 12, false));
+    read.read(new Decoder(out.toBytes()), written.format());
+    return read.isElsewhere();
   }
 
   private static Ledger ledgerWith(byte[] state) {
