@@ -298,6 +298,12 @@ inline join() {
 #define cutView view[lastViewOf(cut)]
 #define cutIsAhead (cutView.epoch > base)
 
+#ifdef QUORUM_OF_BOTH /* not built; see journal/connected-majorities-that-wait.md */
+#define mayCarryOn (!cutIsAhead || size(cutView.roster ^ judge) < 2 || isQuorum(reporters, cutView.roster))
+#else
+#define mayCarryOn true
+#endif
+
 inline chooseJudge() {
   judge = rosterAt[base];
 #ifdef JUDGE_BY_UNINSTALLED /* the roster of the coordinator's own last view */
@@ -436,7 +442,7 @@ proctype Coordinator() {
       withdraw();
       chooseRoster();
       if
-      :: d_step { size(roster) >= SMALLEST && hasOneLanePerHost(roster) -> startView() }
+      :: d_step { size(roster) >= SMALLEST && hasOneLanePerHost(roster) && mayCarryOn -> startView() }
 #ifdef WITHDRAWALS
         if
         :: isJoint(views) -> view[views].isUnheard = true

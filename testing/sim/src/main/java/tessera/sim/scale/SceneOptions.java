@@ -90,6 +90,9 @@ final class SceneOptions {
           "Multiplies it again on the seed servers, as if the fleet were that much larger.")
   double seedCost = 1;
 
+  @Option(names = "--slowest-cost", description = "Multiplies it again on the last server.")
+  double slowestCost = 1;
+
   @Option(names = "--cold", description = "How many times slower a JVM is when it starts.")
   double cold = 5;
 

@@ -345,6 +345,9 @@ final class SceneRun {
 
   private CostModel costsOf(SimulatedMachine machine) {
     double factor = options.cost * (fleet.seeds().contains(machine) ? options.seedCost : 1);
+    if (machine.equals(fleet.machines().get(options.servers - 1))) {
+      factor *= options.slowestCost;
+    }
     return CostModel.ofOneCore(factor, options.cold, options.socket);
   }
 

@@ -14,6 +14,20 @@ import tessera.sim.world.ScenarioSeed;
  */
 class CollapseTest {
   @Test
+  @ExpectedToFail(
+      value = "its peers send it more than it can handle until its code is compiled",
+      withExceptions = AssertionError.class)
+  void aMachineThatCannotReadAllItsDatagramsRejoinsBeforeItsCodeIsWarm() {
+    List<Sample> samples =
+        run(
+            "--scene power --servers 18 --pipelined --keepers 9 --boards-each 10 --load 0.12"
+                + " --far-moves 100 --no-watchers --slowest-cost 11"
+                + " --fault-seconds 3 --seconds 15 --every 3");
+
+    assertThat(last(samples).waiting()).isLessThan(50);
+  }
+
+  @Test
   void serversThatStartTogetherAreSoonReady() {
     List<Sample> samples = run("--scene join --servers 90 --seed-cost 3 --seconds 25");
 
