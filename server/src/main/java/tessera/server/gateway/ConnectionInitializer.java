@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import tessera.api.StallDetector;
 import tessera.server.gateway.connection.ArrivalClock;
+import tessera.server.gateway.connection.ConnectionLimiter;
 import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
@@ -15,6 +16,7 @@ import tessera.server.gateway.http.HttpConnection;
 import tessera.server.gateway.http.HttpRequestReader;
 import tessera.server.gateway.http.HttpRoutes;
 import tessera.server.gateway.http.OriginPolicy;
+import tessera.server.gateway.http.SpareConnection;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.gateway.websocket.WebSocketConnection;
 import tessera.server.gateway.websocket.WebSocketLoop;
@@ -27,6 +29,7 @@ final class ConnectionInitializer {
   private final GatewayResources resources;
   private final StallDetector stalls;
   private final ArrivalClock arrivals;
+  private final ServiceBridge bridge;
   private final WebSocketLoop webSockets;
   private final HttpRoutes routes;
 
@@ -45,7 +48,7 @@ final class ConnectionInitializer {
     this.resources = resources;
     this.stalls = stalls;
     this.arrivals = new ArrivalClock(loop);
-    var bridge = new ServiceBridge(thread, loop, arrivals, resources);
+    this.bridge = new ServiceBridge(thread, loop, arrivals, resources);
     this.webSockets = new WebSocketLoop(loop, bridge, resources);
     this.routes = new HttpRoutes(securityConfig, bridge, page);
     this.slowSenders = new SlowSenderGuard(resources, resources.maxArrivingBytesPerLoop);
@@ -59,12 +62,13 @@ final class ConnectionInitializer {
     var decoder = new HttpRequestReader();
     StallDetector.Stamper stamper = stalls.newStamper();
     channel.config().setWriteBufferWaterMark(SlowReaderGuard.WATER_MARK);
+    channel.pipeline().addLast(new SlowReaderGuard(resources), new HttpResponseEncoder(), decoder);
+    if (ConnectionLimiter.isSpare(channel)) {
+      channel.pipeline().addLast(new SpareConnection(bridge));
+    }
     channel
         .pipeline()
         .addLast(
-            new SlowReaderGuard(resources),
-            new HttpResponseEncoder(),
-            decoder,
             new HttpConnection(
                 routes,
                 origins,

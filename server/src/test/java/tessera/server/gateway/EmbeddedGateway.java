@@ -11,6 +11,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import tessera.api.StallDetector;
 import tessera.base.Metrics;
 import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
+import tessera.server.gateway.connection.ConnectionLimiter;
 import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.SlowSenderGuard;
@@ -140,6 +142,19 @@ final class EmbeddedGateway implements ServiceThread, AutoCloseable {
     initializer.admit(client);
     clients.add(client);
     return client;
+  }
+
+  /** Connects a client through the listener, unless that closes its socket. */
+  Optional<Client> accept() {
+    var client = new Client();
+    client.freezeTime();
+    new EmbeddedChannel(new ConnectionLimiter(resources)).writeInbound(client);
+    if (!client.isOpen()) {
+      return Optional.empty();
+    }
+    initializer.admit(client);
+    clients.add(client);
+    return Optional.of(client);
   }
 
   String tokenOf(String subject) {

@@ -286,7 +286,8 @@ final class GatewayMemoryTest {
   @Test
   void aConnectionBeyondTheLimitIsClosedBeforeItWaitsForAnEventLoop() {
     var listener = new EmbeddedChannel(new ConnectionLimiter(resources));
-    resources.connections.set((int) resources.maxConnections() - 1);
+    int limit = (int) resources.maxConnections() + ConnectionLimiter.SPARE_CONNECTIONS;
+    resources.connections.set(limit - 1);
     var last = new EmbeddedChannel();
     var excess = new EmbeddedChannel();
 
@@ -295,7 +296,7 @@ final class GatewayMemoryTest {
     assertThat(listener.inboundMessages()).containsExactly(last);
     assertThat(excess.isOpen()).isFalse();
     last.finish();
-    assertThat(resources.connections).hasValue((int) resources.maxConnections() - 1);
+    assertThat(resources.connections).hasValue(limit - 1);
   }
 
   private void awaitTimeout(Client client) throws Exception {

@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.gateway.EmbeddedGateway.Client;
@@ -41,24 +40,24 @@ final class PipelinedTimeoutTest {
   }
 
   @Test
-  void oneThatRanOutOfTimeIsRefusedUnservedAsSoonAsTheOneBeforeIsAnswered() {
+  void oneThatRanOutOfTimeIsRefusedUnservedAndEndsTheOneBefore() {
     read(1_000);
-    pass(2_000);
-    assertThat(client.heard).as("the first request keeps its own timeout").isEmpty();
+    pass(900);
+    assertThat(client.heard).as("the first request has time until then").isEmpty();
+    pass(100);
 
     unanswered.remove().accept(new Reply(new Answer.Unknown("first"), null));
     gateway.turn();
     client.runPendingTasks();
     gateway.turn();
 
-    assertThat(client.heard).containsSubsequence("first", "refused", "too far behind");
+    assertThat(client.heard)
+        .containsSubsequence("refused", "a later request", "refused", "too far behind")
+        .doesNotContain("first");
     assertThat(gateway.service.requests).hasSize(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "HTTP answers in order, and the request before it keeps its own timeout",
-      withExceptions = BrokenPromise.class)
   void itIsAnsweredWithinItsTimeout() {
     read(1_000);
 
@@ -68,6 +67,22 @@ final class PipelinedTimeoutTest {
         !client.heard.isEmpty(),
         "every request is answered within its timeout",
         "nothing was sent");
+  }
+
+  @Test
+  void anEditThatIsCutShortIsUnknownAndNotRefused() {
+    String token = gateway.tokenOf("ines");
+    String edit = "{'client':'c','n':1,'at':%d,'timeoutMs':300000,'boards':{'north':[{}]}}";
+    Client writer =
+        gateway
+            .connect()
+            .request("POST /v1/edits", token, edit.formatted(System.currentTimeMillis()));
+    gateway.turn();
+
+    writer.request("POST /v1/reads", token, "{'boards':['north'],'timeoutMs':1000}");
+    pass(1_000);
+
+    assertThat(writer.heard).startsWith("HTTP/1.1 504").contains("unknown");
   }
 
   private void read(long timeoutMillis) {

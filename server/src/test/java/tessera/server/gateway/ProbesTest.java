@@ -2,18 +2,15 @@ package tessera.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.server.auth.Issuer;
 import tessera.server.auth.PublicKeys;
 import tessera.server.auth.Secrets;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.EmbeddedGateway.Client;
-import tessera.server.gateway.connection.ConnectionLimiter;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.testing.Http;
@@ -23,24 +20,41 @@ import tessera.testing.BrokenPromise;
 /** Tests what {@code /healthz} and {@code /readyz} say of a server that turns clients away. */
 final class ProbesTest {
   @Test
-  @ExpectedToFail(
-      value = "a connection beyond the limit is closed unread, even that of a probe",
-      withExceptions = BrokenPromise.class)
   void aServerWhoseClientsTakeAllConnectionsIsStillAlive() {
     try (var gateway = new EmbeddedGateway()) {
       gateway.resources.connections.set((int) gateway.resources.maxConnections() - 100);
-      String token = gateway.tokenOf("ines");
+      String hello = "{'type':'hello','ref':0,'token':'" + gateway.tokenOf("ines") + "'}";
       for (int client = 0; client < 200; client++) {
-        accept(gateway).ifPresent(it -> it.greet(token));
+        gateway
+            .accept()
+            .map(Client::upgrade)
+            .filter(Client::isOpen)
+            .ifPresent(it -> it.text(hello));
       }
 
       String answer =
-          accept(gateway)
+          gateway
+              .accept()
               .map(it -> it.request("GET /healthz", "", "").heard.toString())
               .orElse("the connection was closed");
 
       BrokenPromise.require(
           answer.startsWith("HTTP/1.1 200"), "/healthz is 200 if the process lives", answer);
+    }
+  }
+
+  @Test
+  void aConnectionBeyondTheLimitIsRefusedAnythingElseAndDoesNotStay() {
+    try (var gateway = new EmbeddedGateway()) {
+      gateway.resources.connections.set((int) gateway.resources.maxConnections());
+
+      Client asking = gateway.accept().orElseThrow().request("GET /readyz", "", "");
+      Client silent = gateway.accept().orElseThrow();
+      silent.advanceTimeBy(2, TimeUnit.SECONDS);
+      silent.runPendingTasks();
+
+      assertThat(asking.heard).startsWith("HTTP/1.1 503").contains("too many connections");
+      assertThat(List.of(asking, silent)).noneMatch(Client::isOpen);
     }
   }
 
@@ -66,16 +80,5 @@ final class ProbesTest {
         assertThat(user.insist("GET", "/readyz", "").code()).isEqualTo(200);
       }
     }
-  }
-
-  /** Connects a client, unless the listener closes its socket. */
-  private static Optional<Client> accept(EmbeddedGateway gateway) {
-    var socket = new EmbeddedChannel();
-    new EmbeddedChannel(new ConnectionLimiter(gateway.resources)).writeInbound(socket);
-    if (!socket.isOpen()) {
-      return Optional.empty();
-    }
-    socket.finish(); // The gateway's own connection takes its place.
-    return Optional.of(gateway.connect());
   }
 }

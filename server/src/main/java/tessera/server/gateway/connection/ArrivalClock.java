@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Ticker;
+import java.util.concurrent.Future;
 
 /**
  * Estimates when the request that one event loop is reading arrived, so that its timeout can start
@@ -28,6 +29,7 @@ public final class ArrivalClock {
 
   private static final long UNKNOWN = Long.MIN_VALUE;
 
+  private final EventExecutor loop;
   private final Ticker ticker;
   private long ticks;
   private long lastTickNanos;
@@ -39,6 +41,7 @@ public final class ArrivalClock {
   private long currentNanos = UNKNOWN;
 
   public ArrivalClock(EventExecutor loop) {
+    this.loop = loop;
     ticker = loop.ticker();
     lastTickNanos = ticker.nanoTime();
     earlierTickNanos = lastTickNanos;
@@ -65,6 +68,11 @@ public final class ArrivalClock {
     } finally {
       currentNanos = outerNanos;
     }
+  }
+
+  /** Runs a task once the request that is being handled has waited this long. */
+  public Future<?> afterWaiting(long millis, Runnable task) {
+    return loop.schedule(task, millis - waitedMillis(), MILLISECONDS);
   }
 
   /** Returns for how long the request that is being handled may have waited. */

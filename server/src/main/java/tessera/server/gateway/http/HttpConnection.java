@@ -37,6 +37,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.LinkedList;
 import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ import tessera.server.gateway.websocket.WebSocketConnection;
  *
  * <p>Pipelined requests are served one after another, each once the last response is written. That
  * keeps responses in order, and bounds a connection's memory to one read and one response. The wait
- * counts towards their timeouts.
+ * counts towards their timeouts, and ends with them ({@link PipelineTimeouts}).
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
@@ -81,6 +82,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     long bytes;
     long arrivalNanos;
     boolean keepAlive;
+    @Nullable Future<?> endOfWait;
     @Nullable RequestDeniedException denial;
 
     Incoming(HttpRequest head) {
@@ -92,6 +94,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     /** The body's buffer grows by doubling, and later there is a parsed copy of the body. */
     long heldBytes() {
       return headBytes + 2 * Math.min(bytes, ClientRequest.MAX_BYTES);
+    }
+
+    void stopWaiting() {
+      if (endOfWait != null) {
+        endOfWait.cancel(false);
+      }
     }
 
     byte[] takeBody() {
@@ -116,6 +124,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private @Nullable Incoming arriving;
   private boolean serving;
+
+  /** The request that is being served, until its response is written. */
+  private @Nullable Incoming unanswered;
 
   /** The memory held by the requests that are waiting or being served. */
   private long arrivedBytes;
@@ -152,6 +163,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** A request that the service has yet to answer refers to this object, but needs no other. */
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    waiting.forEach(Incoming::stopWaiting);
     waiting.clear();
     arriving = null;
     accounts.onEnded();
@@ -231,7 +243,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     waiting.add(request);
     arrivedBytes += request.heldBytes();
     intake.onRequestFinished();
+    if (serving) {
+      request.endOfWait =
+          arrivals.afterWaiting(
+              PipelineTimeouts.millisOf(request.head, request.body.toByteArray()),
+              () -> expireThrough(context, request));
+    }
     serveNext(context);
+  }
+
+  /** Ends the timeouts of a waiting request and of all that came before it. */
+  private void expireThrough(ChannelHandlerContext context, Incoming last) {
+    for (Incoming request : waiting) {
+      request.stopWaiting();
+      request.arrivalNanos -= TimeUnit.SECONDS.toNanos(MAX_IDLE_SECONDS);
+      if (request.equals(last)) {
+        break;
+      }
+    }
+    if (unanswered != null) {
+      respond(context, unanswered, HttpResponses.of(PipelineTimeouts.replyTo(unanswered.head)));
+    }
   }
 
   private void serveNext(ChannelHandlerContext context) {
@@ -244,6 +276,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       return;
     }
     serving = true;
+    unanswered = request;
+    request.stopWaiting();
     if (request.denial != null) {
       respond(context, request, HttpResponses.of(request.denial));
     } else if (!origins.permit(request.head)) {
@@ -281,6 +315,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
+    if (!request.equals(unanswered)) {
+      response.release(); // It was cut short.
+      return;
+    }
+    unanswered = null;
     origins.share(request.head, response);
     if ((leaving || stamper.hasRefused()) && waiting.isEmpty()) {
       // The client's next connection may be balanced to another server, and will hold no stale

@@ -53,7 +53,9 @@ import tessera.server.metrics.PrometheusExporter;
 public final class HttpRoutes {
   private static final long MAX_RESTORE_SKEW_MILLIS = 60_000;
 
+  private static final String HEALTH_PATH = "/healthz";
   private static final String READINESS_PATH = "/readyz";
+  static final String CUT_PATH = "/v1/reads";
   static final String WEBSOCKET_PATH = "/v1/ws";
 
   /** Each holds a sample of all the metrics while it waits for the exporter's thread. */
@@ -97,7 +99,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/boards/([^/]*)/history", Exchange::history),
           new Route(GET, "/v1/boards/([^/]*)/retention", Exchange::retention),
           new Route(PUT, "/v1/boards/([^/]*)/retention", Exchange::retain),
-          new Route(POST, "/v1/reads", Exchange::cut),
+          new Route(POST, CUT_PATH, Exchange::cut),
           new Route(POST, "/v1/init", Exchange::init),
           new Route(POST, "/v1/archival", Exchange::archival),
           new Route(GET, "/v1/cluster", Exchange::cluster),
@@ -141,7 +143,7 @@ public final class HttpRoutes {
               "/v1/adopt",
               it -> CommandParser.adopt(RequestJsonReader.readBody(it.call.body()))),
           new Route(GET, "/metrics", Exchange::metrics),
-          new Route(GET, "/healthz", Exchange::health),
+          new Route(GET, HEALTH_PATH, Exchange::health),
           new Route(GET, READINESS_PATH, Exchange::readiness),
           new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
           new Route(GET, "/(?:v1)?", Exchange::frontPage));
@@ -161,6 +163,10 @@ public final class HttpRoutes {
 
   static boolean asksReadiness(HttpRequest head) {
     return new QueryStringDecoder(head.uri()).rawPath().equals(READINESS_PATH);
+  }
+
+  static boolean asksHealth(HttpRequest head) {
+    return new QueryStringDecoder(head.uri()).rawPath().equals(HEALTH_PATH);
   }
 
   private static Route command(HttpMethod method, String path, Function<Exchange, Command> reader) {
