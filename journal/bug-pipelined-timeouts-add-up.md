@@ -24,11 +24,13 @@ A request keeps [the time of its arrival](bug-timeout-starts-late.md) while it w
 
 The end of a long pipeline of slow requests is now refused, where it used to be served late.
 
-## What is left
+## A short timeout behind a long one
 
 HTTP/1.1 allows no answer to overtake another. A request behind one with a longer timeout can therefore be answered in time only by failing that one early.
-`PipelinedTimeoutTest.itIsAnsweredInTimeBehindOneWithALongerTimeout` is expected to fail.
-Failing the earlier one was considered, and not built. It would turn an edit that may yet be confirmed into `unknown`, and would not help a request that is still unread.
+So when a waiting request runs out of time, the one being served is `refused`, or `unknown` if it may change something, and those between are refused unserved (`PipelineTimeouts`).
+The cost is that an edit which might yet have been confirmed has to be sent again. `PipelinedTimeoutTest.itIsAnsweredWithinItsTimeout` shows it.
+
+## What is left
 
 While requests wait, the connection is not read, which bounds its memory. The wait of later ones in the socket is not counted: the server cannot tell them from those that have only just been sent.
 A WebSocket has neither limit.

@@ -27,14 +27,16 @@ A replica sends that event unless it is working again or closes the feed, so the
 
 If the majority returns to another member while such a snapshot is on its way, the watch moves there only after the snapshot has arrived.
 
-## What is left
+## A stall behind a backlog
 
-A server without a replica learns of a stall from its feed, behind the events that are already queued for it: up to 4 MiB on each of four streams. Its watchers get old events meanwhile, or none if those are other boards'.
+A server without a replica learned of a stall from its feed, behind the events that are already queued for it: up to 4 MiB on each of four streams. Its watchers get old events meanwhile, or none if those are other boards'.
 With 700 kB of edits a second for 18 s, `stalled` came 9.5 s late behind 500 kB/s, and had not come after two minutes behind 100 kB/s. Nothing is lost.
-`WatchStatusTest.aStallIsReportedInTimeBehindABacklogOfEvents` is expected to fail.
+`WatchStatusTest.aStallIsReportedInTimeBehindABacklogOfEvents` shows it.
 
-No fix was built. The end of a feed could overtake its events, but a feed that has overflowed is already closed at its source, so nobody there would report the stall. And the answers to the search that follows wait in the same queues.
-A timeout in the subscriber would report stalls of boards that work, and would make the directory's mirrors change their source whenever they are behind. A fix needs a message of its own, outside the feeds.
+The end of a feed could overtake its events, but a feed that has overflowed is already closed at its source, so nobody there would report the stall. And the answers to the search that follows wait in the same queues.
+A timeout in the subscriber would report stalls of boards that work, and would make the directory's mirrors change their source whenever they are behind. 
+So from format 12 on, the source sends `Delayed` on the stream for calls once a feed's message has waited for 1.5 to 3 s, even if it has closed that feed (`FeedDelays`). The watchers are `stalled` until they have caught up. The directory's mirrors are not told.
+The cost is that a page behind such a link is read-only while it is behind, even if its board works.
 
 A watcher that already knows of the stall, and needs a snapshot that is as slow, gets it only once a member is live again.
 

@@ -7,6 +7,12 @@ import tessera.api.Event;
  * #onOpened}.
  */
 interface EventFeed {
+  /** Comes before {@link #onOpened}, if the feed will begin with missed edits up to this one. */
+  void onBehind(long seq);
+
+  /** See {@link RpcMessage.Delayed}. Only a feed from another server can be delayed. */
+  default void onDelayed(long seq) {}
+
   void onOpened(boolean stalled);
 
   void onEvent(Event event);

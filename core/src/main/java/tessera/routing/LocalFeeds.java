@@ -36,6 +36,9 @@ final class LocalFeeds {
     }
     var tap = new Tap(group, board, after, feed);
     taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);
+    if (after.isPresent() && after.getAsLong() < board.seq()) {
+      feed.onBehind(board.seq());
+    }
     feed.onOpened(tap.isStalled);
     return tap;
   }
@@ -91,6 +94,11 @@ final class LocalFeeds {
     void close() {
       cancel();
       feed.onClosed();
+    }
+
+    @Override
+    public void setPaused(boolean isPaused) {
+      watch.setPaused(isPaused);
     }
 
     @Override

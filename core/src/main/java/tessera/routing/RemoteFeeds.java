@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
+import tessera.base.ActiveFormat;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
@@ -16,10 +18,12 @@ import tessera.liveness.Liveness;
 final class RemoteFeeds {
   private final RpcStreams rpcStreams;
   private final Liveness liveness;
+  private final ActiveFormat format;
   private final Map<ServerId, Map<Long, EventFeed>> open = new HashMap<>();
   private long lastNumber;
 
-  RemoteFeeds(RpcStreams rpcStreams, Liveness liveness) {
+  RemoteFeeds(RpcStreams rpcStreams, Liveness liveness, ActiveFormat format) {
+    this.format = format;
     this.rpcStreams = rpcStreams;
     this.liveness = liveness;
   }
@@ -31,13 +35,39 @@ final class RemoteFeeds {
     // An idle board sends nothing, so only the failure detector can notice a dead feed.
     liveness.monitor(peer);
     rpcStreams.send(peer, RpcStreams.CALLS, new RpcMessage.Subscribe(number, group, after));
-    return () -> unsubscribe(peer, number);
+    return new Service.Watch() {
+      @Override
+      public void cancel() {
+        unsubscribe(peer, number);
+      }
+
+      @Override
+      public void setPaused(boolean isPaused) {
+        if (format.number() >= Formats.FEED_PROGRESS) {
+          rpcStreams.send(peer, RpcStreams.CALLS, new RpcMessage.Pace(number, isPaused));
+        }
+      }
+    };
   }
 
   void onOpened(ServerId peer, RpcMessage.Opened opened) {
     EventFeed feed = from(peer).get(opened.feed());
     if (feed != null) {
       feed.onOpened(opened.stalled());
+    }
+  }
+
+  void onBehind(ServerId peer, RpcMessage.Behind behind) {
+    EventFeed feed = from(peer).get(behind.feed());
+    if (feed != null) {
+      feed.onBehind(behind.seq());
+    }
+  }
+
+  void onDelayed(ServerId peer, RpcMessage.Delayed delayed) {
+    EventFeed feed = from(peer).get(delayed.feed());
+    if (feed != null) {
+      feed.onDelayed(delayed.seq());
     }
   }
 

@@ -3,12 +3,14 @@ package tessera.routing;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.ActiveFormat;
 import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -35,6 +37,7 @@ public final class Router {
   private final RequestForwarder forwarder;
   private final WatchSubscriptions subscriptions;
 
+  /** Makes a router. The predicate says which watches get a stall when their events are late. */
   public Router(
       ServerId self,
       Links links,
@@ -43,6 +46,8 @@ public final class Router {
       Zones zones,
       BoardTable boards,
       ServerRequestHandler serverHandler,
+      ActiveFormat format,
+      Predicate<Route> reportsDelays,
       Clock clock,
       TimeoutQueue deadlines,
       Metrics metrics) {
@@ -53,15 +58,24 @@ public final class Router {
     this.monitoredServers = monitoredServers;
     this.rpcStreams = new RpcStreams(links, boards::roomForCopies, metrics);
     this.calls = new OutstandingCalls(rpcStreams, liveness, metrics);
-    this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness);
+    this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness, format);
     this.rpcServer =
         new RpcServer(
-            links, rpcStreams, liveness, replicas, localFeeds, serverHandler, clock, metrics);
+            links,
+            rpcStreams,
+            liveness,
+            replicas,
+            localFeeds,
+            serverHandler,
+            format,
+            clock,
+            metrics);
     this.forwarder =
         new RequestForwarder(
             self, replicas, calls, monitoredServers, zones, clock, deadlines, metrics);
     this.subscriptions =
-        new WatchSubscriptions(self, localFeeds, remoteFeeds, monitoredServers, deadlines, metrics);
+        new WatchSubscriptions(
+            self, reportsDelays, localFeeds, remoteFeeds, monitoredServers, deadlines, metrics);
     links.register(Links.Protocol.ROUTING, new Dispatcher());
     liveness.addListener(this::onVerdict);
     boards.addListener(localFeeds::onBoardChanged);
@@ -212,6 +226,12 @@ public final class Router {
         remoteFeeds.onOpened(peer, opened);
       } else if (message instanceof RpcMessage.Closed closed) {
         remoteFeeds.onClosed(peer, closed);
+      } else if (message instanceof RpcMessage.Pace pace) {
+        rpcServer.onPace(peer, pace);
+      } else if (message instanceof RpcMessage.Behind behind) {
+        remoteFeeds.onBehind(peer, behind);
+      } else if (message instanceof RpcMessage.Delayed delayed) {
+        remoteFeeds.onDelayed(peer, delayed);
       }
     }
   }

@@ -41,6 +41,20 @@ sealed interface RpcMessage {
   /** Ends or refuses a subscription. Any events that came before it had no gap. */
   record Closed(long feed) implements RpcMessage {}
 
+  /** Passes {@link tessera.api.Service.Watch#setPaused} on to a subscription's source. */
+  record Pace(long feed, boolean paused) implements RpcMessage {}
+
+  /** Comes before {@link Opened}, if the subscriber has missed edits up to this {@code seq}. */
+  record Behind(long feed, long seq) implements RpcMessage {}
+
+  /**
+   * Overtakes a feed's messages that have waited for seconds. They reach up to this {@code seq},
+   * which is {@link #CLOSING} if the feed ends after them.
+   */
+  record Delayed(long feed, long seq) implements RpcMessage {
+    static final long CLOSING = Long.MAX_VALUE;
+  }
+
   /** The tag that comes first on the wire. */
   enum Kind {
     ASK,
@@ -49,7 +63,10 @@ sealed interface RpcMessage {
     UNSUBSCRIBE,
     OPENED,
     PUBLISH,
-    CLOSED
+    CLOSED,
+    PACE,
+    BEHIND,
+    DELAYED
   }
 
   static void write(RpcMessage message, Encoder out) {
@@ -76,6 +93,12 @@ sealed interface RpcMessage {
       out.choice(Kind.OPENED).number(opened.feed()).flag(opened.stalled());
     } else if (message instanceof Publish publish) {
       EventCodec.write(publish.event(), out.choice(Kind.PUBLISH).number(publish.feed()));
+    } else if (message instanceof Pace pace) {
+      out.choice(Kind.PACE).number(pace.feed()).flag(pace.paused());
+    } else if (message instanceof Behind behind) {
+      out.choice(Kind.BEHIND).number(behind.feed()).number(behind.seq());
+    } else if (message instanceof Delayed delayed) {
+      out.choice(Kind.DELAYED).number(delayed.feed()).number(delayed.seq());
     } else {
       out.choice(Kind.CLOSED).number(((Closed) message).feed());
     }
@@ -99,6 +122,9 @@ sealed interface RpcMessage {
       case OPENED -> new Opened(in.number(), in.flag());
       case PUBLISH -> new Publish(in.number(), EventCodec.read(in));
       case CLOSED -> new Closed(in.number());
+      case PACE -> new Pace(in.number(), in.flag());
+      case BEHIND -> new Behind(in.number(), in.number());
+      case DELAYED -> new Delayed(in.number(), in.number());
     };
   }
 }

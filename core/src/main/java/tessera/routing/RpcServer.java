@@ -17,7 +17,9 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.ActiveFormat;
 import tessera.base.Counter;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -55,6 +57,8 @@ final class RpcServer {
   private final LocalReplicaHandler replicas;
   private final LocalFeeds localFeeds;
   private final ServerRequestHandler serverHandler;
+  private final ActiveFormat format;
+  private final FeedDelays delays;
   private final Clock clock;
   private final Counter callsExpired;
   private final Counter feedsOpen;
@@ -69,6 +73,7 @@ final class RpcServer {
       LocalReplicaHandler replicas,
       LocalFeeds localFeeds,
       ServerRequestHandler serverHandler,
+      ActiveFormat format,
       Clock clock,
       Metrics metrics) {
     this.links = links;
@@ -77,6 +82,8 @@ final class RpcServer {
     this.replicas = replicas;
     this.localFeeds = localFeeds;
     this.serverHandler = serverHandler;
+    this.format = format;
+    this.delays = new FeedDelays(rpcStreams, format, clock);
     this.clock = clock;
     this.callsExpired =
         metrics.counter("calls_expired_total", "Forwarded requests that arrived too late to serve");
@@ -161,7 +168,7 @@ final class RpcServer {
       relay.source = open(subscribe, relay);
     }
     if (relay.source == null) {
-      relay.send(new RpcMessage.Closed(relay.number));
+      relay.sendClosed();
       return;
     }
     to(peer).put(relay.number, relay);
@@ -191,6 +198,13 @@ final class RpcServer {
     }
   }
 
+  void onPace(ServerId peer, RpcMessage.Pace pace) {
+    Relay relay = to(peer).get(pace.feed());
+    if (relay != null) {
+      requireNonNull(relay.source).setPaused(pace.paused());
+    }
+  }
+
   /** Closes the feeds to a peer that seems dead, and tells it so in case it was only paused. */
   void onGone(ServerId peer) {
     new ArrayList<>(to(peer).values()).forEach(Relay::onClosed);
@@ -211,31 +225,50 @@ final class RpcServer {
   private final class Relay implements EventFeed {
     private final ServerId peer;
     private final long number;
+    private final FeedDelays.Meter meter;
     private Service.@Nullable Watch source;
 
     Relay(ServerId peer, long number) {
       this.peer = peer;
       this.number = number;
+      this.meter = delays.meterOf(peer, number);
+    }
+
+    @Override
+    public void onBehind(long seq) {
+      if (format.number() >= Formats.FEED_PROGRESS) {
+        send(new RpcMessage.Behind(number, seq));
+      }
     }
 
     @Override
     public void onOpened(boolean stalled) {
-      send(new RpcMessage.Opened(number, stalled));
+      meter.onQueued(send(new RpcMessage.Opened(number, stalled)), 0);
     }
 
     @Override
     public void onEvent(Event event) {
-      if (rpcStreams.offer(peer, RpcStreams.streamOf(number), new RpcMessage.Publish(number, event))
-          == null) {
+      RpcStream.QueuedMessage queued =
+          rpcStreams.offer(
+              peer, RpcStreams.streamOf(number), new RpcMessage.Publish(number, event));
+      if (queued == null) {
         feedsOverflowed.increment();
         onClosed();
+      } else if (event instanceof Event.Edit edit) {
+        meter.onQueued(queued, edit.seq());
+      } else {
+        meter.onQueued(queued, event instanceof Event.Snapshot snapshot ? snapshot.seq() : 0);
       }
     }
 
     @Override
     public void onClosed() {
       stop();
-      send(new RpcMessage.Closed(number));
+      sendClosed();
+    }
+
+    void sendClosed() {
+      meter.onQueued(send(new RpcMessage.Closed(number)), RpcMessage.Delayed.CLOSING);
     }
 
     void stop() {
@@ -246,8 +279,8 @@ final class RpcServer {
       }
     }
 
-    void send(RpcMessage message) {
-      rpcStreams.send(peer, RpcStreams.streamOf(number), message);
+    RpcStream.QueuedMessage send(RpcMessage message) {
+      return rpcStreams.send(peer, RpcStreams.streamOf(number), message);
     }
   }
 }

@@ -54,6 +54,10 @@ final class RpcStream implements Links.Source {
       return !sent;
     }
 
+    boolean isWaiting() {
+      return bytes != null;
+    }
+
     private void account(int change) {
       queuedBytes += change;
       total.add(change);

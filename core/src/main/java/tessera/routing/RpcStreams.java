@@ -123,8 +123,8 @@ final class RpcStreams {
    * Queues a message regardless of the limits. It is for the small messages that open or close a
    * feed, which must not be lost.
    */
-  void send(ServerId peer, int stream, RpcMessage message) {
-    streamTo(peer, stream).send(encode(message), false, queuedBytes);
+  RpcStream.QueuedMessage send(ServerId peer, int stream, RpcMessage message) {
+    return streamTo(peer, stream).send(encode(message), false, queuedBytes);
   }
 
   private static long leastBytesOf(RpcMessage message) {

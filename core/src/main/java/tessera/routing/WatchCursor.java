@@ -51,6 +51,15 @@ final class WatchCursor {
     return stalled != wasStalled;
   }
 
+  boolean awaitsFirstSnapshot() {
+    return seq == NOWHERE;
+  }
+
+  /** Returns whether the watcher has a copy, and that copy lacks this edit. */
+  boolean isBefore(long otherSeq) {
+    return seq != NOWHERE && seq < otherSeq;
+  }
+
   boolean isStalled() {
     return stalled;
   }

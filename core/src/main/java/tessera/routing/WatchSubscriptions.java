@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -25,11 +26,12 @@ import tessera.group.api.GroupId;
  * <p>Watchers start at different positions, so each starts with its own subscription. A
  * subscription that catches up with the board's leading subscription is merged into it. A board's
  * events thus cross the network once per server, however many watchers it has, and no buffering is
- * needed.
+ * needed. Watchers that ask for a snapshot while one is on its way share that one.
  *
  * <p>Watchers are told of a stall only after one pass over the roster has found no live feed. A
  * replica also stalls while it waits to rejoin a working group, and reporting that would make a
- * page read-only although its server can forward edits.
+ * page read-only although its server can forward edits. They are also told of a stall while their
+ * events are {@linkplain WatchLag delayed}.
  */
 final class WatchSubscriptions {
   static final int MAX_WATCHERS = 1_000_000;
@@ -44,6 +46,7 @@ final class WatchSubscriptions {
   private static final long RESUME_PAUSE_NANOS = MILLISECONDS.toNanos(10);
 
   private final ServerId self;
+  private final Predicate<Route> reportsDelays;
   private final LocalFeeds localFeeds;
   private final RemoteFeeds remoteFeeds;
   private final MonitoredServers monitoredServers;
@@ -51,14 +54,19 @@ final class WatchSubscriptions {
   private final Counter watchersOpen;
   private final Map<GroupId, Subscription> leading = new HashMap<>();
 
+  /** The subscriptions that wait for their first event from another server. */
+  private final Map<GroupId, Subscription> loading = new HashMap<>();
+
   WatchSubscriptions(
       ServerId self,
+      Predicate<Route> reportsDelays,
       LocalFeeds localFeeds,
       RemoteFeeds remoteFeeds,
       MonitoredServers monitoredServers,
       TimeoutQueue deadlines,
       Metrics metrics) {
     this.self = self;
+    this.reportsDelays = reportsDelays;
     this.localFeeds = localFeeds;
     this.remoteFeeds = remoteFeeds;
     this.monitoredServers = monitoredServers;
@@ -77,6 +85,14 @@ final class WatchSubscriptions {
       answer.accept(RoutingRefusals.overloaded(self + " has too many watchers"));
       return () -> {};
     }
+    Subscription shared = after.isEmpty() ? loading.get(route.group()) : null;
+    if (shared != null && shared.route.equals(latest.apply(route))) {
+      var watcher = new Watcher(shared, deadlineNanos, answer, events);
+      if (shared.hasBegun) {
+        watcher.answer(new Answer.Watching());
+      }
+      return watcher;
+    }
     var subscription = new Subscription(route, latest, after);
     var watcher = new Watcher(subscription, deadlineNanos, answer, events);
     subscription.search();
@@ -88,6 +104,7 @@ final class WatchSubscriptions {
     private final TimeoutQueue.Deadline deadline;
     private @Nullable Consumer<Answer> unanswered;
     private @Nullable Subscription subscription;
+    private boolean isPaused;
 
     Watcher(
         Subscription subscription,
@@ -138,6 +155,14 @@ final class WatchSubscriptions {
       answer(new Answer.Watching());
     }
 
+    @Override
+    public void setPaused(boolean isPaused) {
+      this.isPaused = isPaused;
+      if (subscription != null) {
+        subscription.pace();
+      }
+    }
+
     private void leave() {
       Subscription left = subscription;
       if (left != null) {
@@ -155,14 +180,18 @@ final class WatchSubscriptions {
   private final class Subscription implements EventFeed, Runnable {
     private final Function<Route, @Nullable Route> latest;
     private final WatchCursor cursor;
+    private final WatchLag lag;
 
     private final Set<Watcher> watchers = new LinkedHashSet<>(2);
 
     private @Nullable List<Watcher> copy;
     private Route route;
     private Service.@Nullable Watch feed;
+    private boolean hasBegun;
+    private boolean feedPaused;
     private boolean feedOpened;
     private boolean feedOpenedLive;
+    private boolean isFeedLive;
     private boolean acceptsStalledFeed;
 
     /**
@@ -185,6 +214,7 @@ final class WatchSubscriptions {
       this.route = route;
       this.latest = latest;
       this.cursor = new WatchCursor(after);
+      this.lag = new WatchLag(cursor, deadlines);
     }
 
     /**
@@ -224,6 +254,10 @@ final class WatchSubscriptions {
       ServerId peer = candidates.next();
       if (peer != null) {
         feed = remoteFeeds.open(peer, route.group(), cursor.after(), this);
+        pace();
+        if (cursor.awaitsFirstSnapshot() && !cursor.isStalled()) {
+          loading.put(route.group(), this);
+        }
       } else if (!candidates.isOver()) {
         monitoredServers.awaitVerdict(this);
       } else if (!acceptsStalledFeed) {
@@ -233,6 +267,7 @@ final class WatchSubscriptions {
         }
       } else if (!openLocalFeed()) {
         String reason = "none of " + route.roster().servers() + " can serve the board to " + self;
+        loading.remove(route.group(), this); // A refused watcher may ask again within this call.
         everyWatcher().forEach(watcher -> watcher.refuseUnlessBegun(reason));
         onEvent(new Event.Stalled(route.board(), reason));
       }
@@ -247,7 +282,51 @@ final class WatchSubscriptions {
       if (ended) {
         dropFeed(); // The watcher cancelled when it was answered.
       }
+      pace();
       return opened;
+    }
+
+    /** A shared feed is never paused, since that would hold up the other watchers. */
+    void pace() {
+      boolean isPaused = watchers.size() == 1 && everyWatcher().get(0).isPaused;
+      if (feed != null && isPaused != feedPaused) {
+        feedPaused = isPaused;
+        feed.setPaused(isPaused);
+      }
+      if (isPaused) {
+        lag.stopAwaiting();
+      }
+    }
+
+    @Override
+    public void onBehind(long seq) {
+      lag.onDue(seq);
+    }
+
+    @Override
+    public void onDelayed(long seq) {
+      lag.onDue(seq);
+      if (lag.isBehind() || !feedOpened) {
+        reportDelay();
+      }
+    }
+
+    private void reportDelay() {
+      if (hasBegun
+          && !cursor.awaitsFirstSnapshot()
+          && reportsDelays.test(route)
+          && lag.beginDelay()
+          && !cursor.isStalled()) {
+        tell(new Event.Stalled(route.board(), "the board's events are slow to reach " + self));
+      }
+    }
+
+    private void tell(Event event) {
+      for (Watcher watcher : everyWatcher()) {
+        if (watcher.subscription == this) {
+          watcher.events.accept(event);
+        }
+      }
     }
 
     @Override
@@ -257,8 +336,13 @@ final class WatchSubscriptions {
         run();
         return;
       }
+      if (!lag.isBehind()) {
+        lag.stopAwaiting();
+      }
+      hasBegun = true;
       feedOpened = true;
       feedOpenedLive = !stalled;
+      isFeedLive = !stalled;
       candidates = null;
       everyWatcher().forEach(watcher -> watcher.answer(new Answer.Watching()));
       // The new feed reports long-lived holds, but not the end of those that the previous feed
@@ -281,17 +365,27 @@ final class WatchSubscriptions {
         // Only that member may be partitioned, so the others are tried until one is live.
         searchAfter(SEARCH_PAUSE_NANOS);
       } else if (event instanceof Event.Live) {
+        isFeedLive = true;
         cancelSearch();
       }
+      boolean isProgress = event instanceof Event.Snapshot || event instanceof Event.Edit;
+      if (cursor.awaitsFirstSnapshot() && (isProgress || event instanceof Event.Stalled)) {
+        loading.remove(route.group(), this);
+      }
       if (!ended && cursor.advance(event)) {
-        for (Watcher watcher : everyWatcher()) {
-          if (watcher.subscription == this) {
-            watcher.events.accept(event);
-          }
+        if (isProgress) {
+          lag.stopAwaiting();
+        }
+        if (!(lag.isDelayed() && (event instanceof Event.Stalled || event instanceof Event.Live))) {
+          tell(event);
         }
         mergeWithLeading();
       }
-      if (isStalledEverywhere && (event instanceof Event.Snapshot || event instanceof Event.Edit)) {
+      // A feed that opened stalled has yet to say so, and must not be called live meanwhile.
+      if (feedOpened && isFeedLive && lag.endDelayIfCaughtUp() && !cursor.isStalled()) {
+        tell(new Event.Live(route.board()));
+      }
+      if (isStalledEverywhere && isProgress) {
         isStalledEverywhere = false;
         if (feedOpenedLive) {
           onEvent(new Event.Live(route.board()));
@@ -301,9 +395,13 @@ final class WatchSubscriptions {
 
     @Override
     public void onClosed() {
+      boolean wasOpen = feedOpened;
+      if (lag.isBehind()) {
+        lag.awaitProgress(this::reportDelay);
+      }
       feed = null;
-      if (feedOpened) {
-        feedOpened = false;
+      dropFeed();
+      if (wasOpen) {
         searchAfter(RESUME_PAUSE_NANOS);
       } else {
         run();
@@ -319,7 +417,7 @@ final class WatchSubscriptions {
     }
 
     private void mergeWithLeading() {
-      if (isLeading || ended || cursor.isStalled()) {
+      if (isLeading || ended || cursor.isStalled() || isCatchingUp()) {
         return;
       }
       Subscription other = leading.get(route.group());
@@ -329,12 +427,18 @@ final class WatchSubscriptions {
         if (other != null) {
           other.isLeading = false;
         }
-      } else if (cursor.isAtSamePositionAs(other.cursor)) {
+      } else if (cursor.isAtSamePositionAs(other.cursor) && !other.isCatchingUp()) {
         watchers.forEach(watcher -> watcher.join(other));
         watchers.clear();
         copy = null;
         end();
+        other.pace();
       }
+    }
+
+    /** Watchers catch up at their own pace, so their subscriptions stay apart until then. */
+    private boolean isCatchingUp() {
+      return lag.isBehind() || lag.isDelayed();
     }
 
     private void searchAfter(long delayNanos) {
@@ -357,6 +461,8 @@ final class WatchSubscriptions {
         feed = null;
       }
       feedOpened = false;
+      feedPaused = false;
+      lag.onFeedEnded();
     }
 
     void end() {
@@ -364,7 +470,9 @@ final class WatchSubscriptions {
       dropFeed();
       cancelSearch();
       monitoredServers.stopAwaiting(this);
+      lag.stopAwaiting();
       leading.remove(route.group(), this);
+      loading.remove(route.group(), this);
     }
   }
 }

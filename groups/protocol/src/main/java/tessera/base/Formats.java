@@ -84,6 +84,9 @@ public final class Formats {
   /** A yes of {@code ok-to-stop} is made known to the directory's members. */
   public static final int STOP_CLAIMS = 12;
 
+  /** A feed's subscriber can pause it, and its source says that it is behind or delayed. */
+  public static final int FEED_PROGRESS = 12;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

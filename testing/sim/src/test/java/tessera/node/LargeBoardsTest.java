@@ -78,9 +78,6 @@ final class LargeBoardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each new watcher's snapshot crosses the network, and crowds out other feeds",
-      withExceptions = Violation.class)
   void aCrowdThatOpensOneBoardDoesNotSilenceTheWatchesOfOthers() {
     var fleet = SimulatedFleet.withSeed(1, FleetLayout.of(4));
     SimulatedBoard popular = boardOf(fleet, "popular", 120);

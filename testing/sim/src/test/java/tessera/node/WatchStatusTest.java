@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
@@ -105,9 +104,6 @@ class WatchStatusTest {
 
   /** About 2 MB of events are queued for F, whose link carries 100 kB a second. */
   @Test
-  @ExpectedToFail(
-      value = "the end of a feed waits behind the events that are queued for the watcher's server",
-      withExceptions = AssertionError.class)
   void aStallIsReportedInTimeBehindABacklogOfEvents() {
     confirm(book("aurora", "B1", 0, 10));
     SimulatedWatch watch = watchVia(F);
@@ -124,6 +120,21 @@ class WatchStatusTest {
     fleet.runFor(Duration.ofSeconds(5));
 
     assertThat(statusesOf(watch)).containsExactly("Stalled");
+  }
+
+  @Test
+  void aWatcherWhoseEventsWereDelayedIsLiveOnceItHasThemAll() {
+    confirm(book("aurora", "B1", 0, 10));
+    SimulatedWatch watch = watchVia(F);
+    fleet.network().narrow(F, 100_000);
+    for (int i = 0; i < 600; i++) {
+      confirm(annotate("aurora", 3_500));
+    }
+
+    fleet.runFor(Duration.ofSeconds(60));
+
+    assertThat(statusesOf(watch)).containsExactly("Stalled", "Live");
+    assertThat(watch.isUpToDate()).isTrue();
   }
 
   private void confirm(String... ops) {
