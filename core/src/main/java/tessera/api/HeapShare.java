@@ -3,7 +3,7 @@ package tessera.api;
 /**
  * What a server's heap is for, and the fraction of it that each purpose may take. The fixed shares
  * add up to less than the heap. The clients' shares are <i>elastic</i>: they shrink together as the
- * boards fill theirs. See {@link ServerHeap#limitOf}.
+ * boards fill theirs, and while large states are being copied. See {@link ServerHeap#limitOf}.
  */
 public enum HeapShare {
   /** The boards' states, holds and tombstones. */

@@ -2,8 +2,10 @@ package tessera.api;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.base.CopyRoom;
 
 /**
  * Divides the heap of one process by its {@link HeapShare}s, and keeps the counts that its lanes
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * <p>This is the only object that lanes share. Any thread may use it if its table allows that.
  */
 public final class ServerHeap {
+  /** The heap for which a lane's own queues are sized. */
+  public static final long BYTES_PER_LANE = 448 << 20;
+
+  private static final String COPIES = "copies";
+
   /** A lane publishes a count once it has changed by this fraction of the heap. */
   private static final int STEPS = 1 << 16;
 
@@ -25,6 +32,8 @@ public final class ServerHeap {
 
   /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
   private volatile Object edition = new Object();
+
+  private volatile LongSupplier clientBytes = () -> 0;
 
   private final long elasticBytes;
   private final long bytesForBoardsAndClients;
@@ -71,8 +80,7 @@ public final class ServerHeap {
     if (!share.isElastic()) {
       return share.of(bytes);
     }
-    long left =
-        bytesForBoardsAndClients - published(HeapShare.STATES) - published(HeapShare.OUTCOMES);
+    long left = leftByBoards() - published(COPIES);
     double scale = Math.min(1, Math.max(LEAST_FOR_CLIENTS, (double) left / elasticBytes));
     return (long) (scale * share.of(bytes));
   }
@@ -82,9 +90,43 @@ public final class ServerHeap {
     return limitOf(share) / lanes;
   }
 
+  /** Returns the limit of a lane's queue, which is lower if the heap is small for its lanes. */
+  public long scaledToLane(long usualBytes) {
+    return Math.min(usualBytes, usualBytes * Math.max(1, bytes / BYTES_PER_LANE) / lanes);
+  }
+
+  /** Returns the calling lane's access to the room for copies. */
+  public CopyRoom copyRoom() {
+    return new LaneCopyRoom(this, exactCount(COPIES));
+  }
+
+  /** Sets what tells any thread how much of their shares the clients are using. */
+  public void countClients(LongSupplier usedBytes) {
+    clientBytes = usedBytes;
+  }
+
+  /** Copies and clients draw on the same heap, of which the clients always keep a part. */
+  long limitOfCopies() {
+    long forClients = Math.max(clientBytes.getAsLong(), (long) (LEAST_FOR_CLIENTS * elasticBytes));
+    return Math.min((bytes - boardBytes()) / 2, leftByBoards() - forClients);
+  }
+
+  private long leftByBoards() {
+    return bytesForBoardsAndClients - boardBytes();
+  }
+
+  private long boardBytes() {
+    return published(HeapShare.STATES) + published(HeapShare.OUTCOMES);
+  }
+
   /** Returns the calling lane's part of the count with this key, which starts at zero. */
   public Count count(Object key) {
-    return new Count(key);
+    return new Count(key, bytes / STEPS);
+  }
+
+  /** Works like {@link #count}, but every change is published at once. */
+  Count exactCount(Object key) {
+    return new Count(key, 0);
   }
 
   private long published(Object key) {
@@ -98,19 +140,21 @@ public final class ServerHeap {
    */
   public final class Count {
     private final Object key;
+    private final long step;
     private long own;
     private long unpublished;
     private @Nullable Object knownEdition;
     private long knownTotal;
 
-    private Count(Object key) {
+    private Count(Object key, long step) {
       this.key = key;
+      this.step = step;
     }
 
     public void add(long change) {
       own += change;
       unpublished += change;
-      if (unpublished != 0 && (own == 0 || Math.abs(unpublished) > bytes / STEPS)) {
+      if (unpublished != 0 && (own == 0 || Math.abs(unpublished) > step)) {
         totals.merge(key, unpublished, (old, more) -> old + more == 0 ? null : old + more);
         unpublished = 0;
         edition = new Object();

@@ -36,6 +36,7 @@ import tessera.runtime.Clock;
 
 /** The table of this server's replicas, and what they share. */
 public final class BoardTable {
+  private final ServerHeap heap;
   private final BoardResources resources;
   private final ReplicaStatusCounts statusCounts;
   private final Map<GroupId, Board> byId = new LinkedHashMap<>();
@@ -57,6 +58,7 @@ public final class BoardTable {
       Runnable tellLanesOfHeap,
       Clock clock,
       Metrics metrics) {
+    this.heap = heap;
     this.statusCounts = new ReplicaStatusCounts(metrics);
     this.resources =
         new BoardResources(
@@ -72,7 +74,7 @@ public final class BoardTable {
                 heap, liveness, clock, metrics, this::forgetOldOutcomes, tellLanesOfHeap),
             new HistoryStore(archive, log, new HistoryBudget(heap), clock),
             board -> historyListener.accept(board),
-            new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), clock));
+            new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock));
   }
 
   /**
@@ -86,10 +88,11 @@ public final class BoardTable {
     resources.histories().onRecovered();
   }
 
-  /**
-   * Returns how much the copies for reads of several boards may take, which is half of the heap
-   * that the boards leave.
-   */
+  public ServerHeap heap() {
+    return heap;
+  }
+
+  /** Returns the most that the replay of a kept copy may take: half of what the boards leave. */
   public long roomForCopies() {
     return resources.memory().freeHeapBytes() / 2;
   }

@@ -37,6 +37,18 @@ final class SerializedStateCache {
     this.maxBytes = maxBytes;
   }
 
+  /** Returns by how much a single entry exceeds the cache's limit. */
+  long excessBytes() {
+    return Math.max(0, largeBytes - maxBytes);
+  }
+
+  void dropExcess() {
+    if (excessBytes() > 0) {
+      large.clear();
+      largeBytes = 0;
+    }
+  }
+
   boolean has(BoardContent content) {
     return find(content) != null;
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.app.SizedState;
+import tessera.base.CopyRoom;
 import tessera.board.machine.BoardContent;
 import tessera.group.api.ScrubLimiter;
 import tessera.guard.GuardedState;
@@ -16,6 +17,8 @@ import tessera.runtime.Clock;
  * Limits the share of the protocol thread's time that goes into serializing large states for
  * readers and watchers. When it is used up, their boards take turns, and at a board's turn one
  * serialization serves all who wait for it. Small and cached states never wait.
+ *
+ * <p>A turn also waits for room among the server's copies, since all lanes may be at work at once.
  */
 final class SnapshotPacer {
   /** The time charged for each byte of a state's memory. It is about twice what the work takes. */
@@ -30,6 +33,21 @@ final class SnapshotPacer {
   /** A read that cannot wait is refused beyond this debt. One cut of the largest boards fits. */
   private static final long MAX_DEBT_NANOS = SECONDS.toNanos(2);
 
+  /** Serializing and checking a state takes this many times its own memory. */
+  private static final int COPIES_TO_SERIALIZE = 3;
+
+  /** No lane hears when another frees room, so a turn that found none asks again. */
+  private static final long ROOM_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** How long an entry that is too large for the cache outlasts its last use, if it has room. */
+  private static final long EXCESS_NANOS = SECONDS.toNanos(2);
+
+  private static final CopyRoom.Purpose WORK = new CopyRoom.Purpose("serializing", 1);
+  private static final CopyRoom.Purpose EXCESS = new CopyRoom.Purpose("cached states", 1);
+
+  private final CopyRoom.Claim workRoom;
+  private final CopyRoom.Claim excessRoom;
+  private final Clock.Timer excessTimer;
   private final SerializedStateCache cache;
   private final ScrubLimiter scrubLimiter = new ScrubLimiter();
   private final Clock clock;
@@ -39,7 +57,13 @@ final class SnapshotPacer {
   private long paidUntilNanos = -BURST_NANOS;
   private long lastCostNanos;
 
-  SnapshotPacer(long cacheBytes, Clock clock) {
+  /** Whether the cache's excess has no room, and only serves the readers of this turn. */
+  private boolean isExcessDoomed;
+
+  SnapshotPacer(long cacheBytes, CopyRoom room, Clock clock) {
+    this.workRoom = room.claim(WORK);
+    this.excessRoom = room.claim(EXCESS);
+    this.excessTimer = clock.timer(this::dropExcess);
     this.cache = new SerializedStateCache(cacheBytes);
     this.clock = clock;
     this.timer = clock.timer(this::onTurn);
@@ -49,7 +73,7 @@ final class SnapshotPacer {
   boolean mayShowNow(Board board) {
     if (board.equals(atTurn)
         || isCheap(board.machine().content())
-        || (waiting.isEmpty() && paidUntilNanos <= clock.nanos())) {
+        || (waiting.isEmpty() && paidUntilNanos <= clock.nanos() && hasRoomFor(board))) {
       return true;
     }
     waiting.add(board);
@@ -59,7 +83,22 @@ final class SnapshotPacer {
 
   /** Returns whether to refuse a read that needs this very state, and so cannot wait. */
   boolean isOverdrawnFor(BoardContent content) {
-    return paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS && !isCheap(content);
+    return !isCheap(content)
+        && (paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS || !hasRoomFor(content));
+  }
+
+  private boolean hasRoomFor(Board board) {
+    return !board.isCreated() || hasRoomFor(board.machine().content());
+  }
+
+  private boolean hasRoomFor(BoardContent content) {
+    boolean fits = workRoom.tryHold(workBytes(content));
+    workRoom.release();
+    return fits;
+  }
+
+  private long workBytes(BoardContent content) {
+    return isCheap(content) ? 0 : COPIES_TO_SERIALIZE * memoryBytes(content);
   }
 
   /**
@@ -68,6 +107,30 @@ final class SnapshotPacer {
    */
   byte[] jsonOf(BoardContent content) {
     cache.forgetIfDamaged(content, clock.nanos());
+    workRoom.holdAnyway(workBytes(content));
+    try {
+      return serialize(content);
+    } finally {
+      workRoom.release();
+      countExcess();
+    }
+  }
+
+  private void countExcess() {
+    boolean fits = excessRoom.holdAnyway(cache.excessBytes());
+    if (!fits || (cache.excessBytes() > 0 && !isExcessDoomed)) {
+      isExcessDoomed = !fits;
+      excessTimer.setAfter(fits ? EXCESS_NANOS : 0);
+    }
+  }
+
+  private void dropExcess() {
+    isExcessDoomed = false;
+    cache.dropExcess();
+    excessRoom.release();
+  }
+
+  private byte[] serialize(BoardContent content) {
     if (!isCheap(content)) {
       lastCostNanos = costNanos(content);
       paidUntilNanos = Math.max(paidUntilNanos, clock.nanos() - BURST_NANOS) + lastCostNanos;
@@ -97,6 +160,10 @@ final class SnapshotPacer {
 
   private void onTurn() {
     Board board = waiting.iterator().next();
+    if (!hasRoomFor(board)) {
+      timer.setAfter(ROOM_POLL_NANOS);
+      return;
+    }
     waiting.remove(board);
     lastCostNanos = 0;
     atTurn = board;
@@ -120,6 +187,10 @@ final class SnapshotPacer {
   }
 
   private static long costNanos(BoardContent content) {
-    return content.state() instanceof SizedState sized ? NANOS_PER_BYTE * sized.memoryBytes() : 0;
+    return NANOS_PER_BYTE * memoryBytes(content);
+  }
+
+  private static long memoryBytes(BoardContent content) {
+    return content.state() instanceof SizedState sized ? sized.memoryBytes() : 0;
   }
 }

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
+import tessera.base.CopyRoom;
 import tessera.board.multiboard.StepSender;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
@@ -40,16 +40,15 @@ final class MultiBoardRead {
   /** How long an answer counts against the heap after it has gone to the gateway. */
   private static final long ENCODING_NANOS = SECONDS.toNanos(1);
 
-  /** Counts the copies that all of a server's reads hold while they wait for their last board. */
+  private static final CopyRoom.Purpose COPIES = new CopyRoom.Purpose("cuts", 0);
+
+  /** Counts the copies that all of a lane's reads hold while they wait for their last board. */
   static final class HeldCopies {
-    private final LongSupplier roomBytes;
+    private final CopyRoom room;
     private long bytes;
 
-    /** The large answers that the gateway may still be encoding. */
-    private long answeredBytes;
-
-    HeldCopies(LongSupplier roomBytes) {
-      this.roomBytes = roomBytes;
+    HeldCopies(CopyRoom room) {
+      this.room = room;
     }
   }
 
@@ -63,6 +62,7 @@ final class MultiBoardRead {
   private final Map<String, Event.Snapshot> copies = new TreeMap<>();
   private final TimeoutQueue.Deadline deadline;
   private final HeldCopies held;
+  private final CopyRoom.Claim room;
   private long ownBytes;
   private boolean hasFailed;
 
@@ -81,6 +81,7 @@ final class MultiBoardRead {
     this.deadlines = deadlines;
     this.deadlineNanos = deadlineNanos;
     this.held = held;
+    this.room = held.room.claim(COPIES);
     this.answer = answer;
     this.deadline =
         deadlines.at(
@@ -125,8 +126,7 @@ final class MultiBoardRead {
     held.bytes += copy.stateJson().length;
     if (ownBytes > SMALL_READ_BYTES && held.bytes - ownBytes >= MAX_OTHERS_BYTES) {
       fail(RoutingRefusals.overloaded("this server is reading too many large boards at once"));
-    } else if (ownBytes > SMALL_READ_BYTES
-        && held.bytes + held.answeredBytes > held.roomBytes.getAsLong()) {
+    } else if (ownBytes > SMALL_READ_BYTES && !room.tryHold(ownBytes)) {
       fail(
           RoutingRefusals.overloaded(
               "this server's heap has no room for these boards at once; ask another server, or read fewer"));
@@ -134,16 +134,11 @@ final class MultiBoardRead {
       deadline.cancel();
       var cut =
           new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList());
-      countUntilEncoded(ownBytes);
+      if (ownBytes > SMALL_READ_BYTES) {
+        deadlines.after(ENCODING_NANOS, room::release);
+      }
       dropCopies();
       answer.accept(cut);
-    }
-  }
-
-  private void countUntilEncoded(long bytes) {
-    if (bytes > SMALL_READ_BYTES) {
-      held.answeredBytes += bytes;
-      deadlines.after(ENCODING_NANOS, () -> held.answeredBytes -= bytes);
     }
   }
 
@@ -158,6 +153,7 @@ final class MultiBoardRead {
       hasFailed = true;
       deadline.cancel();
       dropCopies();
+      room.release();
       votes.forEach(this::release);
       answer.accept(why);
     }

@@ -3,13 +3,13 @@ package tessera.node;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ActiveFormat;
+import tessera.base.CopyRoom;
 import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.board.machine.AppRegistry;
@@ -36,7 +36,7 @@ final class MultiBoardRequestHandler {
       ActiveFormat format,
       StepSender stepSender,
       AppRegistry apps,
-      LongSupplier roomForCopies,
+      CopyRoom roomForCopies,
       TimeoutQueue deadlines) {
 
     this.heldCopies = new MultiBoardRead.HeldCopies(roomForCopies);

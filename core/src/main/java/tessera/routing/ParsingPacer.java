@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import tessera.api.Answer;
+import tessera.api.ServerHeap;
 import tessera.runtime.Clock;
 
 /**
@@ -37,6 +38,7 @@ public final class ParsingPacer {
 
   private record Waiting(long bytes, long sinceNanos, Runnable start, Consumer<Answer> refused) {}
 
+  private final long maxWaitingBytes;
   private final Clock clock;
   private final Clock.Timer timer;
 
@@ -48,7 +50,8 @@ public final class ParsingPacer {
   private long sliceNanos;
   private long restsUntilNanos = Long.MIN_VALUE;
 
-  public ParsingPacer(Clock clock) {
+  public ParsingPacer(ServerHeap heap, Clock clock) {
+    this.maxWaitingBytes = heap.scaledToLane(MAX_WAITING_BYTES);
     this.clock = clock;
     this.timer = clock.timer(this::startWaiting);
   }
@@ -62,7 +65,8 @@ public final class ParsingPacer {
   public void submit(String subject, long bytes, Runnable start, Consumer<Answer> refused) {
     long charged = bytes + REQUEST_BYTES;
     // Half of the room is kept for the subjects that have nothing waiting.
-    if (waitingBytes + charged > MAX_WAITING_BYTES / (waiting.containsKey(subject) ? 2 : 1)) {
+    if (waitingBytes > 0
+        && waitingBytes + charged > maxWaitingBytes / (waiting.containsKey(subject) ? 2 : 1)) {
       refused.accept(REFUSAL);
     } else if (waiting.isEmpty() && clock.nanos() >= restsUntilNanos) {
       run(start);

@@ -51,12 +51,14 @@ public final class Router {
       Clock clock,
       TimeoutQueue deadlines,
       Metrics metrics) {
-    this.replicas = new LocalReplicaHandler(self, boards, serverHandler, new ParsingPacer(clock));
+    this.replicas =
+        new LocalReplicaHandler(
+            self, boards, serverHandler, new ParsingPacer(boards.heap(), clock));
     var localFeeds = new LocalFeeds(replicas);
     this.self = self;
     this.liveness = liveness;
     this.monitoredServers = monitoredServers;
-    this.rpcStreams = new RpcStreams(links, boards::roomForCopies, metrics);
+    this.rpcStreams = new RpcStreams(links, boards.heap(), metrics);
     this.calls = new OutstandingCalls(rpcStreams, liveness, metrics);
     this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness, format);
     this.rpcServer =

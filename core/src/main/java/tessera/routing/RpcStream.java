@@ -1,8 +1,11 @@
 package tessera.routing;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.base.CopyRoom;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -24,6 +27,9 @@ final class RpcStream implements Links.Source {
   /** A stream that has this much queued is full. One message may overshoot the limit. */
   static final int MAX_QUEUED_BYTES = 4 << 20;
 
+  /** Edits, their events and pages of history are smaller, and are never cut short. */
+  private static final int LARGE_BYTES = 2 << 20;
+
   private static final int FIRST = 1;
   private static final int LAST = 2;
 
@@ -31,12 +37,14 @@ final class RpcStream implements Links.Source {
   final class QueuedMessage {
     private final boolean expendable;
     private final Counter total;
+    private final CopyRoom.Claim room;
     private byte @Nullable [] bytes;
     private int sentBytes;
     private boolean sent;
 
-    private QueuedMessage(byte[] bytes, boolean expendable, Counter total) {
+    private QueuedMessage(byte[] bytes, boolean expendable, Counter total, CopyRoom.Claim room) {
       this.total = total;
+      this.room = room;
       this.bytes = bytes;
       this.expendable = expendable;
     }
@@ -49,6 +57,7 @@ final class RpcStream implements Links.Source {
     boolean withdraw() {
       if (bytes != null) {
         account(-bytes.length);
+        room.release();
         bytes = null;
       }
       return !sent;
@@ -69,9 +78,16 @@ final class RpcStream implements Links.Source {
   private final boolean isUrgent;
   private final ArrayDeque<QueuedMessage> queue = new ArrayDeque<>();
   private long queuedBytes;
-  private @Nullable ByteArrayOutputStream arriving;
 
-  RpcStream(Links links, ServerId peer, int stream) {
+  /** The frames of the message that is arriving, or only its first if it is cut short. */
+  private final List<byte[]> arriving = new ArrayList<>(0);
+
+  private final CopyRoom.Claim arrivalRoom;
+  private int arrivedBytes;
+  private boolean isCutShort;
+
+  RpcStream(Links links, ServerId peer, int stream, CopyRoom.Claim arrivalRoom) {
+    this.arrivalRoom = arrivalRoom;
     this.isUrgent = stream == RpcStreams.CALLS;
     this.channel = links.channel(peer, Links.Protocol.ROUTING, stream, this);
   }
@@ -85,7 +101,7 @@ final class RpcStream implements Links.Source {
   }
 
   boolean isIdle() {
-    return queuedBytes == 0 && arriving == null;
+    return queuedBytes == 0 && arriving.isEmpty();
   }
 
   /**
@@ -93,7 +109,12 @@ final class RpcStream implements Links.Source {
    * drop an expendable one.
    */
   QueuedMessage send(byte[] message, boolean expendable, Counter total) {
-    var queued = new QueuedMessage(message, expendable, total);
+    return send(message, expendable, total, CopyRoom.Claim.UNCOUNTED);
+  }
+
+  /** Works like the other form, and releases the room once the message has left the queue. */
+  QueuedMessage send(byte[] message, boolean expendable, Counter total, CopyRoom.Claim room) {
+    var queued = new QueuedMessage(message, expendable, total, room);
     queue.add(queued);
     queued.account(message.length);
     if (isUrgent) {
@@ -109,13 +130,16 @@ final class RpcStream implements Links.Source {
   /** Drops the expendable messages, to free memory when the peer is gone. */
   void shed() {
     queue.removeIf(queued -> (queued.expendable || queued.bytes == null) && queued.withdraw());
+    if (mayCutShort()) {
+      cutShort();
+    }
   }
 
   /** Discards everything that belonged to the previous session. */
   void reset() {
     queue.forEach(QueuedMessage::withdraw);
     queue.clear();
-    arriving = null;
+    dropArriving();
   }
 
   @Override
@@ -138,8 +162,7 @@ final class RpcStream implements Links.Source {
     out.raw(bytes, queued.sentBytes, length);
     queued.sentBytes += length;
     if (queued.sent) {
-      queued.account(-bytes.length);
-      queued.bytes = null;
+      queued.withdraw();
       queue.remove();
     }
   }
@@ -152,21 +175,55 @@ final class RpcStream implements Links.Source {
     boolean last = (frame[0] & LAST) != 0;
     if ((frame[0] & FIRST) != 0) {
       // This also discards a message that its sender withdrew part way through.
-      arriving = last ? null : new ByteArrayOutputStream();
+      dropArriving();
+      isCutShort = false;
       if (last) {
         return new Decoder(frame, 1, frame.length - 1);
       }
     }
-    ByteArrayOutputStream message = arriving;
-    arriving = null;
-    if (message == null || message.size() + frame.length > MAX_MESSAGE_BYTES) {
+    boolean isOfNone = (frame[0] & FIRST) == 0 && arriving.isEmpty();
+    if (isOfNone || arrivedBytes + frame.length > MAX_MESSAGE_BYTES) {
+      dropArriving();
       throw new MalformedException("a frame of no message, or of too long a one");
     }
-    message.write(frame, 1, frame.length - 1);
-    if (last) {
-      return new Decoder(message.toByteArray());
+    arrivedBytes += frame.length - 1;
+    if (!isCutShort) {
+      arriving.add(frame);
+      // Joining the frames, and then decoding them, takes as much again.
+      if (mayCutShort() && !arrivalRoom.tryHold(2L * arrivedBytes)) {
+        cutShort();
+      }
     }
-    arriving = message;
-    return null;
+    return last ? takeArriving() : null;
+  }
+
+  /** Returns whether {@link #onFrame} gave only the start of its last message, for lack of room. */
+  boolean wasCutShort() {
+    return isCutShort;
+  }
+
+  private boolean mayCutShort() {
+    return !isUrgent && arrivedBytes > LARGE_BYTES;
+  }
+
+  private void cutShort() {
+    isCutShort = true;
+    arriving.subList(1, arriving.size()).clear();
+    arrivalRoom.release();
+  }
+
+  private Decoder takeArriving() {
+    var whole = ByteBuffer.allocate(isCutShort ? arriving.get(0).length - 1 : arrivedBytes);
+    arriving.forEach(frame -> whole.put(frame, 1, frame.length - 1));
+    dropArriving();
+    return new Decoder(whole.array());
+  }
+
+  private void dropArriving() {
+    if (!arriving.isEmpty()) {
+      arriving.clear();
+      arrivedBytes = 0;
+      arrivalRoom.release();
+    }
   }
 }

@@ -1,15 +1,17 @@
 package tessera.routing;
 
+import tessera.api.Reply;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.ServerHeap;
+import tessera.base.CopyRoom;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -51,14 +53,24 @@ final class RpcStreams {
   /** Enough for one read of eight of the largest boards. */
   private static final int MAX_QUEUED_BYTES_FOR_CUTS = 128 << 20;
 
+  /** A larger snapshot needs room among the copies of the whole server. */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  private static final CopyRoom.Purpose OUTGOING = new CopyRoom.Purpose("outgoing states", 1);
+  private static final CopyRoom.Purpose INCOMING = new CopyRoom.Purpose("incoming states", 1);
+  private static final CopyRoom.Purpose CUTS = new CopyRoom.Purpose("outgoing cuts", 0);
+
   private final Links links;
-  private final LongSupplier roomForCuts;
+  private final CopyRoom copyRoom;
+  private final long maxSmallBytes;
+  private long smallBytes;
   private final Counter queuedBytes;
   private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable RpcStream[]> byPeer = new HashMap<>();
 
-  RpcStreams(Links links, LongSupplier roomForCuts, Metrics metrics) {
-    this.roomForCuts = roomForCuts;
+  RpcStreams(Links links, ServerHeap heap, Metrics metrics) {
+    this.copyRoom = heap.copyRoom();
+    this.maxSmallBytes = heap.scaledToLane(MAX_QUEUED_BYTES);
     this.links = links;
     this.queuedBytes =
         metrics.counter(
@@ -94,17 +106,22 @@ final class RpcStreams {
         : queued + leastBytes > MAX_QUEUED_BYTES) {
       return null;
     }
-    byte[] bytes = encode(message);
-    if (bytes.length > MAX_QUEUED_BYTES - SOFT_LIMIT_BYTES) {
-      // This is the whole directory of a large fleet. It might never fit within the limit, so one
-      // such message at a time is queued outside it.
-      return outsizeBytes.value() == 0
-          ? rpcStream.send(bytes, isExpendable(message), outsizeBytes)
-          : null;
+    CopyRoom.Claim room = claimFor(leastBytes, OUTGOING);
+    if (!room.tryHold(leastBytes)) {
+      return null;
     }
-    return queued + bytes.length <= MAX_QUEUED_BYTES
-        ? rpcStream.send(bytes, isExpendable(message), queuedBytes)
-        : null;
+    byte[] bytes = encode(message);
+    // An outsize message is the whole directory of a large fleet. It might never fit within the
+    // limit, so one at a time is queued outside it.
+    boolean isOutsize = bytes.length > MAX_QUEUED_BYTES - SOFT_LIMIT_BYTES;
+    boolean fits =
+        isOutsize ? outsizeBytes.value() == 0 : queued + bytes.length <= MAX_QUEUED_BYTES;
+    if (fits && room.tryHold(bytes.length)) {
+      return rpcStream.send(
+          bytes, isExpendable(message), isOutsize ? outsizeBytes : queuedBytes, room);
+    }
+    room.release();
+    return null;
   }
 
   /**
@@ -113,10 +130,33 @@ final class RpcStreams {
    * second, that read would be refused every time.
    */
   RpcStream.@Nullable QueuedMessage offerForCut(ServerId peer, RpcMessage message) {
-    return outsizeBytes.value() + leastBytesOf(message) <= roomForCuts.getAsLong()
-            && outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS
-        ? streamTo(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes)
+    long leastBytes = leastBytesOf(message);
+    CopyRoom.Claim room = claimFor(leastBytes, CUTS);
+    return outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS && room.tryHold(leastBytes)
+        ? streamTo(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes, room)
         : null;
+  }
+
+  private CopyRoom.Claim claimFor(long leastBytes, CopyRoom.Purpose purpose) {
+    return leastBytes > SMALL_BYTES ? copyRoom.claim(purpose) : new SmallClaim();
+  }
+
+  /** Edits, events and small snapshots have a room of their own, which copies cannot take. */
+  private final class SmallClaim implements CopyRoom.Claim {
+    private long held;
+
+    @Override
+    public boolean tryHold(long bytes) {
+      boolean fits = smallBytes == held || smallBytes - held + bytes <= maxSmallBytes;
+      hold(fits ? bytes : held);
+      return fits;
+    }
+
+    @Override
+    public void hold(long bytes) {
+      smallBytes += bytes - held;
+      held = bytes;
+    }
   }
 
   /**
@@ -150,7 +190,7 @@ final class RpcStreams {
   }
 
   private static byte[] encode(RpcMessage message) {
-    var out = new Encoder(256);
+    var out = new Encoder(256 + (int) leastBytesOf(message));
     RpcMessage.write(message, out);
     return out.toBytes();
   }
@@ -167,8 +207,26 @@ final class RpcStreams {
     if (stream < 0 || stream >= FIRST_FEED + FEED_STREAMS) {
       throw new MalformedException("no lane has stream " + stream);
     }
-    Decoder message = streamTo(peer, stream).onFrame(frame);
-    return message == null ? null : RpcMessage.read(message);
+    RpcStream rpcStream = streamTo(peer, stream);
+    Decoder message = rpcStream.onFrame(frame);
+    if (message == null) {
+      return null;
+    }
+    return rpcStream.wasCutShort() ? refuse(peer, message) : RpcMessage.read(message);
+  }
+
+  /** Returns what the peer would have sent in place of this message if it had lacked the room. */
+  private RpcMessage refuse(ServerId peer, Decoder start) {
+    RpcMessage.Kind kind = start.choice(RpcMessage.Kind.values());
+    long number = start.number();
+    if (kind == RpcMessage.Kind.TELL) {
+      return new RpcMessage.Response(
+          number, new Reply(RoutingRefusals.overloaded("too many reads are under way"), null));
+    } else if (kind != RpcMessage.Kind.PUBLISH) {
+      throw new MalformedException("too long a message of kind " + kind);
+    }
+    send(peer, CALLS, new RpcMessage.Unsubscribe(number));
+    return new RpcMessage.Closed(number);
   }
 
   void forEach(ServerId peer, Consumer<RpcStream> action) {
@@ -191,7 +249,7 @@ final class RpcStreams {
         byPeer.computeIfAbsent(peer, unused -> new RpcStream[FIRST_FEED + FEED_STREAMS]);
     RpcStream rpcStream = streams[stream];
     if (rpcStream == null) {
-      rpcStream = new RpcStream(links, peer, stream);
+      rpcStream = new RpcStream(links, peer, stream, copyRoom.claim(INCOMING));
       streams[stream] = rpcStream;
     }
     return rpcStream;

@@ -3,10 +3,13 @@ package tessera.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.base.CopyRoom;
 
 class ServerHeapTest {
   private static final long BYTES = 1L << 30;
@@ -23,6 +26,9 @@ class ServerHeapTest {
       taken += bytes;
     }
 
+    while (heap.copyRoom().claim(new CopyRoom.Purpose("cuts", 0)).tryHold(1 << 20)) {
+      taken += 1 << 20;
+    }
     long others =
         Stream.of(HeapShare.values())
             .filter(share -> share != HeapShare.STATES && share != HeapShare.OUTCOMES)
@@ -40,6 +46,33 @@ class ServerHeapTest {
     assertThat(heap.limitOf(HeapShare.UNSENT)).isEqualTo(BYTES / 4);
     states.add(BYTES);
     assertThat(heap.limitOf(HeapShare.UNSENT)).isEqualTo(BYTES / 16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void allLanesShareOneRoomForCopiesAndOneOverdraft(int laneCount) {
+    var shared = new ServerHeap(BYTES, laneCount, new HashMap<>());
+    List<CopyRoom> lanes = Stream.generate(shared::copyRoom).limit(laneCount).toList();
+    var purpose = new CopyRoom.Purpose("snapshots", 1);
+    List<CopyRoom.Claim> claims =
+        IntStream.range(0, 8).mapToObj(i -> lanes.get(i % laneCount).claim(purpose)).toList();
+
+    assertThat(claims.stream().filter(claim -> claim.tryHold(BYTES / 4))).hasSize(2 + 1);
+
+    claims.get(2).release();
+    assertThat(claims.get(7).tryHold(BYTES / 4)).isTrue();
+    assertThat(claims.get(6).tryHold(BYTES / 4)).isFalse();
+  }
+
+  @Test
+  void copiesGetNoneOfWhatClientsAreUsing() {
+    CopyRoom.Claim claim = heap.copyRoom().claim(new CopyRoom.Purpose("cuts", 0));
+    heap.count(HeapShare.STATES).add(BYTES / 3);
+    heap.countClients(() -> BYTES / 3);
+
+    assertThat(claim.tryHold(BYTES / 4)).isFalse();
+    heap.countClients(() -> 0);
+    assertThat(claim.tryHold(BYTES / 4)).isTrue();
   }
 
   @Test

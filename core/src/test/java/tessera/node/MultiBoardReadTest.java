@@ -13,6 +13,7 @@ import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
+import tessera.api.ServerHeap;
 import tessera.app.StateHash;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
@@ -25,8 +26,7 @@ final class MultiBoardReadTest {
 
   private final Clock clock = new Clock();
   private final TimeoutQueue deadlines = new TimeoutQueue(clock);
-  private long roomBytes = 1 << 30;
-  private final MultiBoardRead.HeldCopies held = new MultiBoardRead.HeldCopies(() -> roomBytes);
+  private MultiBoardRead.HeldCopies held = withRoom(1 << 30);
 
   @Test
   void whileOneReadHoldsALargeCopyOnlySmallReadsGoOn() {
@@ -50,7 +50,7 @@ final class MultiBoardReadTest {
 
   @Test
   void aReadAndTheAnswersBeforeItMustFitTheHeap() {
-    roomBytes = 40 << 20;
+    held = withRoom(40 << 20);
     new Read().copy("north", LARGE).copy("south", LARGE).assertDone();
 
     assertThat(new Read().copy("north", LARGE).answers)
@@ -60,6 +60,10 @@ final class MultiBoardReadTest {
     clock.advance(2_000_000_000L, 0);
     clock.runDueTimers();
     new Read().copy("north", LARGE).copy("south", LARGE).assertDone();
+  }
+
+  private static MultiBoardRead.HeldCopies withRoom(long bytes) {
+    return new MultiBoardRead.HeldCopies(new ServerHeap(2 * bytes).copyRoom());
   }
 
   private final class Read {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.ServerHeap;
 import tessera.runtime.Clock;
 
 /** Each large request here takes a tenth of a second to parse. */
@@ -14,7 +15,7 @@ final class ParsingPacerTest {
   private static final long COST_NANOS = MILLISECONDS.toNanos(100);
 
   private final Clock clock = new Clock();
-  private final ParsingPacer pacer = new ParsingPacer(clock);
+  private final ParsingPacer pacer = new ParsingPacer(new ServerHeap(1 << 30), clock);
   private final List<String> started = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import tessera.base.CopyRoom;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -17,8 +18,10 @@ class RpcStreamTest {
   private static final Member PEER = new Member(new ServerId("s2"), 2);
 
   private final Counter queued = new Counter();
-  private final RpcStream sender = new RpcStream(new NoLinks(), PEER.server(), 0);
-  private final RpcStream receiver = new RpcStream(new NoLinks(), PEER.server(), 0);
+  private final RpcStream sender =
+      new RpcStream(new NoLinks(), PEER.server(), 0, CopyRoom.Claim.UNCOUNTED);
+  private final RpcStream receiver =
+      new RpcStream(new NoLinks(), PEER.server(), 0, CopyRoom.Claim.UNCOUNTED);
 
   @Test
   void aMessageLargerThanALinkCarriesArrivesWhole() {

@@ -4,12 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
+import tessera.api.ServerHeap;
 import tessera.app.StateHash;
+import tessera.base.CopyRoom;
+import tessera.base.Counter;
+import tessera.base.Encoder;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.link.TestNetwork;
 import tessera.link.TestServer;
@@ -17,9 +27,11 @@ import tessera.link.TestServer;
 /** Tests that the bytes queued for the links stay within one bound, however many peers are slow. */
 class RpcStreamsTest {
   private final TestServer server = new TestNetwork(1).start("a");
-  private long roomForCuts = 1 << 30;
-  private final RpcStreams rpcStreams =
-      new RpcStreams(server.links, () -> roomForCuts, server.metrics);
+  private RpcStreams rpcStreams = laneOf(new ServerHeap(2L << 30));
+
+  private RpcStreams laneOf(ServerHeap heap) {
+    return new RpcStreams(server.links, heap, server.metrics);
+  }
 
   private boolean offer(String peer, int stream, int bytes) {
     var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[bytes], List.of());
@@ -35,7 +47,8 @@ class RpcStreamsTest {
 
   @Test
   void copiesForCutsStayWithinTheRoomThatTheHeapHas() {
-    roomForCuts = 10 << 20;
+    long roomForCuts = 10 << 20;
+    rpcStreams = laneOf(new ServerHeap(2 * roomForCuts));
     var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[3 << 20], List.of());
     var copy = new RpcMessage.Response(1, new Reply(new Answer.Found(snapshot), null));
 
@@ -44,6 +57,34 @@ class RpcStreamsTest {
     }
 
     assertThat(server.metric("routing_outsize_bytes")).isBetween(9L << 20, roomForCuts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void answersThatArriveTogetherAreRefusedBeyondTheRoomOfAllLanes(int laneCount) {
+    var heap = new ServerHeap(32 << 20, laneCount, new HashMap<>());
+    List<RpcStreams> lanes = Stream.generate(() -> laneOf(heap)).limit(laneCount).toList();
+    var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[3 << 20], List.of());
+    var out = new Encoder();
+    RpcMessage.write(new RpcMessage.Response(7, new Reply(new Answer.Found(snapshot), null)), out);
+    var sender = new RpcStream(server.links, new ServerId("z"), 1, CopyRoom.Claim.UNCOUNTED);
+    sender.send(out.toBytes(), true, new Counter());
+
+    var answers = new ArrayList<Answer>();
+    var receiver = new Member(new ServerId("z"), 1);
+    for (var frame = new Encoder(); sender.poll(receiver, frame); frame = new Encoder()) {
+      for (int peer = 0; peer < 24; peer++) {
+        RpcStreams lane = lanes.get(peer % laneCount);
+        if (lane.onFrame(new ServerId("s" + peer), RpcStreams.BULK, frame.toBytes())
+            instanceof RpcMessage.Response response) {
+          assertThat(response.call()).isEqualTo(7);
+          answers.add(response.reply().answer());
+        }
+      }
+    }
+
+    assertThat(answers).hasSize(24);
+    assertThat(answers).filteredOn(Answer.Found.class::isInstance).hasSizeBetween(1, 3);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package tessera.server.runtime;
 
 import java.nio.file.Path;
+import tessera.api.ServerHeap;
 
 /**
  * What a server may use, and how many threads that is worth. journal/lanes-in-one-process.md has
@@ -10,8 +11,6 @@ import java.nio.file.Path;
  * @param isShared whether other servers probably run on the same cores
  */
 public record Machine(int cores, long heapBytes, long freeDiskBytes, boolean isShared) {
-  /** Each lane has its own queues, and may be copying a large board while the others do. */
-  private static final long HEAP_PER_LANE = 448 << 20;
 
   /** Each log keeps spare segments, which must not fill a small disk. */
   private static final long DISK_PER_LANE = 1 << 30;
@@ -40,7 +39,8 @@ public record Machine(int cores, long heapBytes, long freeDiskBytes, boolean isS
   }
 
   public int lanes() {
-    long affordable = Math.min(heapBytes / HEAP_PER_LANE, freeDiskBytes / DISK_PER_LANE);
+    long affordable =
+        Math.min(heapBytes / ServerHeap.BYTES_PER_LANE, freeDiskBytes / DISK_PER_LANE);
     int useful = Math.min(lanesWorth(cores), isShared ? MAX_LANES_IF_SHARED : MAX_LANES);
     return (int) Math.max(1, Math.min(useful, affordable));
   }

@@ -17,6 +17,7 @@ import tessera.api.Standing;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.ClusterId;
+import tessera.base.CopyRoom;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -114,7 +115,7 @@ public final class RoutingTarget implements Target {
   }
 
   private static RpcStream newStream() {
-    return new RpcStream(new NoLinks(), PEER, 0);
+    return new RpcStream(new NoLinks(), PEER, 0, CopyRoom.Claim.UNCOUNTED);
   }
 
   private static final class NoLinks implements Links, Links.Channel {

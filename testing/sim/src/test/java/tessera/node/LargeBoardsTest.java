@@ -12,6 +12,8 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -30,12 +32,10 @@ import tessera.sim.world.SimulatedServer;
 final class LargeBoardsTest {
   private static final long HEAP_BYTES = 2 << 20;
 
-  @Test
-  @ExpectedToFail(
-      value = "each lane may queue as many copies as the whole server has room for",
-      withExceptions = Violation.class)
-  void theCopiesThatAllLanesQueueForCutsStayWithinHalfOfTheHeap() {
-    SimulatedFleet fleet = withSmallHeaps(FleetLayout.of(4).withLanes(4));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 8})
+  void theCopiesThatAllLanesQueueForCutsStayWithinHalfOfTheHeap(int lanes) {
+    SimulatedFleet fleet = withSmallHeaps(FleetLayout.of(4).withLanes(lanes));
     SimulatedBoard[] boards =
         IntStream.range(0, 4)
             .mapToObj(i -> boardOf(fleet, "b" + i, 20))

@@ -1,5 +1,6 @@
 package tessera.group.schedule;
 
+import tessera.base.CopyRoom;
 import tessera.link.Links;
 
 /**
@@ -12,9 +13,19 @@ public final class MemoryBudget {
   private long used;
   private long fetched;
   private long partial;
+  private CopyRoom copyRoom = CopyRoom.UNLIMITED;
 
   public MemoryBudget(long limit) {
     this.limit = limit;
+  }
+
+  public void useCopyRoom(CopyRoom room) {
+    copyRoom = room;
+  }
+
+  /** Returns a claim for a copy of a state, on the room that this lane shares with the others. */
+  public CopyRoom.Claim claimFor(CopyRoom.Purpose purpose) {
+    return copyRoom.claim(purpose);
   }
 
   public void add(long bytes) {

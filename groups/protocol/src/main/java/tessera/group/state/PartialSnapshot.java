@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.base.CopyRoom;
 import tessera.group.message.StateTransferMessage.Chunk;
 import tessera.group.message.StateTransferMessage.Mark;
 import tessera.group.peer.GroupPeer;
@@ -23,7 +24,13 @@ final class PartialSnapshot {
   /** After a partition the peers are heard again one by one, within about this time. */
   private static final long DONOR_WAIT_NANOS = SECONDS.toNanos(2);
 
+  private static final CopyRoom.Purpose SNAPSHOTS = new CopyRoom.Purpose("fetched snapshots", 1);
+
+  /** A snapshot is joined, checked, logged and restored, which takes this many times its size. */
+  private static final int COPIES_TO_INSTALL = 4;
+
   private final MemoryBudget memory;
+  private final CopyRoom.Claim room;
   private final List<Chunk> chunks = new ArrayList<>(0);
   private Mark end = Mark.START;
   private int bytes;
@@ -35,6 +42,16 @@ final class PartialSnapshot {
 
   PartialSnapshot(MemoryBudget memory) {
     this.memory = memory;
+    this.room = memory.claimFor(SNAPSHOTS);
+  }
+
+  /** Takes the room in which to install what has arrived, until {@link #releaseRoomToInstall}. */
+  boolean tryHoldRoomToInstall() {
+    return room.tryHold((long) COPIES_TO_INSTALL * bytes);
+  }
+
+  void releaseRoomToInstall() {
+    room.hold(bytes);
   }
 
   Mark end() {
@@ -94,14 +111,20 @@ final class PartialSnapshot {
     donor = null;
   }
 
+  /** Returns the whole snapshot, whose room stays taken. */
   byte[] take() {
     var whole = ByteBuffer.allocate(bytes);
     chunks.forEach(chunk -> whole.put(chunk.bytes()));
-    clear();
+    dropChunks();
     return whole.array();
   }
 
   void clear() {
+    dropChunks();
+    room.release();
+  }
+
+  private void dropChunks() {
     chunks.clear();
     end = Mark.START;
     count(-bytes);

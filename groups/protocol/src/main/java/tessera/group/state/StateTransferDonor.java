@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ByteSource;
+import tessera.base.CopyRoom;
 import tessera.group.api.GroupSettings;
 import tessera.group.message.LogEntry;
 import tessera.group.message.StateTransferMessage;
@@ -14,6 +15,7 @@ import tessera.group.message.StateTransferMessage.Mark;
 import tessera.group.peer.GroupPeer;
 import tessera.group.schedule.DonationQueue;
 import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
 
@@ -29,14 +31,22 @@ public final class StateTransferDonor {
   /** Scattered entries are read together with what lies between them, so fewer are sent at once. */
   private static final long MAX_READ_BYTES = 4 << 20;
 
+  /** With two, one slow receiver does not hold up the others. */
+  private static final CopyRoom.Purpose SNAPSHOTS = new CopyRoom.Purpose("donations", 2);
+
+  private final MemoryBudget memory;
   private final GroupLog groupLog;
   private final Checkpointer checkpointer;
   private final GroupSettings settings;
   private final DonationQueue queue;
   private final StepTrigger trigger;
 
+  /** The size of the last snapshot if it found no room, so that it is not built in vain again. */
+  private long refusedBytes;
+
   public StateTransferDonor(
       GroupLog groupLog, Checkpointer checkpointer, GroupResources resources, StepTrigger trigger) {
+    this.memory = resources.memory();
     this.groupLog = groupLog;
     this.checkpointer = checkpointer;
     this.settings = resources.settings();
@@ -57,6 +67,7 @@ public final class StateTransferDonor {
     private final GroupPeer peer;
     private final Fetch fetch;
     private final DonationQueue.Ticket ticket;
+    private final CopyRoom.Claim room = memory.claimFor(SNAPSHOTS);
     private @Nullable StateTransferMessage message;
     private @Nullable ByteSource snapshot;
     private Mark sent = Mark.START;
@@ -113,8 +124,13 @@ public final class StateTransferDonor {
       snapshot = null;
       // A read cannot be cancelled, so its memory counts until it ends.
       if (!isReading) {
-        ticket.close();
+        release();
       }
+    }
+
+    private void release() {
+      ticket.close();
+      room.release();
     }
 
     private void prepare() {
@@ -173,7 +189,8 @@ public final class StateTransferDonor {
     private void prepareSnapshot() {
       long position = fetch.need() == Need.SNAPSHOT ? fetch.after() : fetch.after() + 1;
       // The size of the last checkpoint usually saves building a snapshot that must then wait.
-      if (checkpointer.reaches(position) && !tryHold(checkpointer.lastBytes())) {
+      if (checkpointer.reaches(position)
+          && !tryHold(Math.max(refusedBytes, checkpointer.lastBytes()))) {
         return;
       }
       if (wasInterrupted()
@@ -224,7 +241,18 @@ public final class StateTransferDonor {
         refuse();
         return false;
       }
-      return ticket.tryHoldSnapshot(snapshotBytes);
+      if (!ticket.tryHoldSnapshot(snapshotBytes)) {
+        room.release();
+        return false;
+      }
+      // Making or reading a snapshot takes as much again.
+      boolean fits =
+          !LargeCheckpoint.isLarge(snapshotBytes, settings) || room.tryHold(2 * snapshotBytes);
+      refusedBytes = fits ? 0 : snapshotBytes;
+      if (!fits) {
+        refuse();
+      }
+      return fits;
     }
 
     private void refuse() {
@@ -232,6 +260,7 @@ public final class StateTransferDonor {
     }
 
     private void send(StateTransferMessage only) {
+      room.release();
       ticket.hold(only.weight());
       message = only;
       peer.wake();
@@ -243,7 +272,7 @@ public final class StateTransferDonor {
       return result -> {
         isReading = false;
         if (isClosed) {
-          ticket.close();
+          release();
         } else {
           next.accept(result);
         }

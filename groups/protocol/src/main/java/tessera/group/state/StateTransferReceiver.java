@@ -48,6 +48,9 @@ public final class StateTransferReceiver {
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Each attempt has the donor make or read a snapshot, so one that found no room waits longer. */
+  private static final long NO_ROOM_DELAY_NANOS = SECONDS.toNanos(1);
+
   private final GroupLog groupLog;
   private final HardState hardState;
   private final SafeDelivery delivery;
@@ -240,9 +243,14 @@ public final class StateTransferReceiver {
       current.hasChunks = chunk.more();
       if (!partial.put(chunk, donor)) {
         fail();
+      } else if (LargeCheckpoint.isLarge(partial.bytes(), resources.settings())
+          && !partial.tryHoldRoomToInstall()) {
+        end();
+        retryAtNanos = trigger.nowNanos() + NO_ROOM_DELAY_NANOS;
       } else if (!chunk.more()) {
         GroupSnapshot snapshot = GroupSnapshot.fromBytes(partial.take());
         onSnapshot(current, snapshot);
+        partial.releaseRoomToInstall();
         writer.countUntilSynced(snapshot.state().length);
       }
     } else {
@@ -501,6 +509,7 @@ public final class StateTransferReceiver {
       resources.catchUps().release(transfer.bytes);
     }
     transfer = null;
+    partial.releaseRoomToInstall();
     partial.dropUnlessItFits(memoryWait);
   }
 }

@@ -72,6 +72,7 @@ public final class GatewayResources {
     probes = budget(32 << 20, () -> heap.limitOf(HeapShare.PROBES));
     unsent = budget(64 << 20, () -> Math.min(1 << 30, heap.limitOf(HeapShare.UNSENT)));
     watches = budget(2L * MAX_WATCHES * WATCH_BYTES, () -> heap.limitOf(HeapShare.WATCHES));
+    heap.countClients(() -> inFlight.usedBytes() + unsent.usedBytes() + watches.usedBytes());
     long bytesEach = hasTls ? 2 * CONNECTION_BYTES : CONNECTION_BYTES;
     connectionsForHeap = Math.min(65_536, HEAP_BYTES / bytesEach);
     maxArrivingBytesPerLoop = Math.max(2L * MAX_FRAME_BYTES, HEAP_BYTES / 8 / loops);
