@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.guard.GuardedState;
 import static tessera.board.BoardAccount.LARGEST_STATE_BYTES;
 import static tessera.board.BoardAccount.SIZE_PER_FREE_BYTE;
 
@@ -22,7 +23,7 @@ import tessera.runtime.Clock;
  * Tells a replica how much room below its server's ceiling it needs for the next message, or for a
  * peer's snapshot. A board must leave room in proportion to its size, as when an edit is admitted,
  * so the large ones stop first. The directory never waits, nor does an edit that cannot grow its
- * board, while its outcome has room.
+ * board, while its outcome and its trial have room.
  *
  * <p>A board that is arriving without need pauses at the server's limit already. The members of
  * many boards may have spent the same report of room, and the pause lets them call off the move
@@ -119,9 +120,30 @@ final class DeliveryMemory {
       long least = imported.request() instanceof BackupRequest.Open ? 1 : 0;
       return Math.max(least, withMargin(initializer.growthBy(imported.request())));
     }
-    return hasMoreRoomThan(AMPLE_BYTES)
-        ? 0
+    long trialBytes = forTrial();
+    if (trialBytes > 0 && isTrial(BoardMessage.read(bytes).withoutCarriedSteps())) {
+      return trialBytes;
+    }
+    return hasMoreRoomThan(AMPLE_BYTES) ? 0
         : withMargin(growthBy(BoardMessage.read(bytes).withoutCarriedSteps()));
+  }
+
+  /**
+   * Saving and restoring a user's app may use all the heap that the boards leave. Returns 0 if that
+   * is enough, and otherwise the room below the ceiling with which it would be. The server that
+   * took the edit has asked for more, so that members with its heap do not wait.
+   */
+  private long forTrial() {
+    if (holder.isEmpty() || !(holder.machine().content().state() instanceof GuardedState state)) {
+      return 0;
+    }
+    long missing = state.rebaseBytes() / 5 * 4 - memory.freeHeapBytes();
+    return missing <= 0 ? 0 : Math.max(1, missing + memory.roomBelowCeiling());
+  }
+
+  private static boolean isTrial(BoardMessage message) {
+    return message instanceof BoardMessage.Rebase
+        || (message instanceof BoardMessage.Edit edit && edit.mayNotGrow());
   }
 
   long forSnapshot(Decoder snapshot) {

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import tessera.routing.ParsingPacer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -60,6 +61,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long BOARD_NANOS = MILLISECONDS.toNanos(1_000);
 
+  /** Creations take their turns at parsing as one subject, which no token has. */
+  private static final String CREATORS = "";
+
   private final List<App> apps;
   private final AppVersions versions;
   private final DirectoryMirror mirror;
@@ -96,6 +100,46 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   }
 
   public void submit(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
+    if (asked.initJson().length > ParsingPacer.SMALL_BYTES) {
+      new ParsingTurn(asked, deadlineNanos, answer).await();
+    } else {
+      start(asked, deadlineNanos, answer);
+    }
+  }
+
+  /** The wait of a request whose {@code init} may take long to build. */
+  private final class ParsingTurn {
+    private final Request.CreateBoard asked;
+    private final long deadlineNanos;
+    private final Consumer<Answer> answer;
+    private final TimeoutQueue.Deadline patience;
+    private boolean isOver;
+
+    ParsingTurn(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
+      this.asked = asked;
+      this.deadlineNanos = deadlineNanos;
+      this.answer = answer;
+      this.patience = deadlines.at((deadlines.nanos() + deadlineNanos) / 2, this::refuse);
+    }
+
+    void await() {
+      router.parsingPacer().submit(CREATORS, asked.initJson().length, () -> end(() -> start(asked, deadlineNanos, answer)), unused -> refuse());
+    }
+
+    private void refuse() {
+      end(() -> answer.accept(RoutingRefusals.overloaded("too many large boards are being made")));
+    }
+
+    private void end(Runnable then) {
+      if (!isOver) {
+        isOver = true;
+        patience.cancel();
+        then.run();
+      }
+    }
+  }
+
+  private void start(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
     Request.CreateBoard request = versions.withVersion(asked).retaining(asked.retainDays());
 
     Answer.Invalid flaw = flawIn(request);

@@ -19,7 +19,7 @@ import tessera.runtime.Clock;
  */
 public final class ParsingPacer {
   /** No app is taken to need long for this little. */
-  private static final int SMALL_BYTES = 4 << 10;
+  public static final int SMALL_BYTES = 4 << 10;
 
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
 

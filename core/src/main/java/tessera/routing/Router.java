@@ -29,7 +29,8 @@ public final class Router {
   private final ServerId self;
   private final Liveness liveness;
   private final MonitoredServers monitoredServers;
-  private final LocalReplicaHandler replicas;
+  private final ParsingPacer parsingPacer;
+private final LocalReplicaHandler replicas;
   private final RpcStreams rpcStreams;
   private final OutstandingCalls calls;
   private final RemoteFeeds remoteFeeds;
@@ -51,9 +52,8 @@ public final class Router {
       Clock clock,
       TimeoutQueue deadlines,
       Metrics metrics) {
-    this.replicas =
-        new LocalReplicaHandler(
-            self, boards, serverHandler, new ParsingPacer(boards.heap(), clock));
+    this.parsingPacer = new ParsingPacer(boards.heap(), clock);
+this.replicas = new LocalReplicaHandler(self, boards, serverHandler, parsingPacer);
     var localFeeds = new LocalFeeds(replicas);
     this.self = self;
     this.liveness = liveness;
@@ -106,6 +106,11 @@ public final class Router {
       RefusalHandler refusals,
       Consumer<Reply> reply) {
     forwarder.submit(route, local, request, deadlineNanos, refusals, reply);
+  }
+
+  /** Returns the pacer that all of this lane's large requests share. */
+  public ParsingPacer parsingPacer() {
+    return parsingPacer;
   }
 
   /** Returns the route with this server's replica, or null if that cannot serve it directly. */

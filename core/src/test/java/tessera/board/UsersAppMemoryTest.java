@@ -185,9 +185,7 @@ class UsersAppMemoryTest {
 
   /** With this heap, the server would itself refuse to try the edit, as the test above shows. */
   @Test
-  @ExpectedToFail(
-      value = "only the server that takes an edit judges whether its trial has room",
-      withExceptions = AssertionError.class)
+  
   void aMemberWithASmallerHeapWaitsBeforeATrialThatItHasNoRoomFor() {
     fill();
     replica.submit(edit(-1));

@@ -96,9 +96,7 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a learner replays the log, and so needs room for the largest state in it",
-      withExceptions = AssertionError.class)
+  
   void aBoardThatWasOnceFarLargerMovesToAServerWithRoomForItsPresentState() {
     begin(1, 4);
     restartWithHeap(HEAP_BYTES / 2);

@@ -14,6 +14,9 @@ final class Shrinkage {
   private long checkpointBytes;
   private long peakBytes;
 
+/** The peak before the checkpoint, which the log may still have the messages for. */
+private long earlierPeakBytes;
+
   // The same two, for the snapshot that is to become the next checkpoint.
   private long draftBytes;
   private long peakSinceDraftBytes;
@@ -37,7 +40,7 @@ final class Shrinkage {
     peakSinceDraftBytes = draftBytes;
   }
 
-  void onLogged() {
+  void onLogged() { earlierPeakBytes = Math.max(earlierPeakBytes, peakBytes);
     checkpointBytes = draftBytes;
     peakBytes = peakSinceDraftBytes;
   }
@@ -48,6 +51,12 @@ final class Shrinkage {
 
   boolean isSincePeak() {
     return isSince(peakBytes);
+  }
+
+  /** Returns how much more than now the state has ever taken, or 0 if that is not much. */
+  long sinceHighestPeak() {
+    long highestBytes = Math.max(earlierPeakBytes, peakBytes);
+    return isSince(highestBytes) ? highestBytes - application.memoryBytes() : 0;
   }
 
   /** A fifth keeps the checkpoints of a shrinking state to four times the size of the first. */

@@ -148,6 +148,9 @@ public final class StateTransferDonor {
     }
 
     private boolean prefersSnapshot() {
+      if (fetch.after() == 0 && checkpointer.wasFarLarger() && checkpointer.reaches(1)) {
+        return true; // A newcomer may have room only for the present state.
+      }
       return wasInterrupted()
           ? checkpointer.lastPosition() - fetch.after() > settings.longestTail()
           : groupLog.deliveredPosition() - fetch.after() > settings.longestTail()
