@@ -18,6 +18,9 @@ public final class ServerHeap {
   /** The heap for which a lane's own queues are sized. */
   public static final long BYTES_PER_LANE = 448 << 20;
 
+  /** What a process needs without any boards, and to checkpoint the largest one. */
+  public static final long PROCESS_BYTES = 80 << 20;
+
   private static final String COPIES = "copies";
 
   /** A lane publishes a count once it has changed by this fraction of the heap. */
@@ -27,7 +30,8 @@ public final class ServerHeap {
   private static final double LEAST_FOR_CLIENTS = 0.25;
 
   private final long bytes;
-  private final int lanes;
+  private final long reservedBytes;
+private final int lanes;
   private final Map<Object, Long> totals;
 
   /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
@@ -41,9 +45,10 @@ public final class ServerHeap {
   /**
    * Creates the account of a heap that is still empty.
    *
+   * @param reservedBytes what the boards should leave however small the heap is
    * @param totals an empty table, which must merge atomically if the lanes are threads
    */
-  public ServerHeap(long bytes, int lanes, Map<Object, Long> totals) {
+  public ServerHeap(long bytes, long reservedBytes, int lanes, Map<Object, Long> totals) { this.reservedBytes = reservedBytes;
     this.bytes = bytes;
     this.lanes = lanes;
     this.totals = totals;
@@ -53,6 +58,11 @@ public final class ServerHeap {
             - sumOfShares(bytes, false)
             + HeapShare.STATES.of(bytes)
             + HeapShare.OUTCOMES.of(bytes);
+  }
+
+  /** Creates the account of a simulated heap, which holds no process. */
+  public ServerHeap(long bytes, int lanes, Map<Object, Long> totals) {
+    this(bytes, 0, lanes, totals);
   }
 
   /** Creates the account for one lane, and for one thread. */
@@ -83,6 +93,12 @@ public final class ServerHeap {
     long left = leftByBoards() - published(COPIES);
     double scale = Math.min(1, Math.max(LEAST_FOR_CLIENTS, (double) left / elasticBytes));
     return (long) (scale * share.of(bytes));
+  }
+
+  /** Returns the size of all states at which replicas wait. It is always above their limit. */
+  public long ceilingOfStates() {
+    long limit = limitOf(HeapShare.STATES);
+    return Math.max(limit + limit / 8, Math.min(limit + limit / 2, bytes - reservedBytes));
   }
 
   /** Returns one lane's part of a share that is not pooled. */

@@ -75,8 +75,17 @@ class ServerHeapTest {
     assertThat(claim.tryHold(BYTES / 4)).isTrue();
   }
 
-  @Test
-  void aLaneSeesItsOwnPartExactlyAndAnothersWithinAStepAndNothingOnceThatIsGone() {
+  /** A server without boards takes 32 MiB, and a checkpoint twice its board's 16 MiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {128, 160, 256, 4096})
+  void boardsAtTheirCeilingLeaveRoomForTheProcessAndACheckpoint(long mebibytes) {
+    var real = new ServerHeap(mebibytes << 20, ServerHeap.PROCESS_BYTES, 1, new HashMap<>());
+
+    assertThat(real.bytes() - real.ceilingOfStates()).isGreaterThan(64 << 20);
+    assertThat(real.ceilingOfStates()).isGreaterThan(real.limitOf(HeapShare.STATES));
+  }
+
+  @Test void aLaneSeesItsOwnPartExactlyAndAnothersWithinAStepAndNothingOnceThatIsGone() {
     ServerHeap.Count first = heap.count("key");
     ServerHeap.Count second = heap.count("key");
 

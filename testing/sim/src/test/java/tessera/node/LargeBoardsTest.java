@@ -127,6 +127,29 @@ final class LargeBoardsTest {
     fleet.runUntil(small::isCaughtUp);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void theSnapshotsThatASmallServerFetchesAtOnceFitItsHeap(int lanes) {
+    var fleet = SimulatedFleet.withSeed(1, FleetLayout.of(3).withSmallSettings().withLanes(lanes));
+    List<SimulatedBoard> boards = IntStream.range(0, 8).mapToObj(i -> boardOf(fleet, "b" + i, 0)).toList();
+    fleet.crash(C);
+    boards.forEach(board -> fill(fleet, board, 40));
+    long heapBytes = HEAP_BYTES / 3;
+    fleet.server(C).setHeap(heapBytes);
+    fleet.network().narrow(C, 500_000);
+    fleet.restart(C);
+
+    long mostBytes = 0;
+    for (int look = 0; look < 1_000; look++) {
+      fleet.runFor(ofMillis(10));
+      mostBytes = Math.max(mostBytes, fleet.server(C).metric("group_partial_bytes"));
+    }
+
+    System.out.println("MOST "+lanes+" "+mostBytes+" "+boards.stream().map(b->b.lanes()).toList()+fleet.server(C).metric("snapshots_installed_total"));
+assertThat(mostBytes).isBetween(100_000L, heapBytes);
+    assertThat(fleet.server(C).metric("snapshots_installed_total")).isPositive();
+  }
+
   private static SimulatedFleet withSmallHeaps(FleetLayout layout) {
     var fleet = SimulatedFleet.withSeed(1, layout);
     fleet.servers().forEach(server -> server.setHeap(HEAP_BYTES));
@@ -136,7 +159,10 @@ final class LargeBoardsTest {
 
   /** Makes a board on A, B and C, with calls of 4 kB each. */
   private static SimulatedBoard boardOf(SimulatedFleet fleet, String name, int calls) {
-    SimulatedBoard board = fleet.createBoard(name, A, B, C);
+    return fill(fleet, fleet.createBoard(name, A, B, C), calls);
+  }
+
+  private static SimulatedBoard fill(SimulatedFleet fleet, SimulatedBoard board, int calls) {
     SimulatedClient filler = fleet.planner("filler").via(A).settling();
     for (int i = 0; i < calls; i++) {
       String[] ops = {Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000)};
