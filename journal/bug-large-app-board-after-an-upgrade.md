@@ -28,8 +28,7 @@ Availability: a board whose JSON takes more than about a twelfth of the heap ref
 
 ## What is left
 
-The factor is a guess about the app, and the server that takes an edit judges by its own heap. An app that needs far more to parse its JSON, or a member with a far smaller heap, can still run out of memory in a trial.
-`UsersAppMemoryTest.aMemberWithASmallerHeapWaitsBeforeATrialThatItHasNoRoomFor` is expected to fail. It shows in the accounting that such a member does not wait, and exhausts no real heap. The first case has no test.
+The factor is a guess about the app, so one that needs far more to parse its JSON can still run out of memory in a trial. A member with a smaller heap [now waits](bug-trial-overfills-a-smaller-member.md).
 
 ## The attempt to break it
 

@@ -41,8 +41,7 @@ A move or a repair ends only when the newcomer has replayed the log, which takes
 
 Spreading may fill a server right up to its limit, and repairs may still take it beyond. Its boards then cannot grow until the operator raises its heap or drains it.
 
-A learner is sent the log instead of a snapshot while the donor still has all of it, up to 20,000 entries. If that log passes through a state that does not fit below the server's ceiling, the learner waits there for memory, although the present state would fit.
-It keeps the server full meanwhile. In the simulator it was still waiting after five minutes. `MoveToSmallHeapTest.aBoardThatWasOnceFarLargerMovesToAServerWithRoomForItsPresentState` shows that, and is expected to fail. No fix has been tried.
+A board that was once far larger [did not move at all](bug-shrunken-board-never-moves.md).
 
 ## The attempt to break it
 

@@ -31,7 +31,7 @@ public final class ServerHeap {
 
   private final long bytes;
   private final long reservedBytes;
-private final int lanes;
+  private final int lanes;
   private final Map<Object, Long> totals;
 
   /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
@@ -48,7 +48,8 @@ private final int lanes;
    * @param reservedBytes what the boards should leave however small the heap is
    * @param totals an empty table, which must merge atomically if the lanes are threads
    */
-  public ServerHeap(long bytes, long reservedBytes, int lanes, Map<Object, Long> totals) { this.reservedBytes = reservedBytes;
+  public ServerHeap(long bytes, long reservedBytes, int lanes, Map<Object, Long> totals) {
+    this.reservedBytes = reservedBytes;
     this.bytes = bytes;
     this.lanes = lanes;
     this.totals = totals;

@@ -1,6 +1,5 @@
 package tessera.board;
 
-import tessera.guard.GuardedState;
 import static tessera.board.BoardAccount.LARGEST_STATE_BYTES;
 import static tessera.board.BoardAccount.SIZE_PER_FREE_BYTE;
 
@@ -17,6 +16,7 @@ import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.group.api.EraAware;
+import tessera.guard.GuardedState;
 import tessera.runtime.Clock;
 
 /**
@@ -124,7 +124,8 @@ final class DeliveryMemory {
     if (trialBytes > 0 && isTrial(BoardMessage.read(bytes).withoutCarriedSteps())) {
       return trialBytes;
     }
-    return hasMoreRoomThan(AMPLE_BYTES) ? 0
+    return hasMoreRoomThan(AMPLE_BYTES)
+        ? 0
         : withMargin(growthBy(BoardMessage.read(bytes).withoutCarriedSteps()));
   }
 

@@ -1,6 +1,5 @@
 package tessera.control;
 
-import tessera.routing.ParsingPacer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -27,6 +26,7 @@ import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.DirectoryClient;
+import tessera.routing.ParsingPacer;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
@@ -123,7 +123,13 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     }
 
     void await() {
-      router.parsingPacer().submit(CREATORS, asked.initJson().length, () -> end(() -> start(asked, deadlineNanos, answer)), unused -> refuse());
+      router
+          .parsingPacer()
+          .submit(
+              CREATORS,
+              asked.initJson().length,
+              () -> end(() -> start(asked, deadlineNanos, answer)),
+              unused -> refuse());
     }
 
     private void refuse() {

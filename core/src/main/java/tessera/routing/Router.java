@@ -30,7 +30,7 @@ public final class Router {
   private final Liveness liveness;
   private final MonitoredServers monitoredServers;
   private final ParsingPacer parsingPacer;
-private final LocalReplicaHandler replicas;
+  private final LocalReplicaHandler replicas;
   private final RpcStreams rpcStreams;
   private final OutstandingCalls calls;
   private final RemoteFeeds remoteFeeds;
@@ -53,7 +53,7 @@ private final LocalReplicaHandler replicas;
       TimeoutQueue deadlines,
       Metrics metrics) {
     this.parsingPacer = new ParsingPacer(boards.heap(), clock);
-this.replicas = new LocalReplicaHandler(self, boards, serverHandler, parsingPacer);
+    this.replicas = new LocalReplicaHandler(self, boards, serverHandler, parsingPacer);
     var localFeeds = new LocalFeeds(replicas);
     this.self = self;
     this.liveness = liveness;

@@ -1,6 +1,5 @@
 package tessera.routing;
 
-import tessera.api.Reply;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Reply;
 import tessera.api.ServerHeap;
 import tessera.base.CopyRoom;
 import tessera.base.Counter;

@@ -85,7 +85,8 @@ class ServerHeapTest {
     assertThat(real.ceilingOfStates()).isGreaterThan(real.limitOf(HeapShare.STATES));
   }
 
-  @Test void aLaneSeesItsOwnPartExactlyAndAnothersWithinAStepAndNothingOnceThatIsGone() {
+  @Test
+  void aLaneSeesItsOwnPartExactlyAndAnothersWithinAStepAndNothingOnceThatIsGone() {
     ServerHeap.Count first = heap.count("key");
     ServerHeap.Count second = heap.count("key");
 

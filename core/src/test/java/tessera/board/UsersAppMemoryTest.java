@@ -185,7 +185,6 @@ class UsersAppMemoryTest {
 
   /** With this heap, the server would itself refuse to try the edit, as the test above shows. */
   @Test
-  
   void aMemberWithASmallerHeapWaitsBeforeATrialThatItHasNoRoomFor() {
     fill();
     replica.submit(edit(-1));

@@ -2,6 +2,7 @@ package tessera.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 
@@ -27,12 +28,12 @@ final class CostlyInitsTest extends FleetScenario {
             .map(request -> beginAsking(request, A))
             .toList();
 
-    fleet.runFor(ofMillis(1_000));
+    fleet.runFor(ofSeconds(1));
 
     assertThat(puts)
         .filteredOn(put -> put.isAnswered() && put.lastAnswer() instanceof Answer.Invalid)
         .hasSizeBetween(1, 5);
-    fleet.runFor(ofMillis(3_000));
+    fleet.runFor(ofSeconds(3));
     assertThat(puts).allMatch(Submission::isAnswered);
   }
 }

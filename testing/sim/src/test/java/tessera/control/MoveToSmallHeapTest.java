@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -96,7 +95,6 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
-  
   void aBoardThatWasOnceFarLargerMovesToAServerWithRoomForItsPresentState() {
     begin(1, 4);
     restartWithHeap(HEAP_BYTES / 2);

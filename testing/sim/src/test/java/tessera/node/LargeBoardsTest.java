@@ -129,9 +129,10 @@ final class LargeBoardsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
-  void theSnapshotsThatASmallServerFetchesAtOnceFitItsHeap(int lanes) {
+  void theSnapshotsThatASmallServerFetchesAtOnceLeaveRoomToInstallThem(int lanes) {
     var fleet = SimulatedFleet.withSeed(1, FleetLayout.of(3).withSmallSettings().withLanes(lanes));
-    List<SimulatedBoard> boards = IntStream.range(0, 8).mapToObj(i -> boardOf(fleet, "b" + i, 0)).toList();
+    List<SimulatedBoard> boards =
+        IntStream.range(0, 8).mapToObj(i -> boardOf(fleet, "b" + i, 0)).toList();
     fleet.crash(C);
     boards.forEach(board -> fill(fleet, board, 40));
     long heapBytes = HEAP_BYTES / 3;
@@ -145,8 +146,7 @@ final class LargeBoardsTest {
       mostBytes = Math.max(mostBytes, fleet.server(C).metric("group_partial_bytes"));
     }
 
-    System.out.println("MOST "+lanes+" "+mostBytes+" "+boards.stream().map(b->b.lanes()).toList()+fleet.server(C).metric("snapshots_installed_total"));
-assertThat(mostBytes).isBetween(100_000L, heapBytes);
+    assertThat(mostBytes).isBetween(100_000L, heapBytes / 5 * 2);
     assertThat(fleet.server(C).metric("snapshots_installed_total")).isPositive();
   }
 

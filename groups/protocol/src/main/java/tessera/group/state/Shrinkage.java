@@ -14,8 +14,8 @@ final class Shrinkage {
   private long checkpointBytes;
   private long peakBytes;
 
-/** The peak before the checkpoint, which the log may still have the messages for. */
-private long earlierPeakBytes;
+  /** The peak before the checkpoint, which the log may still have the messages for. */
+  private long earlierPeakBytes;
 
   // The same two, for the snapshot that is to become the next checkpoint.
   private long draftBytes;
@@ -40,7 +40,8 @@ private long earlierPeakBytes;
     peakSinceDraftBytes = draftBytes;
   }
 
-  void onLogged() { earlierPeakBytes = Math.max(earlierPeakBytes, peakBytes);
+  void onLogged() {
+    earlierPeakBytes = Math.max(earlierPeakBytes, peakBytes);
     checkpointBytes = draftBytes;
     peakBytes = peakSinceDraftBytes;
   }
