@@ -70,6 +70,9 @@ public final class StateTransferReceiver {
   private long retryAtNanos;
   private long caughtUpView;
 
+  /** Whether the last transfer ended because there was no room to install its snapshot. */
+  private boolean lacksRoomToInstall;
+
   public StateTransferReceiver(
       long lastId,
       GroupLog groupLog,
@@ -94,7 +97,19 @@ public final class StateTransferReceiver {
 
   /** Returns whether a transfer may begin. If not, the replica takes a step when one may. */
   public boolean isIdle() {
-    return transfer == null && !memoryWait.isWaiting() && trigger.isPast(retryAtNanos);
+    return transfer == null
+        && !memoryWait.isWaiting()
+        && trigger.isPast(retryAtNanos)
+        && hasRoomToGoOn();
+  }
+
+  private boolean hasRoomToGoOn() {
+    if (lacksRoomToInstall && !partial.tryHoldRoomToInstall()) {
+      return trigger.isPast(trigger.nowNanos() + NO_ROOM_DELAY_NANOS); // It schedules a look.
+    }
+    lacksRoomToInstall = false;
+    partial.releaseRoomToInstall();
+    return true;
   }
 
   /** Returns whether the transfer has stopped until the disk has room. */
@@ -246,6 +261,7 @@ public final class StateTransferReceiver {
       } else if (LargeCheckpoint.isLarge(partial.bytes(), resources.settings())
           && !partial.tryHoldRoomToInstall()) {
         end();
+        lacksRoomToInstall = true;
         retryAtNanos = trigger.nowNanos() + NO_ROOM_DELAY_NANOS;
       } else if (!chunk.more()) {
         GroupSnapshot snapshot = GroupSnapshot.fromBytes(partial.take());
@@ -266,7 +282,9 @@ public final class StateTransferReceiver {
    * Keeps what it can of a response that outlasted its transfer, as each one may on a slow link.
    */
   private void salvage(GroupPeer donor, StateTransferMessage answer) {
-    if (answer instanceof StateTransferMessage.Chunk chunk && chunk.start().equals(partial.end())) {
+    if (answer instanceof StateTransferMessage.Chunk chunk
+        && chunk.start().equals(partial.end())
+        && !lacksRoomToInstall) {
       partial.put(chunk, donor);
     } else if (answer instanceof StateTransferMessage.Tail tail
         && transfer != null
