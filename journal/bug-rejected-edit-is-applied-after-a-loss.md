@@ -12,9 +12,11 @@ An edit without an outcome counted as new, although a loss takes outcomes.
 
 A board knows when its era began, and does not judge an unknown edit whose `at` is earlier. It answers `expired` with `beforeLoss`, and records nothing. A client that has had no outcome resends the same `n` with the present time, as both libraries do. See [the design](outcomes-that-a-loss-takes.md).
 
+A follower that was cut off had such copies itself, and sent them once its era had begun. It now abandons what it has queued when it learns of the loss.
+
 ## Test
 
-`LostOutcomesTest.aLateCopyOfARejectedEditIsNotAppliedAfterALoss`. The simulator's `HonestErrors` allows that answer only for an `at` before the era.
+`LostOutcomesTest.aLateCopyOfARejectedEditIsNotAppliedAfterALoss` and `aSurvivorDoesNotSendOnAnEditThatItHadOnlyQueued`. The simulator's `HonestErrors` allows that answer only for an `at` before the era.
 
 ## Cost
 

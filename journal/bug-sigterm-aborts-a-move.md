@@ -30,7 +30,7 @@ A stop can take up to 5 s longer, within the same limit of 20 s. No format or pr
 The wait is bounded. If all the other members are slow too, peers may go on sending moves to the stopping server, and one that is under way after the 5 s meets a crash, as before. The first case was not run again on real servers, where it did not repeat in 20 stops even without the fix.
 
 There is no test of the bound, because it could not be reached in the simulator. With disks that took 320 to 410 ms for each operation, the stopping server always exited within about 3 s.
-From 350 ms on, some moves were aborted even without the signal, and often more with it: at 380 ms, 4 to 60 of 340 against none. Their cause was not traced. Such disks are a second fault, which P114 excludes.
+From 350 ms on, some moves were aborted even without the signal, and often more with it: at 380 ms, 4 to 60 of 340 against none. A trace at 410 ms showed that they begin over a second after the stopping server has exited. The two remaining members then count as out of touch at times, evidently for their slow disks, and the decider needs both. Its voter falls in doubt, and votes no. Such disks are a second fault, which P114 excludes.
 
 ## The attempt to break it
 

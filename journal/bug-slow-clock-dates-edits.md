@@ -19,4 +19,4 @@ The time is the median of the roster's clocks, and a failed member's clock count
 ## Cost
 
 Each edit reads the roster's clocks twice. A server that has never heard the third clock of three still takes the earlier of the other two.
-If a member stops while its clock is fast, and another's clock then runs fast too, edits are dated ahead. That looks the same as one slow clock, and is an expected failure in `EditTimesTest`.
+If a member stops while its clock is fast, and another's clock then runs fast too, edits are dated ahead. Both cases are [now decided by other servers' clocks](bug-few-clocks-misdate-edits.md), where there are any.

@@ -21,4 +21,4 @@ Following a leap only slowly would not help if the clocks stay wrong for long.
 
 ## Cost
 
-Times can now decrease. A board cannot tell a correction from a majority of clocks that falls behind, and follows that too (`EditTimesTest.aRightTimeIsNotSetBackByClocksThatFallBehind`, an expected failure). History does not expire early for it, since expiry also needs running time.
+Times can now decrease. A board cannot tell a correction from [all clocks in reach falling behind](bug-few-clocks-misdate-edits.md), and follows that too. History does not expire early for it, since expiry also needs running time.

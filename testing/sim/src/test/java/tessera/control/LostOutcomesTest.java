@@ -43,6 +43,22 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
+  void aSurvivorDoesNotSendOnAnEditThatItHadOnlyQueued() {
+    beginWithNorthOn(6, E, F, D);
+    fleet.network().partition(List.of(D));
+    Request rival = edit(2, RIVAL, "north");
+    beginAsking(rival, D);
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    assertThat(ask(rival, E)).isInstanceOf(Answer.Rejected.class);
+
+    loseTheMajority();
+    fleet.runFor(CALM);
+
+    assertThat(ask(rival, D)).isEqualTo(Answer.Invalid.BEFORE_LOSS);
+  }
+
+  @Test
   void aLateCopyOfAHeldEditIsNotAppliedBesideItsRetry() {
     cutOffTheSequencer();
     loseTheMajority();

@@ -3,15 +3,22 @@ package tessera.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.check.Violation.require;
+import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.ifVersion;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Request;
 import tessera.sim.check.Violation;
 
@@ -33,7 +40,68 @@ final class OpenWrongAnswersTest extends NorthScenario {
         !(late instanceof Answer.Confirmed), "a ship gets the berth that was meant", "%s", late);
   }
 
-  private Request edit(long n, String op, String... boards) {
+  @Test
+  @ExpectedToFail(
+      value = "a survivor cannot tell that entry from a confirmed one",
+      withExceptions = Violation.class)
+  void aSurvivorDoesNotApplyALoggedEditThatTheLostMajorityRejected() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(D));
+    Request rival = edit(2, book("rival", "B1", 0, 10), "north");
+    beginAsking(rival, D);
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    assertThat(ask(rival, E)).isInstanceOf(Answer.Rejected.class);
+    fleet.wipe(E, F);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    acceptLossOf(E, F);
+
+    Answer again = ask(rival, D);
+
+    require(
+        !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an outcome is deleted with its decider",
+      withExceptions = Violation.class)
+  void aResentMoveGetsItsOutcomeAfterItsFirstBoardIsDeleted() {
+    beginWithNorthOn(3, A, B, C);
+    fleet.createBoard("west", A, B, C);
+    Request move = edit(1, AURORA, "north", "west");
+    Answer first = ask(move, A);
+    assertConfirmed(first);
+    order(new Command.Delete("north"), A);
+    fleet.runFor(CALM);
+
+    Answer again = ask(move, A);
+
+    require(again.equals(first), "a resend gets the first outcome", "%s", again);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the board has forgotten what a settled edit's version was",
+      withExceptions = Violation.class)
+  void aReusedNameThatDiffersOnlyInASettledVersionIsNotConfirmed() {
+    beginWithNorthOn(3, A, B, C);
+    assertConfirmed(ask(edit(1, AURORA, "north"), A));
+    assertConfirmed(ask(edit(2, annotate("aurora", 1), "north"), A));
+    assertConfirmed(ask(thirdEditIfWrittenBy(2), A));
+
+    Answer other = ask(thirdEditIfWrittenBy(1), A);
+
+    require(!(other instanceof Answer.Confirmed), "no edit gets another's outcome", "%s", other);
+  }
+
+  private Request thirdEditIfWrittenBy(long n) {
+    Request.Edit plain = edit(3, ifVersion(-n, annotate("aurora", 2)), "north");
+    return new Request.Edit("s", "ines", 3, plain.atMillis(), 2, plain.parts(), 2, false);
+  }
+
+  private Request.Edit edit(long n, String op, String... boards) {
     byte[] ops = ("[" + op + "]").getBytes(UTF_8);
     var parts = Stream.of(boards).map(board -> new Request.Part(board, ops)).toList();
     return new Request.Edit("s", "ines", n, fleet.server(A).wallMillis(), 0, parts);

@@ -179,6 +179,14 @@ public interface Application {
   default void onGivenUp() {}
 
   /**
+   * Whether the undelivered multicasts are out of date, and are to be {@linkplain #onGivenUp
+   * abandoned}.
+   */
+  default boolean disownsMulticasts() {
+    return false;
+  }
+
+  /**
    * Returns a hash of the state. Members continually compare their hashes at equal positions. The
    * default hashes a {@link #snapshot}, so equal states must have equal snapshots. An application
    * with a large state should maintain its hash incrementally, and override {@link #digestOf} too.

@@ -102,6 +102,12 @@ final class StallEviction {
     abandon();
   }
 
+  void abandonIfDisowned() {
+    if (!pendingMulticasts.isEmpty() && application.disownsMulticasts()) {
+      abandon();
+    }
+  }
+
   /** Abandons the application's messages, if it has any, so that it confirms none of them. */
   void abandon() {
     if (!pendingMulticasts.hasAnyFor(Multicast.Audience.APPLICATION)) {
