@@ -11,11 +11,9 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -54,9 +52,6 @@ final class EditTimesTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a majority that falls behind looks like one that was corrected",
-      withExceptions = Violation.class)
   void aRightTimeIsNotSetBackByClocksThatFallBehind() {
     long rightMillis = timeOfNextEdit(D);
 
@@ -67,9 +62,6 @@ final class EditTimesTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stopped member's clock counts as last heard",
-      withExceptions = Violation.class)
   void theFastClockOfAStoppedMemberLetsNoOtherMoveTheTimeAhead() {
     setClocks(Duration.ofSeconds(200), F);
     fleet.crash(F);
@@ -79,6 +71,18 @@ final class EditTimesTest extends FleetScenario {
 
     long leadMillis = timeOfNextEdit(D) - fleet.server(A).wallMillis();
     require(leadMillis < 2_000, "one fast clock moves no time", "it is %d ms ahead", leadMillis);
+  }
+
+  @Test
+  void oneSlowClockMovesNoTimeBesideAMemberThatWasNeverHeard() {
+    fleet.runFor(CALM);
+    fleet.network().cut(D, F);
+    fleet.restart(D);
+    fleet.runFor(CALM);
+    fleet.crash(F);
+    setClocks(Duration.ofSeconds(-200), E);
+
+    assertNextEditIsDatedNow(D);
   }
 
   private void setClocks(Duration error, ServerId... servers) {
