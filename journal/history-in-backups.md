@@ -17,7 +17,7 @@ These were weighed by reasoning, and only the chosen ones were built.
 
 ## What failed
 
-An independent test found two flaws in the first version. It began at one replica's oldest edit, although another kept older ones. And the file with the states alone replaced the last one that had a history, which is now kept until a later backup is whole.
+An independent test found three flaws in the first version. It began at one replica's oldest edit, although another kept older ones. It took edits that a loss had just dropped for a jump. And the file with the states alone replaced the last one that had a history, which is now kept until a later backup is whole.
 A dead server also made each old board's first page a refusal, so that no history was saved. `RestoredHistoryTest` and `BackupDestinationTest` have a test for each.
 
 ## What is left

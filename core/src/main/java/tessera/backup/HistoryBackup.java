@@ -46,7 +46,7 @@ final class HistoryBackup {
         new ReadHistory(board, seq, (int) Math.min(ReadHistory.MAX_EDITS, cutSeq - seq)),
         answer -> {
           if (answer instanceof Answer.Edits page) {
-            readAfter(save(seq, page.events()));
+            onPage(seq, page.events().stream().filter(it -> it.seq() <= cutSeq).toList());
           } else if (isGone(answer)) {
             isInDoubt |= answer instanceof Answer.Refused;
             onGoneAfter(seq);
@@ -56,23 +56,30 @@ final class HistoryBackup {
         });
   }
 
-  /** Returns the {@code seq} that the page leads to. A page passes over a jump without a word. */
-  private long save(long seq, List<Event.Edit> page) {
+  /** A page passes over a jump without a word. */
+  private void onPage(long seq, List<Event.Edit> page) {
+    if (page.isEmpty()) {
+      // The cut is within the jump if a loss has taken edits since that the saved state has.
+      probe(
+          cutSeq,
+          () -> finish(false),
+          () -> {
+            append(List.of(new HistoryItem.Jump(seq, cutSeq)));
+            finish(true);
+          });
+      return;
+    }
     var items = new ArrayList<HistoryItem>();
     long reached = seq;
-    for (Event.Edit edit : page.stream().filter(it -> it.seq() <= cutSeq).toList()) {
+    for (Event.Edit edit : page) {
       if (edit.seq() - 1 > reached) {
         items.add(new HistoryItem.Jump(reached, edit.seq() - 1));
       }
       items.add(new HistoryItem.Applied(edit));
       reached = edit.seq();
     }
-    if (items.isEmpty()) {
-      items.add(new HistoryItem.Jump(seq, cutSeq));
-      reached = cutSeq;
-    }
     append(items);
-    return reached;
+    readAfter(reached);
   }
 
   /** If expiry has overtaken this backup, what it has saved so far would leave a gap. */

@@ -251,7 +251,9 @@ public final class EditHistory {
 
   /** Returns the {@code seq} of the oldest edit that is kept, or of the next edit if none is. */
   public long oldestSeq() {
-    return jumps.seqOf(stream.first());
+    // A reader that went back to older edits would meet the discarded ones again.
+    long discarded = lost().contains(discardedElsewhere) ? discardedElsewhere : 0;
+    return jumps.seqOf(Math.max(stream.first(), discarded + 1));
   }
 
   /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */

@@ -81,10 +81,16 @@ class KeptCopyTest {
       assertThat(call("GET", "/v1/boards/" + copy + query, "").text()).contains("B1", "B2");
     }
     assertThat(call("GET", "/v1/boards/" + copy + "?atLeast=3", "").code()).isEqualTo(409);
-    var history = call("GET", "/v1/boards/" + copy + "/history?after=" + after, "").json();
-    assertThat(
-            history.path("events").valueStream().map(it -> it.at("/ops/0/addBerths/0").asString()))
-        .containsExactlyElementsOf(List.of("B1", "B2").subList((int) after, 2));
+    // A page ends at the copy's checkpoint, and only an empty one marks the end.
+    var berths = new ArrayList<String>();
+    for (int before = -1; before < berths.size(); ) {
+      before = berths.size();
+      call("GET", "/v1/boards/" + copy + "/history?after=" + (after + before), "")
+          .json()
+          .path("events")
+          .forEach(it -> berths.add(it.at("/ops/0/addBerths/0").asString()));
+    }
+    assertThat(berths).containsExactlyElementsOf(List.of("B1", "B2").subList((int) after, 2));
     assertThat(call("GET", "/v1/boards/" + copy + "/history?after=0", "").code())
         .isEqualTo(after == 0 ? 200 : 410);
   }

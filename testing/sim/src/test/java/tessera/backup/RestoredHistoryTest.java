@@ -113,6 +113,29 @@ final class RestoredHistoryTest {
   }
 
   @Test
+  void editsThatALossTakesDuringTheBackupAreNotPassedOverInSilence() {
+    UnaryOperator<ClusterClient> afterLoss =
+        cluster ->
+            (request, then) ->
+                cluster.ask(
+                    request,
+                    answer ->
+                        then.accept(
+                            request instanceof BackupRequest.ReadHistory read
+                                ? pageOfSurvivorAt(5, read.after())
+                                : answer));
+
+    assertThat(restore(backUp(afterLoss), false).withoutHistory()).isOne();
+    assertThat(ask(new Request.History("north", 5, 1))).isInstanceOf(Answer.Invalid.class);
+  }
+
+  private Answer pageOfSurvivorAt(int keptSeq, long after) {
+    return after > keptSeq
+        ? Answer.Invalid.inGap(keptSeq)
+        : new Answer.Edits(past.subList((int) after, keptSeq));
+  }
+
+  @Test
   void aHistoryThatCannotBeReadCostsNoState() {
     BackupArchive archive =
         backUp(
