@@ -173,7 +173,7 @@ public final class Adoption {
 
   /** Returns whether a replica would lose history if an adoption set it aside now. */
   public boolean mustWait() {
-    return boards.all().stream().anyMatch(Board::needsLoggedMessages);
+    return groups.needsLoggedMessages();
   }
 
   /** Lists the boards on which an adoption could have an effect, by their groups' numbers. */

@@ -131,6 +131,26 @@ class ReturningServerTest extends TwoDirectoriesScenario {
     assertConfirmedEditsAreKept(C);
   }
 
+  @Test
+  void itsEraIsNotSetAsideWhileItImportsItsHistory() {
+    leaveALaterEraWithG();
+    fleet.crash(G);
+    fleet.restart(E, F);
+    fleet.runFor(AGES);
+    vouchFor(E, F);
+    fleet.restart(G);
+    fleet.runFor(AGES);
+    var adoption = new Command.AdoptServers(List.of(G), true, true);
+
+    fleet.server(G).replicas().forEach(replica -> replica.setImporting(true));
+    ask(adoption, C);
+    assertThat(fleet.server(G).metric("set_aside_lost_copies")).isZero();
+
+    fleet.server(G).replicas().forEach(replica -> replica.setImporting(false));
+    order(adoption, C);
+    assertThat(fleet.server(G).metric("set_aside_lost_copies")).isPositive();
+  }
+
   /** G's mirror has the board as deleted or as closing, and G has no copy, so it joins at once. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
