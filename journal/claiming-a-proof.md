@@ -29,4 +29,4 @@ The last rule also closes a gap of the first design, in which a second copy coul
 
 A keeper that restarts has forgotten its answers, so the deposit needs a `vouch`. Logging them would help only if the depositor knew the keeper's lineage, and naming it by a view number lets a replaced keeper and its successor both answer.
 
-A replica deposits only with a peer that is not slow, because a server that is stopping calls itself slow. If every peer is slow, the proof stays with the mark, and does not outlast a reboot.
+A replica deposits only with a peer that is not slow, because a server that is stopping calls itself slow. If every peer is slow, or it has met none since its start, the proof stays with the mark, and does not outlast a reboot. `LostProofTest` has both as expected failures.

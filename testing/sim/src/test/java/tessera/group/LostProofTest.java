@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
@@ -104,6 +106,33 @@ class LostProofTest extends GroupScenario {
       confirmVia(E);
       fleet.runFor(AGES);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a slow peer may be stopping too, so it is not made the keeper",
+      withExceptions = AssertionFailedError.class)
+  void aCleanStopBesideASlowPeerCostsNoProofAfterAReboot() {
+    fleet.server(D).inNextTurn(() -> fleet.server(D).node(0).stack().setStarved(true));
+    fleet.runUntil(() -> server.node(0).stack().liveness().isSlow(D));
+    server.stayBooted(false);
+    stopCleanly();
+
+    assertThatTheBoardGoesOnAfterARestart();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a process that has met no peer knows no keeper to name",
+      withExceptions = AssertionFailedError.class)
+  void norDoesACleanStopBeforeAnyPeerWasMet() {
+    network.partition(List.of(E));
+    fleet.restart(E);
+    server.stayBooted(false);
+    stopCleanly();
+    network.heal();
+
+    assertThatTheBoardGoesOnAfterARestart();
   }
 
   private void stopCleanly() {
