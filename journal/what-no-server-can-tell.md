@@ -27,4 +27,3 @@ These cases are not impossible. The designs were judged by argument only.
 - **A kept copy could be replicated,** or moved by a drain. Loading its state as a board would lose its history, which is what tells the operator what to redo. It needs a transfer of a set-aside log with its archive. Until then a drain does not clear its server.
 - **An adoption could issue an era above the one that it sets aside,** so that the other side's watches go on. A `seq` must never go back, and clients take an ended watch for a deletion, so nothing less will do.
   But an era needs a report from each member, so a failure during it would stall a board that had worked.
-- **A member's fence could spare a directory that has worked without that member.** An idle directory leaves no evidence of when it worked, and a wrong guess would let [a fenced side take over](bug-fenced-side-takes-over.md).

@@ -152,7 +152,7 @@ public final class Fence implements DirectoryMirror.Listener {
   }
 
   /**
-   * Whether this server's own fence binds its directory, even if that works again. A member that
+   * Whether this server's own fence may bind its directory, even if that works again. A member that
    * re-ranked would itself be the vote by which the fenced side takes the clients back.
    */
   boolean speaksForDirectory() {

@@ -17,26 +17,38 @@ import tessera.runtime.Clock;
 /**
  * Hands this server's own fence over to the directory, as soon as that answers. A server outside
  * the directory reaches its verdict anew first. It may have been cut off from a working directory,
- * and must not fence its whole fleet on that ground.
+ * and must not fence its whole fleet on that ground. So does a member whose directory has worked
+ * without it since before it was fenced. Any other member binds its directory, which would
+ * otherwise take the clients back without a command.
  */
 public final class FenceRecorder {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
   private final Fence fence;
   private final DirectoryProbe probe;
+  private final DirectoryUptime uptime;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
+  private final Clock clock;
   private final Clock.Timer timer;
   private boolean isBusy;
+  private boolean hasUnrecorded;
+
+  /** When the unrecorded fence rose, or never if an earlier process raised it. */
+  private long raisedNanos = Clock.NEVER;
 
   public FenceRecorder(
       Fence fence,
       DirectoryProbe probe,
+      DirectoryUptime uptime,
       DirectoryMirror mirror,
       DirectoryClient directory,
       Clock clock) {
     this.fence = fence;
     this.probe = probe;
+    this.uptime = uptime;
+    this.clock = clock;
+    this.hasUnrecorded = !fence.unrecorded().isEmpty();
     this.mirror = mirror;
     this.directory = directory;
     this.timer = clock.timer(this::step);
@@ -53,7 +65,10 @@ public final class FenceRecorder {
   }
 
   private void wake() {
-    if (!fence.unrecorded().isEmpty()) {
+    boolean had = hasUnrecorded;
+    hasUnrecorded = !fence.unrecorded().isEmpty();
+    if (hasUnrecorded) {
+      raisedNanos = had ? raisedNanos : clock.nanos();
       timer.setWithin(0);
     }
   }
@@ -68,16 +83,21 @@ public final class FenceRecorder {
   private void onChecked(Health health) {
     if (health == Health.SILENT || !fence.isMirrorCurrent()) {
       pause();
-      return;
+    } else if (health == Health.WORKS && fence.speaksForDirectory() && raisedNanos != Clock.NEVER) {
+      uptime.checkSince(raisedNanos, fence.rivals(), this::settle);
+    } else {
+      settle(health == Health.WORKS && !fence.speaksForDirectory());
     }
+  }
+
+  private void settle(boolean works) {
     FenceRecord record = fence.record();
-    boolean works = health == Health.WORKS && !fence.speaksForDirectory();
     fence.forgetUnrecorded(
         entry ->
             entry.lifts() != record.lifts()
                 || !Verdict.of(mirror.directory().clusterId(), works, entry.rival()).fences()
                 || record.with(entry.rival()).isEmpty());
-    if (fence.unrecorded().isEmpty()) {
+    if (fence.unrecorded().isEmpty() || !fence.isMirrorCurrent()) {
       pause();
     } else {
       Standing rival = fence.unrecorded().get(0).rival();

@@ -65,6 +65,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   private final Fence fence;
   private final FenceRecorder recorder;
   private final DirectoryProbe probe;
+  private final DirectoryUptime uptime;
   private final DirectoryMirror mirror;
   private final ForeignCalls calls;
   private final Clock clock;
@@ -85,6 +86,7 @@ public final class Meetings implements ClusterCheck.Fencing {
       Fence fence,
       FenceRecorder recorder,
       DirectoryProbe probe,
+      DirectoryUptime uptime,
       DirectoryMirror mirror,
       ForeignCalls calls,
       Clock clock) {
@@ -95,6 +97,7 @@ public final class Meetings implements ClusterCheck.Fencing {
     this.fence = fence;
     this.recorder = recorder;
     this.probe = probe;
+    this.uptime = uptime;
     this.mirror = mirror;
     this.calls = calls;
     this.clock = clock;
@@ -235,8 +238,7 @@ public final class Meetings implements ClusterCheck.Fencing {
         cluster,
         own -> {
           onMet(own.standing(), other, lifts);
-          boolean isChallenged = other.standing().works() && hasPrevailedOver(other.standing());
-          answer.accept(introduction(own.standing().works() || isChallenged));
+          answer.accept(introduction(own.standing().works()));
         });
   }
 
@@ -258,8 +260,8 @@ public final class Meetings implements ClusterCheck.Fencing {
   }
 
   /**
-   * Whether a member of that ancestor has given way to this side, which serves. This side then
-   * counts as working, so that the ancestor cannot outrank it before it has recorded its fence.
+   * Whether a member of that ancestor has given way to this side, which serves. This side then does
+   * not give way in turn, until that member has recorded its fence or has withdrawn it.
    */
   private boolean hasPrevailedOver(Standing other) {
     ClusterId own = adoption.cluster();
@@ -275,7 +277,9 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   private Report.Introduction introduction(boolean works) {
     return new Report.Introduction(
-        new Standing(self.server(), self.address(), adoption.cluster(), works), fence.rivals());
+        new Standing(self.server(), self.address(), adoption.cluster(), works),
+        fence.rivals(),
+        uptime.millis());
   }
 
   /** A meeting counts only if this server was not adopted, and nobody was struck off, meanwhile. */

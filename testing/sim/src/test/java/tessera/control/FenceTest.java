@@ -26,6 +26,7 @@ import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
@@ -376,6 +377,43 @@ class FenceTest extends TwoDirectoriesScenario {
     for (int polls = 0; polls < 30; polls++) {
       assertThat(add("stale " + polls, B)).isNotInstanceOf(Answer.Confirmed.class);
     }
+  }
+
+  @Test
+  void aStrayAndOneMemberDoNotFenceAWorkingFleet() {
+    beginUnchecked(FleetLayout.of(5));
+    fleet.createBoard("north", A, B, D);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    fleet.network().partition(List.of(C, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(allBut(E), DirectoryApp.NAME, true), E);
+    fleet.restart(C);
+    fleet.runFor(AGES);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertOnlyTheseServe(allBut(E), "before");
+  }
+
+  @Test
+  void aMajorityThatWakesAfterAMemberWasFencedDoesNotTakeOver() {
+    beginUnchecked(FleetLayout.of(5).withSeeds(5));
+    fleet.createBoard("north", C, D, E);
+    fleet.runFor(AGES);
+    fleet.pause(A, B, C, D);
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(E), E);
+    fleet.resume(A);
+    fleet.runFor(AGES);
+    confirm("after the fence", E);
+
+    List.of(B, C, D).forEach(fleet::resume);
+    fleet.runFor(AGES);
+
+    assertOnlyTheseServe(List.of(E), "after the fence");
   }
 
   private void fenceAWhileBSleeps() {

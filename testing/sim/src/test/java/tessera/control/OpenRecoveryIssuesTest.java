@@ -108,27 +108,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
     Violation.require(!(last instanceof Event.Stalled), "a watch goes on or ends", "%s", last);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a member's fence binds its directory, even if that has worked without it",
-      withExceptions = Violation.class)
-  void aStrayAndOneMemberDoNotFenceAWorkingFleet() {
-    beginUnchecked(FleetLayout.of(5));
-    fleet.createBoard("north", A, B, D);
-    fleet.runFor(NOTICED);
-    fleet.crash(C);
-    fleet.network().partition(List.of(C, E));
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(allBut(E), DirectoryApp.NAME, true), E);
-    fleet.restart(C);
-    fleet.runFor(AGES);
-
-    fleet.network().heal();
-    fleet.runFor(AGES);
-
-    Violation.require(!isFenced(A), "one stray never stops a working fleet", "%s is fenced", A);
-  }
-
   private void beginWithNorth() {
     beginUnchecked(FleetLayout.of(6));
     fleet.createBoard("north", D, E, F);
