@@ -25,7 +25,6 @@ final class MoveCosts {
   private final long gainBytes;
 
   private final TreeMap<Long, Long> bytesBySegment = new TreeMap<>();
-  private long largestBaseBytes;
 
   MoveCosts(int segmentBytes, int batchBytes, int sectorBytes) {
     this.segmentBytes = segmentBytes;
@@ -40,18 +39,8 @@ final class MoveCosts {
     add(segment, bytes + bytes * batchOverheadBytes / batchBytes);
   }
 
-  /** Adds a ledger that is rewritten as a whole, with the records since its base. */
-  void addLedger(long segment, long baseBytes, long laterBytes, long frames) {
-    addWhole(segment, baseBytes + laterBytes, frames);
-    largestBaseBytes = Math.max(largestBaseBytes, baseBytes);
-  }
-
-  /** Returns the room without which the largest ledger can never move. */
-  long leastBytes() {
-    return ofCopy(largestBaseBytes, 0) + batchOverheadBytes;
-  }
-
-  private void addWhole(long segment, long bytes, long frames) {
+  /** Adds a ledger that is rewritten as a whole. */
+  void addWhole(long segment, long bytes, long frames) {
     add(segment, ofCopy(bytes, frames) + batchOverheadBytes);
   }
 

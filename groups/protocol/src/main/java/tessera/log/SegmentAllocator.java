@@ -15,10 +15,7 @@ import tessera.runtime.Disk;
 final class SegmentAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
 
-  /**
-   * The reserve counts against the log's budget, and grows to at most this fraction of it, unless
-   * one ledger alone needs more.
-   */
+  /** The reserve counts against the log's budget, and grows to at most this fraction of it. */
   private static final int BUDGET_PER_RESERVE = 4;
 
   private final Disk disk;
@@ -110,19 +107,12 @@ final class SegmentAllocator {
       return;
     }
     allMovesBytes = costs.totalBytes();
-    long wanted = segmentsFor(costs.neededBytes(oldest));
-    long share = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
-    long most = Math.max(share, segmentsFor(costs.leastBytes()));
+    // Rounding takes one segment, and another may be used up before a creation fails. Half of one
+    // is left for view changes.
+    long wanted = (costs.neededBytes(oldest) + segmentBytes / 2) / segmentBytes + 2;
+    long most = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
     spareSegments = Math.max(settings.spareSegments(), Math.min(wanted, most));
     checkForRoom();
-  }
-
-  /**
-   * Rounding takes one segment, and another may be used up before a creation fails. Half of one is
-   * left for view changes.
-   */
-  private long segmentsFor(long movedBytes) {
-    return (movedBytes + segmentBytes / 2) / segmentBytes + 2;
   }
 
   private void checkForRoom() {

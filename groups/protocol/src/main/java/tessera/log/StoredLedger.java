@@ -471,7 +471,7 @@ final class StoredLedger implements Ledger {
     } else if (isDivisible) {
       costs.addParts(segment, baseBytes(), contents.frames());
     } else {
-      costs.addLedger(segment, baseBytes(), contents.bytesAfterBase(), contents.frames());
+      costs.addWhole(segment, baseBytes() + contents.bytesAfterBase(), contents.frames());
     }
   }
 

@@ -171,23 +171,14 @@ final class FullDiskReserveTest {
   }
 
   @Test
-  void theReserveOutgrowsAQuarterOfTheBudgetForOneLargeLedger() {
-    goRoundWithTwelveSegmentsOn(45);
-  }
-
-  @Test
   @ExpectedToFail(
-      value = "a ledger moves as a whole, so the disk must hold it twice, with its padding",
+      value = "the reserve grows only to a quarter of the log's budget",
       withExceptions = AssertionError.class)
   void aLedgerOfOverAQuarterOfTheBudgetIsMoved() {
-    goRoundWithTwelveSegmentsOn(36);
-  }
-
-  private void goRoundWithTwelveSegmentsOn(long diskSegments) {
     rig = new LogFixture(1, SETTINGS.withBudgetBytes(40L * SEGMENT_BYTES));
     writeLedger(1, 12 * SEGMENT_BYTES);
     rig.settle();
-    rig.disk.setCapacity(diskSegments * SEGMENT_BYTES);
+    rig.disk.setCapacity(36L * SEGMENT_BYTES);
 
     goRound(100);
   }
