@@ -59,7 +59,7 @@ public final class HistoryCopier {
   private static final int MAX_PAGE_EDITS = 1_024;
 
   /** This is long, so that a slow link is not asked twice. A failed peer ends the wait sooner. */
-  private static final long PAGE_NANOS = MINUTES.toNanos(2);
+  static final long PAGE_NANOS = MINUTES.toNanos(2);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
   private static final long WRITE_NANOS = MILLISECONDS.toNanos(50);

@@ -1,7 +1,5 @@
 package tessera.board;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,8 +14,6 @@ import tessera.runtime.Clock;
 /** Asks a board's other members in turn for a page that a watcher needs, and this replica lacks. */
 record PeerPageReader(ServerId self, HistoryCopier.Sender sender, Clock clock)
     implements HistoryStore.PeerPages {
-  /** A failed peer ends the wait sooner. */
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(20);
 
   private static final int MAX_EDITS = 64;
 
@@ -44,7 +40,7 @@ record PeerPageReader(ServerId self, HistoryCopier.Sender sender, Clock clock)
         peers.next(),
         group.id(),
         request,
-        clock.nanos() + PATIENCE_NANOS,
+        clock.nanos() + HistoryCopier.PAGE_NANOS,
         answer -> {
           if (answer instanceof Answer.Edits edits && !edits.events().isEmpty()) {
             done.accept(edits.events());
