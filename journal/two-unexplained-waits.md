@@ -24,5 +24,5 @@ Linux grants a socket no more than `net.core.rmem_max`. That is not the cause, s
 
 ## The deaf server
 
-One run of the `deaf` workload, on saturated servers, had edits wait for the whole fault of 10 s. With `--servers 6 --size 0.03 --scale 0.01` on a busy host, the longest wait was 1.2 s, and no answer was wrong.
+One run of the `deaf` workload, on saturated servers, had edits wait for the whole fault of 10 s. With `--servers 6 --size 0.03 --scale 0.01` on a busy host, the longest wait was 1.2 s. At twice that rate, on three saturated cores, it was 2.2 s, and waits were normal again 4 s into the fault. No answer was wrong.
 Reading the failure detector found no state in which a deaf server stays trusted: its own heartbeats say that it hears nobody, and a backlog slows each of the two timeouts by at most four times. The run at full size has not been repeated.
