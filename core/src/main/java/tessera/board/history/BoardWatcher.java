@@ -258,7 +258,7 @@ public final class BoardWatcher {
   }
 
   private void onOwnPage(CatchUp catchUp, HistoryPage page) {
-    if (phase == catchUp && page.events().isEmpty() && page.outcome() != HistoryPage.Outcome.GONE) {
+    if (phase == catchUp && page.events().isEmpty()) {
       catchUp.withdrawRead =
           history.readFromPeers(
               board.name(), seq, catchUp.throughSeq - seq, edits -> onPage(catchUp, edits));

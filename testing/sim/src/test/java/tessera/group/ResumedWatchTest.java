@@ -1,5 +1,7 @@
 package tessera.group;
 
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.OptionalLong;
@@ -15,6 +17,21 @@ final class ResumedWatchTest extends HistoryScenario {
     beginWithALongHistory();
     refillSlowly(F);
 
+    requireThatAWatchResumesOnF();
+  }
+
+  @Test
+  void itGetsTheEditsThatOnlyItsOwnReplicaHasCut() {
+    beginWithALongHistory();
+    var folder = fleet.server(F).disk().archive();
+    folder.allow(folder.usedBytes() / 4);
+    fleet.runFor(ofSeconds(30));
+    assertThat(fleet.server(F).metric("archive_edits_cut_total")).isGreaterThan(EDITS / 2);
+
+    requireThatAWatchResumesOnF();
+  }
+
+  private void requireThatAWatchResumesOnF() {
     SimulatedWatch watch =
         fleet.planner("wall").via(F).watch(board, OptionalLong.of(EDITS / 2), false);
     fleet.runUntil(watch::isUpToDate);
