@@ -1,7 +1,10 @@
 package tessera.guard;
 
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tessera.app.App;
+import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.SelfCheckingState;
@@ -11,12 +14,16 @@ import tessera.app.VersionedState;
 
 /**
  * Copies every array that passes between a user's app and the server. The app may keep and change
- * its own, while the server's are in replay logs, messages and caches.
+ * its own, while the server's are in replay logs, messages and caches. It also counts what the
+ * edits of each state allocate, which bounds how much that state can have grown.
  */
 final class CopyingApp implements App {
   private final App app;
 
-  CopyingApp(App app) {
+  private final LongSupplier allocatedBytes;
+
+  CopyingApp(App app, LongSupplier allocatedBytes) {
+    this.allocatedBytes = allocatedBytes;
     this.app = app;
   }
 
@@ -45,14 +52,24 @@ final class CopyingApp implements App {
     return app.latestVersionNamedIn(opsJson.clone());
   }
 
-  private static State copying(State state) {
+  /** Returns whether the state's edits have allocated over this much since that was last true. */
+  static boolean hasAllocated(@Nullable State state, long bytes) {
+    if (state instanceof CopyingState own && own.editBytes > bytes) {
+      own.editBytes = 0;
+      return true;
+    }
+    return false;
+  }
+
+  private State copying(State state) {
     return state instanceof VersionedState versioned
         ? new CopyingVersionedState(versioned)
         : new CopyingState(state);
   }
 
-  private static class CopyingState implements SelfCheckingState {
+  private class CopyingState implements SelfCheckingState {
     private final State state;
+    private long editBytes;
 
     CopyingState(State state) {
       this.state = state;
@@ -60,12 +77,35 @@ final class CopyingApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
-      return state.apply(opsJson.clone(), seq);
+      byte[] copy = opsJson.clone();
+      long before = allocatedBytes.getAsLong();
+      Optional<Rejection> rejection = state.apply(copy, seq);
+      editBytes += allocatedBytes.getAsLong() - before;
+      return rejection;
     }
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
-      return state.hold(opsJson.clone());
+      return counting(state.hold(opsJson.clone()));
+    }
+
+    HoldAttempt counting(HoldAttempt attempt) {
+      if (!(attempt instanceof Hold hold)) {
+        return attempt;
+      }
+      return new Hold() {
+        @Override
+        public void apply(long seq) {
+          long before = allocatedBytes.getAsLong();
+          hold.apply(seq);
+          editBytes += allocatedBytes.getAsLong() - before;
+        }
+
+        @Override
+        public void release() {
+          hold.release();
+        }
+      };
     }
 
     @Override
@@ -84,7 +124,7 @@ final class CopyingApp implements App {
     }
   }
 
-  private static final class CopyingVersionedState extends CopyingState implements VersionedState {
+  private final class CopyingVersionedState extends CopyingState implements VersionedState {
     private final VersionedState versioned;
 
     CopyingVersionedState(VersionedState versioned) {
@@ -99,7 +139,7 @@ final class CopyingApp implements App {
 
     @Override
     public HoldAttempt holdAgain(byte[] opsJson) {
-      return versioned.holdAgain(opsJson.clone());
+      return counting(versioned.holdAgain(opsJson.clone()));
     }
   }
 }

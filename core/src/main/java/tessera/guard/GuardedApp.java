@@ -1,5 +1,6 @@
 package tessera.guard;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.app.App;
 import tessera.app.BadInputException;
@@ -20,8 +21,14 @@ public final class GuardedApp implements App {
   private final App app;
   private final String name;
 
+  /** Wraps an app whose allocations are not counted, as in a simulation. */
   public GuardedApp(App app, String version) {
-    this.app = new CopyingApp(app);
+    this(app, version, () -> 0);
+  }
+
+  /** Wraps an app, given what tells how many bytes the calling thread has allocated so far. */
+  public GuardedApp(App app, String version, LongSupplier allocatedBytes) {
+    this.app = new CopyingApp(app, allocatedBytes);
     this.name = app.name() + VERSION_MARK + version;
   }
 

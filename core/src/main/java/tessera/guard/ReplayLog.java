@@ -149,13 +149,20 @@ final class ReplayLog {
   long memoryBytes(Supplier<OptionalInt> jsonBytes) {
     if ((measuredAtStepBytes == 0 || HEAP_PER_JSON_BYTE * likelyJsonBytes() > memoryBytes())
         && likelyJsonBytes() - measuredBytes > measuredBytes / MEASURED_PER_NEW_BYTE) {
+      measure(jsonBytes);
+    }
+    return Math.max(memoryBytes(), HEAP_PER_JSON_BYTE * likelyJsonBytes());
+  }
+
+  /** Takes the length of the JSON, if there have been edits since it was last taken. */
+  void measure(Supplier<OptionalInt> jsonBytes) {
+    if (stepBytes > measuredAtStepBytes) {
       long length = jsonBytes.get().orElse(baseJson.length);
       growthPerStepByte =
           Math.max(1, (double) (length - measuredBytes) / (stepBytes - measuredAtStepBytes));
       measuredBytes = length;
       measuredAtStepBytes = stepBytes;
     }
-    return Math.max(memoryBytes(), HEAP_PER_JSON_BYTE * likelyJsonBytes());
   }
 
   long likelyJsonBytes() {

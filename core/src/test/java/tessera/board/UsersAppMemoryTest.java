@@ -322,7 +322,7 @@ class UsersAppMemoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "the JSON is not measured after each edit",
+      value = "the JSON is not measured after an edit that allocates little",
       withExceptions = AssertionError.class)
   void aStateThatOneSmallEditHasMultipliedFitsItsRestore() {
     growUnseenBy(600_000);
@@ -330,6 +330,26 @@ class UsersAppMemoryTest {
     long counted = ((GuardedState) replica.board.state()).memoryBytes();
 
     assertThat(counted).isGreaterThan(4L * replica.board.state().toJson().length * 4 / 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSmallEditThatAllocatesMuchIsCountedAtOnceAndAfterARestart(boolean isHeld) {
+    var guarded = new GuardedApp(app, "1", () -> app.addedBytes);
+    var state = (GuardedState) guarded.create(("0" + " ".repeat(100_000)).getBytes(UTF_8));
+
+    byte[] ops = "600000".getBytes(UTF_8);
+    if (isHeld) {
+      ((Hold) state.hold(ops)).apply(1);
+    } else {
+      state.apply(ops, 1);
+    }
+
+    assertThat(state.memoryBytes()).isGreaterThan(4 * 700_000);
+    assertThat(((GuardedState) guarded.restore(state.snapshot())).memoryBytes())
+        .isEqualTo(state.memoryBytes());
+    state.apply("0".getBytes(UTF_8), 2);
+    assertThat(state.memoryBytes()).isBetween(4 * 700_000L, 5 * 700_000L);
   }
 
   /** Makes a base of 100,000 bytes, and then adds so much with one small edit. */
@@ -413,6 +433,7 @@ class UsersAppMemoryTest {
   /** Its state is a zero that is followed by blanks. An edit says how many to add. */
   private static final class LengthApp implements App {
     int restores;
+    long addedBytes;
     long savedAndRestoredBytes;
     long unreadableLength = -1;
 
@@ -438,7 +459,9 @@ class UsersAppMemoryTest {
 
         @Override
         public Optional<Rejection> apply(byte[] opsJson, long seq) {
-          length += Integer.parseInt(new String(opsJson, UTF_8).strip());
+          int growth = Integer.parseInt(new String(opsJson, UTF_8).strip());
+          length += growth;
+          addedBytes += Math.max(0, growth);
           return Optional.empty();
         }
 

@@ -2,10 +2,12 @@ package tessera.server.apps;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -103,8 +105,12 @@ public final class AppJar {
     if (classes.isEmpty()) {
       throw new StartupException(file + " names no app; put its class's name in " + SERVICES);
     }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     return classes.stream()
-        .map(name -> new GuardedApp(instantiate(name, loader), version))
+        .map(
+            name ->
+                new GuardedApp(
+                    instantiate(name, loader), version, threads::getCurrentThreadAllocatedBytes))
         .toList();
   }
 
