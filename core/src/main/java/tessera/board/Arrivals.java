@@ -43,14 +43,14 @@ final class Arrivals {
   }
 
   /** Returns whether all of these servers have room reserved. */
-  boolean reserveOn(List<ServerId> newcomers, long bytes, boolean isRepair) {
+  boolean reserveOn(List<ServerId> newcomers, long bytes, MoveNeed need) {
     for (ServerId server : newcomers) {
       if (!reserved.containsKey(server)) {
         boolean mayTry = !server.equals(outgrown) || clock.nanos() >= retryNanos;
-        if (mayTry && memory.reserveOn(server, bytes, isRepair)) {
+        if (mayTry && memory.reserveOn(server, bytes, need)) {
           reserved.put(server, bytes);
         }
-      } else if (!isRepair
+      } else if (need != MoveNeed.REPAIR
           && !server.equals(outgrown)
           && group.lacksMemoryAt(server)
           && memory.isOutgrown(server, bytes)) {

@@ -202,12 +202,17 @@ final class BoardAccount {
     return countedBytes + (machine == null ? 0 : machine.dedupTable().bytes());
   }
 
+  /** Outcomes have a pool of their own, so they do not hold up a move that is needed. */
+  private long bytesToMove(MoveNeed need) {
+    return need == MoveNeed.NONE ? bytesToMove() : countedBytes;
+  }
+
   /** See {@link Board#reserveRoomOn}. */
-  boolean reserveOn(List<ServerId> newcomers, boolean isRepair) {
+  boolean reserveOn(List<ServerId> newcomers, MoveNeed need) {
     arrivals.releaseAllBut(newcomers);
     return newcomers.isEmpty()
         || (machine == null ? uploadBytes == 0 : isDirectory(machine))
-        || arrivals.reserveOn(newcomers, bytesToMove(), isRepair);
+        || arrivals.reserveOn(newcomers, bytesToMove(need), need);
   }
 
   /** Whether this server is not on the roster, and the board has its redundancy without it. */

@@ -21,6 +21,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.MoveNeed;
 import tessera.board.machine.SeqRanges;
 import tessera.directory.BoardEntry;
 import tessera.directory.ChangeRejection;
@@ -257,7 +258,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   private void redirectIfDue(BoardEntry board, Board replica, Founding founding) {
     if (clock.nanos() >= founding.nextRedirectNanos) {
       founding.nextRedirectNanos = clock.nanos() + RoomFinder.INTERVAL_NANOS;
-      DirectoryChange redirect = roomFinder.redirect(board, replica);
+      DirectoryChange redirect = roomFinder.redirect(board, replica, MoveNeed.NONE);
       if (redirect != null) {
         directory.submit(redirect, unused -> {});
       }

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.board.Board;
+import tessera.board.MoveNeed;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
@@ -39,10 +40,10 @@ final class RoomFinder {
    * Returns a change that sends the board to servers of its cells that have reported room for it,
    * or null. A server's report arrives only once it is monitored, and so counts at the next call.
    */
-  DirectoryChange.@Nullable Redirect redirect(BoardEntry board, Board replica) {
+  DirectoryChange.@Nullable Redirect redirect(BoardEntry board, Board replica, MoveNeed need) {
     Directory directory = mirror.directory();
     Predicate<ServerId> fits =
-        server -> server.sameHost(self) ? replica.fitsHere() : replica.fitsOn(server);
+        server -> server.sameHost(self) ? replica.fitsHere(need) : replica.fitsOn(server, need);
     List<ServerId> chosen = board.founding() == null ? board.newcomers() : board.involved();
     if (chosen.stream().allMatch(fits) || !directory.mayRedirect(board)) {
       return null;

@@ -67,6 +67,7 @@ class StalledBoardTest {
         List.of(),
         era,
         null,
+        null,
         null);
   }
 }

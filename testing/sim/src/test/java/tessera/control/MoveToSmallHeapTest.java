@@ -15,9 +15,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
+import tessera.api.Report;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 
 class MoveToSmallHeapTest extends FleetScenario {
   private static final long HEAP_BYTES = 2 << 20;
@@ -142,6 +146,45 @@ class MoveToSmallHeapTest extends FleetScenario {
     await(() -> !board.roster().contains(A));
     assertThat(board.roster()).containsExactlyInAnyOrder(B, C, E);
     confirm(board, E);
+  }
+
+  @Test
+  void statusSaysWhyADrainCannotFinishUntilTheHeapIsRaised() {
+    begin(1, 4);
+    restartWithHeap(HEAP_BYTES / 4);
+    SimulatedBoard board = largeBoard(0);
+
+    order(new Command.Drain(A), B);
+    fleet.runFor(Duration.ofSeconds(30));
+
+    assertThat(status(B).troubles())
+        .containsExactly(
+            new Report.Trouble("b0", "short_of_memory", List.of(A, B, C), List.of(D.name())));
+    restartWithHeap(HEAP_BYTES);
+    await(() -> !board.roster().contains(A));
+    assertThat(status(B).troubles()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the directory moves no board for lack of memory",
+      withExceptions = Violation.class)
+  void aBoardThatARepairHasPutOnASmallHeapGrowsAgainOnceALargeServerJoins() {
+    begin(1, 5, E);
+    restartWithHeap(700 << 10);
+    SimulatedBoard board = largeBoard(0);
+    fleet.crash(C);
+    fleet.runFor(Duration.ofSeconds(2));
+    order(new Command.Drain(C), A);
+    await(() -> board.roster().contains(D));
+
+    fleet.restart(E);
+    fleet.runFor(Duration.ofMinutes(2));
+
+    String[] ops = {Ops.book("new", "B1", 100, 101), Ops.annotate("new", 4_000)};
+    Submission edit = fleet.planner("ines").via(A).withAttempts(1).submit(board, ops);
+    fleet.runUntil(edit::isAnswered);
+    Violation.require(edit.isConfirmed(), "a fleet with room takes edits", "%s", edit.lastAnswer());
   }
 
   @Test

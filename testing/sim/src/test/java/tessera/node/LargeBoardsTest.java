@@ -60,12 +60,10 @@ final class LargeBoardsTest {
         HEAP_BYTES);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a board needs more free memory to move than it needed to grow",
-      withExceptions = Violation.class)
-  void aServerCanBeDrainedOntoAnEmptyOneWithTheSameHeap() {
-    SimulatedFleet fleet = withSmallHeaps(FleetLayout.of(4));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aServerCanBeDrainedOntoAnEmptyOneWithTheSameHeap(int lanes) {
+    SimulatedFleet fleet = withSmallHeaps(FleetLayout.of(4).withLanes(lanes));
     SimulatedBoard board = boardOf(fleet, "north", 108);
     assertThat(fleet.server(A).metric("board_state_bytes"))
         .isLessThan(fleet.server(D).metric("board_state_limit_bytes"));
