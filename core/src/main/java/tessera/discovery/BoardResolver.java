@@ -223,7 +223,8 @@ public final class BoardResolver {
     } else if (KeptCopyName.matches(name)) {
       failed.accept(BoardRefusals.keptCopy(name));
     } else if (mirror.isWhole()) {
-      directory.catchUp(deadlineNanos, () -> onCaughtUp(name, found, failed), failed::accept);
+      directory.catchUpForLookup(
+          deadlineNanos, () -> onCaughtUp(name, found, failed), failed::accept);
     } else {
       locations.fetch(new Command.Locate(name, false), deadlineNanos, found, failed);
     }

@@ -37,6 +37,11 @@ public final class DirectoryClient {
   private static final String CLUSTER_MARK = "@";
   private static final long CALL_NANOS = SECONDS.toNanos(5);
 
+  /** For this long after it was found out of reach, the directory is presumed to be so still. */
+  private static final long OUTAGE_NANOS = SECONDS.toNanos(5);
+
+  private static final long LOOKUP_IN_OUTAGE_NANOS = MILLISECONDS.toNanos(750);
+
   /** If the mirror stays behind for this long, it switches to another source. */
   private static final long LAG_NANOS = MILLISECONDS.toNanos(500);
 
@@ -98,6 +103,11 @@ public final class DirectoryClient {
   private final TreeSet<Long> openEdits = new TreeSet<>();
   private long lastEdit;
   private boolean barrierUnderWay;
+
+  /** The last barrier's refusal, if it found no majority. */
+  private Answer.@Nullable Refused outage;
+
+  private long outageNanos;
 
   public DirectoryClient(
       Member self,
@@ -190,6 +200,20 @@ public final class DirectoryClient {
   }
 
   /**
+   * Works like {@link #catchUp}, but soon gives up on a directory that was just out of reach, so
+   * that the client can try another server.
+   */
+  void catchUpForLookup(long deadlineNanos, Runnable caughtUp, Consumer<Answer.Refused> failed) {
+    Answer.Refused known = clock.nanos() - outageNanos < OUTAGE_NANOS ? outage : null;
+    if (known == null) {
+      catchUp(deadlineNanos, caughtUp, failed);
+    } else {
+      long soonNanos = Math.min(deadlineNanos, clock.nanos() + LOOKUP_IN_OUTAGE_NANOS);
+      catchUp(soonNanos, caughtUp, unused -> failed.accept(known));
+    }
+  }
+
+  /**
    * Runs the action once the mirror has reached the {@code seq} of this outcome. It runs at once if
    * the outcome has no {@code seq}, and after a few seconds at the latest.
    */
@@ -238,6 +262,11 @@ public final class DirectoryClient {
     if (answer instanceof Answer.Reached reached && reached.seq() < mirroredSeq) {
       mirror.onDirectoryBehind();
     }
+    boolean lacksMajority =
+        answer instanceof Answer.Refused refused
+            && refused.reason() == Answer.Refused.Reason.NO_MAJORITY;
+    outage = lacksMajority ? outOfReach(answer) : null;
+    outageNanos = clock.nanos();
     for (CatchUp waiting : served) {
       if (answer instanceof Answer.Reached reached) {
         waiting.await(reached.seq());

@@ -34,7 +34,7 @@ public final class DirectoryForwarder {
    * After this long, no further keeper is asked to locate a board. On a partition's minority side
    * each would search for the directory in vain, while the client should move to the other side.
    */
-  private static final long LOOKUP_NANOS = MILLISECONDS.toNanos(1_500);
+  private static final long LOOKUP_NANOS = MILLISECONDS.toNanos(900);
 
   private final Siblings<DirectoryForwarder> lanes;
   private final MirrorSubscriber mirrorSubscriber;

@@ -11,7 +11,6 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.check.Violation;
@@ -22,9 +21,6 @@ import tessera.sim.fleet.Submission;
 /** Tests servers that are cut off from the directory, and are asked about a board that is new. */
 final class MinorityLookupTest extends FleetScenario {
   @Test
-  @ExpectedToFail(
-      value = "they search for a keeper although they have long reached none",
-      withExceptions = Violation.class)
   void everyEditIsRefusedWithinASecond() {
     begin(1, 14, 7);
     makeBoards(9);

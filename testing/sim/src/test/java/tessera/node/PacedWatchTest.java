@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Event;
@@ -23,8 +25,9 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedWatch;
 
-/** Tests that a watch reads a history of 10 MB at its own client's pace. D has no replica. */
+/** Tests that a watch reads the history at its own client's pace. D has no replica. */
 final class PacedWatchTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(4).withLanes(2));
   private final SimulatedBoard board = fleet.createBoard("north", A, B, C);
@@ -60,16 +63,31 @@ final class PacedWatchTest {
     }
   }
 
+  @Test
+  void aWatcherThatACrowdsReplayKeepsFromItsEventsIsToldSoAndGetsThemLater() {
+    writeHistory(10);
+    SimulatedBoard other = fleet.createBoard("south", A, B, C);
+    SimulatedWatch watch = fleet.planner("omar").via(D).watch(other);
+    fleet.runUntil(watch::isUpToDate);
+    fleet.network().narrow(D, 20_000_000);
+    List<Reader> crowd = Stream.generate(() -> new Reader(D, false)).limit(100).toList();
+    fleet.runFor(ofSeconds(1));
+
+    fleet.runUntil(fleet.planner("ines").via(A).submit(other)::isConfirmed);
+    fleet.runFor(ofSeconds(5));
+
+    assertThat(watch.events())
+        .anyMatch(it -> it instanceof Event.Edit || it instanceof Event.Stalled);
+    long last = board.seq();
+    fleet.runUntil(
+        () -> watch.isUpToDate() && crowd.stream().allMatch(it -> it.seqs().contains(last)));
+  }
+
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,false"})
   void aPausedWatchWaitsWithoutHoldingUpAnother(boolean onMember, boolean local) {
     ServerId via = onMember ? B : D;
-    var writer = fleet.planner("ines").via(A).settling();
-    fleet.runUntil(writer.submit(board, book("aurora", "B1", 0, 10))::isConfirmed);
-    String[] ops = Collections.nCopies(50, annotate("aurora", 4_000)).toArray(String[]::new);
-    for (int i = 0; i < 50; i++) {
-      fleet.runUntil(writer.submit(board, ops)::isConfirmed);
-    }
+    writeHistory(50);
     fleet.network().narrow(D, 20_000_000);
     List<Long> all = LongStream.rangeClosed(2, board.seq()).boxed().toList();
 
@@ -88,5 +106,15 @@ final class PacedWatchTest {
 
     assertThat(slow.seqs()).isEqualTo(all);
     assertThat(slow.events).noneMatch(Event.Stalled.class::isInstance);
+  }
+
+  /** Confirms edits of 200 kB each. */
+  private void writeHistory(int edits) {
+    var writer = fleet.planner("ines").via(A).settling();
+    fleet.runUntil(writer.submit(board, book("aurora", "B1", 0, 10))::isConfirmed);
+    String[] ops = Collections.nCopies(50, annotate("aurora", 4_000)).toArray(String[]::new);
+    for (int i = 0; i < edits; i++) {
+      fleet.runUntil(writer.submit(board, ops)::isConfirmed);
+    }
   }
 }
