@@ -10,8 +10,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
+import tessera.sim.check.Violation;
 import tessera.sim.world.SimulatedArchive.ReadErrors;
 
 /** Reads of an archive's files fail, although no byte has changed. */
@@ -151,6 +153,26 @@ final class UnreadablePacksTest {
     archive.awaitUpkeep();
 
     owner.assertHoldsAllFrom(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a damaged or missing pack leaves no trace of the entries that it replaced",
+      withExceptions = Violation.class)
+  void aReplacedEntryDoesNotShowOnceItsSuccessorIsLost() {
+    owner.append(1, 100);
+    archive.awaitUpkeep();
+    Map<String, byte[]> older = archive.folder.image();
+    owner.rewind();
+    owner.append(1, 100);
+    owner.checkpoint();
+    archive.awaitUpkeep();
+    archive.folder.restore(older);
+    archive.restart();
+    archive.awaitUpkeep();
+
+    Violation.require(
+        owner.stream.missing().contains(501), "a history shows no replaced entry", "it holds one");
   }
 
   @Test
