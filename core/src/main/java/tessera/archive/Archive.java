@@ -82,7 +82,11 @@ public final class Archive {
         new Upkeep(store, room, this::noteAges, this::surveyItems, settings, log, clock, metrics);
     this.flushTimer = clock.timer(this::flush);
     this.added = metrics.counter("archive_edits_total", "Edits that were added to the history.");
-    metrics.gauge("archive_backlog_bytes", "History that waits to be written.", this::backlogBytes);
+    metrics.gauge(
+        "archive_backlog_bytes",
+        "History that waits to be written.",
+        Metrics.Merge.SUM,
+        this::backlogBytes);
     metrics.gauge(
         "archive_failing",
         "1 while it cannot be written.",

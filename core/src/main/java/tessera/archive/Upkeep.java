@@ -88,8 +88,10 @@ final class Upkeep {
     metrics.gauge(
         "archive_unreadable_files",
         "Files of history that give read errors.",
+        Metrics.Merge.SUM,
         () -> unreadablePacks);
-    metrics.gauge("archive_bytes", "The size of the history on disk.", () -> bytes);
+    metrics.gauge(
+        "archive_bytes", "The size of the history on disk.", Metrics.Merge.SUM, () -> bytes);
     metrics.gauge(
         "archive_full_percent",
         "How much it takes of its share of the disk, or of what other files leave if that is less.",

@@ -15,10 +15,12 @@ final class ReplicaStatusCounts {
     metrics.gauge(
         "replicas_stalled",
         "Replicas that are out of touch with a working majority.",
+        Metrics.Merge.SUM,
         stalled::size);
     metrics.gauge(
         "replicas_catching_up",
         "Replicas that have yet to draw level with their group.",
+        Metrics.Merge.SUM,
         catchingUp::size);
   }
 

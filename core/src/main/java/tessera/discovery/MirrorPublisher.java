@@ -46,7 +46,11 @@ public final class MirrorPublisher implements DirectoryMirror.Listener {
     this.mirror = mirror;
     this.starter = clock.timer(this::feedAll);
     this.trimTimer = clock.timer(() -> keepLatest(EDITS_AT_REST));
-    metrics.gauge("mirrors_fed", "Servers whose mirror is fed by this one's.", followers::size);
+    metrics.gauge(
+        "mirrors_fed",
+        "Servers whose mirror is fed by this one's.",
+        Metrics.Merge.SUM,
+        followers::size);
     mirror.addListener(this);
   }
 

@@ -73,7 +73,8 @@ public final class PresenceRelay {
     this.clock = clock;
     this.passed = metrics.counter("presence_passed_total", "Presence passed to a seat or a peer");
     this.dropped = metrics.counter("presence_dropped_total", "Presence over a limit, or overtaken");
-    metrics.gauge("presence_rooms", "Boards whose presence somebody wants", byBoard::size);
+    metrics.gauge(
+        "presence_rooms", "Boards whose presence somebody wants", Metrics.Merge.SUM, byBoard::size);
     links.register(Links.Protocol.PRESENCE, new Receiver());
   }
 

@@ -110,10 +110,12 @@ final class UdpSocket implements Network, Closeable {
     metrics.gauge(
         "datagrams_unsent_total",
         "Datagrams that the socket could not send: no route, no room, or an unresolved name.",
+        Metrics.Merge.SUM,
         () -> sender.unsent() + notHandedOver);
     metrics.gauge(
         "datagrams_misdirected_total",
         "Datagrams that the kernel gave to the wrong thread, which handed them over.",
+        Metrics.Merge.SUM,
         () -> misdirected);
   }
 

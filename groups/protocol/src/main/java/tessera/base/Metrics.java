@@ -49,16 +49,15 @@ public final class Metrics {
         name,
         unused -> {
           var counter = new Counter();
-          gauge(name, help, counter::value);
+          gauge(name, help, Merge.SUM, counter::value);
           return counter;
         });
   }
 
-  /** Adds a gauge whose values add up over a server's lanes. */
-  public void gauge(String name, String help, LongSupplier value) {
-    gauge(name, help, Merge.SUM, value);
-  }
-
+  /**
+   * Adds a gauge. One that describes the whole server must not be summed, or it would be multiplied
+   * by the number of lanes that report it.
+   */
   public void gauge(String name, String help, Merge merge, LongSupplier value) {
     byName.put(name, new Metric(name, help, merge, value));
   }

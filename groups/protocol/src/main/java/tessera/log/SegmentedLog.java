@@ -83,8 +83,16 @@ public final class SegmentedLog implements Log {
         new SegmentReclaimer(segments, writer, carrier, pins, inOrder, settings, clock, metrics);
     rewriter = new LedgerRewriter(writer, pins, settings, clock, metrics);
     disk.onLoss(rewriter::onLost);
-    metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
-    metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
+    metrics.gauge(
+        "log_segments",
+        "Segments on disk, spare ones included.",
+        Metrics.Merge.SUM,
+        segments::count);
+    metrics.gauge(
+        "log_backlog_bytes",
+        "Bytes that wait to be synced.",
+        Metrics.Merge.SUM,
+        writer::backlogBytes);
     metrics.gauge(
         "log_disk_full",
         "1 while the disk is full.",

@@ -28,6 +28,7 @@ final class CertificateMonitor {
     metrics.gauge(
         "certificate_expiry_time_seconds",
         "When the TLS certificate or its chain expires, in Unix time; 0 without TLS.",
+        Metrics.Merge.MAX,
         () -> tls == null ? 0 : tls.expiry().getEpochSecond());
     if (tls != null) {
       var monitor = new CertificateMonitor();

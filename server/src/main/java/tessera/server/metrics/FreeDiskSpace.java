@@ -27,8 +27,16 @@ public final class FreeDiskSpace {
   public static void report(Path folder, Metrics metrics) {
     var space = new FreeDiskSpace(folder);
     space.measure();
-    metrics.gauge("disk_free_bytes", "Room left for the data folder.", () -> space.freeBytes);
-    metrics.gauge("disk_size_bytes", "The size of its file system.", () -> space.sizeBytes);
+    metrics.gauge(
+        "disk_free_bytes",
+        "Room left for the data folder.",
+        Metrics.Merge.MAX,
+        () -> space.freeBytes);
+    metrics.gauge(
+        "disk_size_bytes",
+        "The size of its file system.",
+        Metrics.Merge.MAX,
+        () -> space.sizeBytes);
     Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("disk-space", true))
         .scheduleWithFixedDelay(space::measure, PERIOD_SECONDS, PERIOD_SECONDS, SECONDS);
   }

@@ -124,7 +124,10 @@ public final class LaneThreads implements ServiceThread, Lanes {
   public void run(List<Node> nodes, AuditLog auditLog) {
     this.auditLog = auditLog;
     nodes.forEach(node -> boards.follow(node.self().server().lane(), node.boards()));
-    nodes.forEach(node -> node.metrics().gauge("lanes", "Threads that serve boards.", () -> 1));
+    nodes.forEach(
+        node ->
+            node.metrics()
+                .gauge("lanes", "Threads that serve boards.", Metrics.Merge.SUM, () -> 1));
     this.nodes = nodes;
     onEach(
         (lane, server) -> {

@@ -104,6 +104,7 @@ final class ProtocolThread implements ServiceLane {
         .gauge(
             "protocol_allocated_bytes_total",
             "Heap that the protocol thread has allocated.",
+            Metrics.Merge.SUM,
             ManagementFactory.getPlatformMXBean(ThreadMXBean.class)
                 ::getCurrentThreadAllocatedBytes);
     var work = new ClientWork(node);

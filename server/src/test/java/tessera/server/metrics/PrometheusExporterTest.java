@@ -14,7 +14,7 @@ final class PrometheusExporterTest {
     var metrics = new Metrics();
     metrics.counter("views_total", "Views.").add(3);
     metrics.counter("sent_bytes_total", "Bytes.").add(12_345_678_901L);
-    metrics.gauge("peers", "Peers.", () -> 2);
+    metrics.gauge("peers", "Peers.", Metrics.Merge.SUM, () -> 2);
     DurationHistogram waits = metrics.histogram("wait_seconds", "Waits.");
     for (long millis : new long[] {1, 2, 10_497}) {
       waits.record(MILLISECONDS.toNanos(millis));

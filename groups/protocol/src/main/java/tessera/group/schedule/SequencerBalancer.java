@@ -117,7 +117,11 @@ public final class SequencerBalancer {
     this.busyEntries = busyEntries;
     this.liveness = liveness;
     this.timer = clock.timer(this::onWindowEnded);
-    metrics.gauge("sequencer_load", "Entries that this server orders a second.", () -> load);
+    metrics.gauge(
+        "sequencer_load",
+        "Entries that this server orders a second.",
+        Metrics.Merge.SUM,
+        () -> load);
   }
 
   public Tally tally(TokenLoad tokenLoad) {

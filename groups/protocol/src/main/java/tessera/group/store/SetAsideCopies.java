@@ -81,11 +81,14 @@ public final class SetAsideCopies {
     metrics.gauge(
         "set_aside_copies",
         "Erased replicas that are still kept.",
+        Metrics.Merge.SUM,
         () -> oldestFirst.size() + lost.size());
-    metrics.gauge("set_aside_bytes", "The size of those copies.", () -> bytes + lostBytes);
+    metrics.gauge(
+        "set_aside_bytes", "The size of those copies.", Metrics.Merge.SUM, () -> bytes + lostBytes);
     metrics.gauge(
         "set_aside_lost_copies",
         "Those that may have edits that their board lacks: the kept copies.",
+        Metrics.Merge.SUM,
         this::lostCopies);
     byte[] state = hours.state();
     hour = state == null ? 0 : new Decoder(state).number();

@@ -92,30 +92,52 @@ public final class GatewayResources {
   }
 
   public void report(Metrics metrics) {
-    metrics.gauge("gateway_connections", "Clients' open connections.", connections::get);
-    metrics.gauge("gateway_max_connections", "How many there is room for.", this::maxConnections);
     metrics.gauge(
-        "gateway_arriving_bytes", "Requests that have yet to arrive whole.", arrivingBytes::sum);
+        "gateway_connections", "Clients' open connections.", Metrics.Merge.MAX, connections::get);
     metrics.gauge(
-        "gateway_watch_bytes", "What clients' watches are reckoned to take.", watches::usedBytes);
-    metrics.gauge("gateway_in_flight_bytes", "Requests awaiting an answer.", inFlight::usedBytes);
+        "gateway_max_connections",
+        "How many there is room for.",
+        Metrics.Merge.MAX,
+        this::maxConnections);
     metrics.gauge(
-        "gateway_unsent_bytes", "Answers and events not yet read by clients.", unsent::usedBytes);
+        "gateway_arriving_bytes",
+        "Requests that have yet to arrive whole.",
+        Metrics.Merge.MAX,
+        arrivingBytes::sum);
+    metrics.gauge(
+        "gateway_watch_bytes",
+        "What clients' watches are reckoned to take.",
+        Metrics.Merge.MAX,
+        watches::usedBytes);
+    metrics.gauge(
+        "gateway_in_flight_bytes",
+        "Requests awaiting an answer.",
+        Metrics.Merge.MAX,
+        inFlight::usedBytes);
+    metrics.gauge(
+        "gateway_unsent_bytes",
+        "Answers and events not yet read by clients.",
+        Metrics.Merge.MAX,
+        unsent::usedBytes);
     metrics.gauge(
         "gateway_overloads_total",
         "Requests and connections that the gateway had no room for.",
+        Metrics.Merge.MAX,
         overloads::sum);
     metrics.gauge(
         "gateway_slow_readers_total",
         "WebSockets closed because the client read too slowly.",
+        Metrics.Merge.MAX,
         slowReaders::get);
     metrics.gauge(
         "gateway_skipped_backlogs_total",
         "Backlogs of watchers in a crowd that were replaced by a snapshot.",
+        Metrics.Merge.MAX,
         laggardSnapshots::sum);
     metrics.gauge(
         "gateway_slow_senders_total",
         "Connections closed because a request took too long to arrive.",
+        Metrics.Merge.MAX,
         slowSenders::sum);
   }
 }
