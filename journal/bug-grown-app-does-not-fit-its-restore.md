@@ -43,4 +43,4 @@ The tester's reproductions of the last two pass now.
 
 ## What is left
 
-Edits that suddenly add far more than the earlier ones did are not seen until the next measurement. Until then the board counts for too little, so it can overfill the heap, and a restore can need a larger one (`UsersAppMemoryTest.aStateThatOneSmallEditHasMultipliedFitsItsRestore`, which is expected to fail). An app tells its size only through `toJson`, and calling that after every edit would make each edit cost as much as the whole state.
+Edits that suddenly add far more than the earlier ones did [were not seen until the next measurement](bug-small-edit-multiplies-a-users-state.md).

@@ -20,7 +20,7 @@ All these copies are charged to one count in `ServerHeap`, through claims on a `
 | A cached state that is larger than the cache | It is dropped after the turn. |
 | A snapshot that waits for a link, or is arriving from one | The read is refused as `overloaded`, or the feed is closed and opens again. |
 | The copies that a cut holds | The cut is refused. |
-| A large checkpoint | It waits. |
+| A large checkpoint, or the replay of a kept copy | It waits. |
 | A snapshot for a peer, or from one | The receiver asks again. |
 
 One copy for each purpose may overdraw the room, two for donors, and none for cuts. Without that, a board that is large for its heap could never be read or saved, and a flood of readers could stop checkpoints and repairs.

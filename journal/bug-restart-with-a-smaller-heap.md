@@ -22,3 +22,8 @@ A server records in its log the size of its heap, and the least heap in which it
 
 Format: one more ledger in disk format 9. It is written when the need has changed by a sixteenth and by 8 MiB. A folder of an earlier format has no record at its first start, so do not cut the heap in the same step as that upgrade.
 Availability: to cut a full server's heap, move or delete its boards first.
+
+## What is left
+
+Such a server serves none of its boards, although some would fit (`LargeBoardsTest.aServerThatRestartsWithASmallerHeapServesTheBoardsThatFit`, expected to fail). Leaving the large ones unopened was considered, and not built.
+A peer's first message opens a replica, and a survey reports an unopened one as no copy, so `accept-loss` could go on without the best log. A safe fix needs a replica that votes and reports from its log while it has no state.

@@ -23,5 +23,5 @@ The core still has no threads or locks: it is given the table of counts, which i
 
 - Lanes check for room and then take it without a lock, so each can pass the ceiling by one message or snapshot.
 - Boards may overrun their pools up to the ceiling, and connections have small allowances beyond their budgets. If all of that happened at once, it would still exceed the heap.
-- Each lane may queue one of the largest boards for a peer, and cache the JSON of one. That is why a new server takes at most one lane for each 448 MiB.
+- Copies of large states were not counted at all, which [ran a server out of memory](bug-lanes-each-take-the-whole-heap.md).
 - Admission is fair within each lane, and not across a server.

@@ -93,7 +93,7 @@ public final class BoardTable {
   }
 
   /** Returns the most that the replay of a kept copy may take: half of what the boards leave. */
-  public long roomForCopies() {
+  public long roomForReplay() {
     return resources.memory().freeHeapBytes() / 2;
   }
 

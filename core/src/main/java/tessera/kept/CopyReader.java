@@ -1,5 +1,6 @@
 package tessera.kept;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.app.App;
+import tessera.base.CopyRoom;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.group.api.SetAsideCopy;
@@ -26,14 +28,18 @@ import tessera.runtime.Clock;
  * Answers requests from this server's kept copies, by replaying them on a {@link Worker}. The
  * protocol thread only hands each piece from the disk to the worker.
  *
- * <p>One replay exists at a time, which bounds the memory. It stays for a while after its request,
- * so that the next page of history, or the retry of a read that took too long, goes on from there.
+ * <p>A lane has one replay at a time, which pauses while its server has no room for copies. It
+ * stays for a while after its request, so that the next page of history, or the retry of a read
+ * that took too long, goes on from there.
  */
 final class CopyReader {
   /** Beyond this many waiting requests, new ones are refused. */
   private static final int MAX_WAITING = 256;
 
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
+
+  private static final long ROOM_POLL_NANOS = MILLISECONDS.toNanos(100);
+  private static final CopyRoom.Purpose REPLAYS = new CopyRoom.Purpose("kept copies", 1);
 
   /** A request to one copy. The renumbering matters only for history. */
   record Job(
@@ -53,6 +59,8 @@ final class CopyReader {
   private final List<App> apps;
   private final LongSupplier roomBytes;
   private final BiConsumer<String, CopySummary> onReadThrough;
+  private final CopyRoom.Claim claim;
+  private final Clock.Timer roomTimer;
   private final Clock.Timer idleTimer;
   private final Counter replays;
   private final Counter refused;
@@ -67,6 +75,7 @@ final class CopyReader {
       SetAsideCopies setAside,
       List<App> apps,
       LongSupplier roomBytes,
+      CopyRoom copyRoom,
       BiConsumer<String, CopySummary> onReadThrough,
       Clock clock,
       Metrics metrics) {
@@ -75,7 +84,9 @@ final class CopyReader {
     this.roomBytes = roomBytes;
     this.onReadThrough = onReadThrough;
     this.worker = Worker.onTimersOf(clock);
-    this.idleTimer = clock.timer(() -> pass = null);
+    this.claim = copyRoom.claim(REPLAYS);
+    this.roomTimer = clock.timer(this::proceed);
+    this.idleTimer = clock.timer(this::dropPass);
     this.replays = metrics.counter("kept_copy_replays_total", "Replays of kept copies begun.");
     this.refused =
         metrics.counter("kept_copy_refusals_total", "Reads of kept copies that found no room.");
@@ -105,8 +116,12 @@ final class CopyReader {
       idleTimer.setAfter(IDLE_NANOS);
     } else {
       idleTimer.cancel();
-      isBusy = true;
-      advance(waiting.getFirst());
+      isBusy = pass == null || claim.tryHold(pass.replay().heapBytes());
+      if (isBusy) {
+        advance(waiting.getFirst());
+      } else {
+        roomTimer.setWithin(ROOM_POLL_NANOS);
+      }
     }
     answers.forEach(Runnable::run);
   }
@@ -126,9 +141,14 @@ final class CopyReader {
       }
     }
     if (pass != null && pass.replay().hasFailed()) {
-      pass = null;
+      dropPass();
     }
     return answers;
+  }
+
+  private void dropPass() {
+    pass = null;
+    claim.release();
   }
 
   private void advance(Job job) {

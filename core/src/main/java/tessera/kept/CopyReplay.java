@@ -58,6 +58,10 @@ final class CopyReplay {
     return !(request instanceof Request.History it) || it.after() >= pageAfter;
   }
 
+  long heapBytes() {
+    return salvage == null ? 0 : salvage.heapBytes();
+  }
+
   /** Goes one step further, towards the answer to a request that it {@link #mayServe}. */
   void advance(SetAsideCursor.Step step, Request request, long roomBytes) {
     forgetUpTo(request instanceof Request.History history ? history.after() : Long.MAX_VALUE);

@@ -18,6 +18,7 @@ import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.app.App;
+import tessera.base.CopyRoom;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.HistoryPage;
@@ -100,6 +101,7 @@ public final class KeptCopies {
       List<App> apps,
       RedundancyCheck redundancy,
       LongSupplier roomBytes,
+      CopyRoom copyRoom,
       Consumer<Runnable> afterSync,
       TimeoutQueue deadlines,
       Clock clock,
@@ -113,7 +115,8 @@ public final class KeptCopies {
     this.afterSync = afterSync;
     this.deadlines = deadlines;
     this.clock = clock;
-    this.reader = new CopyReader(setAside, apps, roomBytes, this::onReadThrough, clock, metrics);
+    this.reader =
+        new CopyReader(setAside, apps, roomBytes, copyRoom, this::onReadThrough, clock, metrics);
     this.examinationTimer = clock.timer(this::examineFirst);
     setAside.followLost(this::onSetAside);
     frozen.follow(() -> listener.run());
