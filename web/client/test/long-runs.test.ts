@@ -58,18 +58,26 @@ test("an edit in doubt holds back `settled` only on its own boards", async () =>
 });
 
 describe("an expired edit of a board that was not open, and whose oldest history is gone,", () => {
-  async function outcomeIf(fate: "lost" | "unanswered", oldestSeq: number) {
+  async function outcomeIf(fate: "lost" | "unanswered", oldestSeq: number, aheadMillis = 0) {
     const omar = await world.connect("omar");
     const omarEdits = () => omar.edit({ board: "notes", ops: [] });
     omarEdits();
     omarEdits();
     await world.run(10_000);
     const disk = new ModelDisk(world);
+    world.cluster.clockErrorMillis = aheadMillis;
     const before = await world.connect("ines", { store: disk.open() });
-    world.cluster.fate = () => fate;
+    world.cluster.fate = () => {
+      world.cluster.clockErrorMillis = 0;
+      return fate;
+    };
     before.edit({ board: "notes", ops: [APPEND] });
     await world.run(100);
     before.close();
+    if (aheadMillis > 0) {
+      world.cluster.fate = () => "served";
+      omarEdits();
+    }
     await world.run(400_000);
     world.cluster.fate = () => "served";
     omarEdits();
@@ -88,6 +96,13 @@ describe("an expired edit of a board that was not open, and whose oldest history
   // The client cannot tell this case from the next.
   test.fails("is applied if it was lost, and no edit from before it is kept", async () => {
     expect(await outcomeIf("lost", 3)).toEqual(["confirmed", [1]]);
+  });
+
+  test.fails("is not sent again if its time came from a clock that was ahead", async () => {
+    await outcomeIf("unanswered", 4, 20_000);
+
+    const appends = world.cluster.requests("edit").filter((it) => it.boards.notes?.length === 1);
+    expect(new Set(appends.map(({ client, n }) => `${client} ${n}`)).size).toBe(1);
   });
 
   test("is not sent again if it may be among the edits that are gone", async () => {

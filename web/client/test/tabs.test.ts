@@ -238,6 +238,22 @@ test.fails("a tab shows an edit once, although another has taken it over and sen
   expect(longest).toBeLessThan(2);
 });
 
+test.fails("an edit that was taken over is applied once, although the database is then deleted", async () => {
+  const opened = vi.spyOn(indexedDB, "open");
+  setNetwork(false);
+  append(await browser.connect("ines"), "taken");
+  await browser.run(200);
+  await browser.connect("ines", browser.tab({ blind: true }));
+  await browser.run(200);
+
+  for (const { value } of opened.mock.results) forceCloseDatabase(value.result);
+  await deleteDB("tessera");
+  setNetwork(true);
+  await browser.run(5_000);
+
+  expect(applied()).toEqual(["taken"]);
+});
+
 test("a loop of edits is stored in one transaction", async () => {
   setNetwork(false);
   const client = await browser.connect("ines");

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Eras;
@@ -105,6 +106,19 @@ final class StateMachineTest {
     north.ask(new MultiBoardStep.Release("north", 1));
 
     assertThat(north.board.isWoundUp()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the app can apply a committed part",
+      withExceptions = AssertionError.class)
+  void aBoardWhoseAppBreaksAHoldGoesOnByItself() {
+    commitADivisionByZero();
+
+    north.pass(Duration.ofMinutes(1));
+    north.deliverAll();
+
+    assertThat(north.board.machine().timestampQueue().isStuck()).isFalse();
   }
 
   private List<Answer> commitADivisionByZero() {
