@@ -22,6 +22,9 @@ import tessera.base.ServerId;
  * deadlock a view change.
  */
 public final class DonationQueue {
+  /** Scattered entries are read together with what lies between them, so fewer are sent at once. */
+  public static final int MAX_READ_BYTES = 4 << 20;
+
   private static final int SHARES = 8;
 
   /** Each receiver may have one large snapshot, so one slow receiver leaves a slot for the rest. */
@@ -198,9 +201,10 @@ public final class DonationQueue {
 
     /** While memory is short, a large snapshot within the limit is the receiver's one response. */
     boolean awaitsLarge() {
+      long nextBytes = Math.min(MAX_READ_BYTES, limit / 2); // Its size is known only at its turn.
       return sendingLarge != null
           && sendingLarge.bytes <= limit
-          && DonationQueue.this.bytes() + memory.used() >= limit;
+          && DonationQueue.this.bytes() + memory.used() + nextBytes >= limit;
     }
 
     boolean isLargeDue() {

@@ -28,8 +28,6 @@ import tessera.group.store.GroupLog;
  * checkpoint if that will do, because the current state may change before every attempt.
  */
 public final class StateTransferDonor {
-  /** Scattered entries are read together with what lies between them, so fewer are sent at once. */
-  private static final long MAX_READ_BYTES = 4 << 20;
 
   /** With two, one slow receiver does not hold up the others. */
   private static final CopyRoom.Purpose SNAPSHOTS = new CopyRoom.Purpose("donations", 2);
@@ -168,7 +166,7 @@ public final class StateTransferDonor {
       long through = fetch.view() == Fetch.DELIVERED ? delivered : groupLog.last();
       int maxBytes = settings.batchBytes() * Math.min(fetch.batches(), Fetch.MAX_BATCHES);
       long readBytes = groupLog.bytesToRead(from, through, maxBytes);
-      while (readBytes > MAX_READ_BYTES && maxBytes > settings.batchBytes()) {
+      while (readBytes > DonationQueue.MAX_READ_BYTES && maxBytes > settings.batchBytes()) {
         maxBytes /= 2;
         readBytes = groupLog.bytesToRead(from, through, maxBytes);
       }
