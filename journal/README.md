@@ -110,6 +110,7 @@ system as it is now, and explains its terms.
 - [Graceful shutdown on SIGTERM](handing-over.md). Rolling restarts without a failover.
 - [Measuring each kind of fault on real processes under load](failures-of-scale.md). Plots of the latency through each
   fault.
+- [A slow machine that rejoins late, and a deaf server](two-unexplained-waits.md).
 
 ### The log
 
@@ -121,6 +122,7 @@ system as it is now, and explains its terms.
   reclaims space.
 - [Pausing between the syncs of a busy log](resting-log.md). Tail latency that came from disk interrupts.
 - [A failed read is not data](failed-reads.md).
+- [The log keeps an image of what it could not read](log-images.md).
 
 ### Boards and applications
 
@@ -207,6 +209,8 @@ system as it is now, and explains its terms.
 - [Moves across a loss: votes are bound to eras, and halves are listed](moves-across-a-loss.md). What no rule can prevent, and how it is reported.
 - [A replacement is final: no supplanted log completes a quorum](replacement-is-final.md). A wait in place of a fork.
 - [A restart beside a dead server](restart-beside-a-dead-server.md). A process inherits its proof, and rosters do not shrink.
+- [An heir claims its proof](claiming-a-proof.md).
+- [Connected majorities that still wait](connected-majorities-that-wait.md).
 - [Using the nearest member](nearest-member.md). Clients measure distances, forwarders go by zones, and the token follows the editors.
 - [Judging rival sides through the API](simulating-rival-sides.md). A random simulation with an operator who follows the guide.
 - [Recovering the directory, checked on real servers](directory-recovery-on-real-servers.md). The stories that were run under load, and three bugs that they found.
@@ -214,10 +218,13 @@ system as it is now, and explains its terms.
 - [Which known issues are assumptions, and why](assumptions.md). The argument for each, and two cases where it did not hold.
 - [A deletion ends one era](a-deletion-ends-one-era.md).
 - [Rejections that an accepted loss takes](outcomes-that-a-loss-takes.md).
+- [Answers that a board cannot know](answers-that-a-board-cannot-know.md).
+- [Recoveries and foundings that no server can tell apart](what-no-server-can-tell.md).
 
 ### Operation and security
 
 - [Taking a consistent backup without pausing edits](backup.md). One consistent cut of 20,000 boards.
+- [The history in backups](history-in-backups.md).
 - [Surviving a duplicate server name, or a data folder from another cluster](wrong-name-wrong-folder.md). Two operator
   mistakes that must do no harm.
 - [Detecting changes to the wire and disk formats](format-versions.md). A test that fails when a format changes without
@@ -324,10 +331,11 @@ system as it is now, and explains its terms.
 - [Checks that do not depend on chance](checks-without-chance.md).
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md).
 - [What the fixes after `4ee577bd` cost](cost-of-format-12.md).
+- [Independent tests of `8b800b59` and the fixes since](independent-tests-of-8b800b59.md).
 
 ## Bugs
 
-Reviews of `c04ea8f6` and `4ee577bd` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
+Reviews of `c04ea8f6`, `4ee577bd` and `8b800b59` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
 which test shows it, and what the fix cost.
 
 ### Fixed, except for a known issue
@@ -339,11 +347,9 @@ Each leaves a case that is among [the known issues](../docs/known-issues.md#know
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
-- [An old disk from when its server was alone forked the group](bug-old-disk-of-a-sole-member.md)
 - [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
 - [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
-- [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 
@@ -372,28 +378,46 @@ What each leaves is [a known issue or an assumption](../docs/known-issues.md), a
 
 ### Fixed
 
-A few of these leave a narrower case, which their entry and the known issues describe.
+Some of these leave a narrower case, which their entry and the known issues describe.
 
 - [A board was 404 in the first moment of a restore](bug-404-as-a-restore-begins.md)
+- [A backup saved two boards under one name](bug-a-backup-has-one-name-twice.md)
 - [A copy gave up while the only holder rebooted](bug-a-copy-passes-over-a-silent-holder.md)
+- [A dead member was never replaced once old history had gone](bug-a-copy-waits-for-expired-edits.md)
+- [A damaged log freed sound history files](bug-a-damaged-log-frees-sound-history.md)
 - [A kept copy without a name](bug-a-kept-copy-without-a-name.md)
 - [A leaver erased its history before anybody had copied it](bug-a-leaver-goes-before-the-copy.md)
+- [A new history file took the name of a missing one](bug-a-pack-takes-a-missing-name.md)
+- [A history that had reached a quota showed as nearly empty](bug-a-quota-has-no-alert.md)
 - [A redundant copy could become the last one](bug-a-redundant-copy-was-the-last.md)
+- [A replaced history entry showed while its successor was unreadable](bug-a-replaced-entry-shows.md)
+- [A server that returned empty after it was replaced was ready too early](bug-a-replaced-server-is-ready-early.md)
+- [A restart renewed each subject's ration of audit records](bug-a-restart-renews-the-ration.md)
+- [A restored cluster had no history](bug-a-restore-has-no-history.md)
+- [A resumed watch got a snapshot although the history had its edits](bug-a-resumed-watch-skips-edits.md)
 - [A peer's snapshot erased edits that no peer had](bug-a-snapshot-erases-history.md)
+- [A survivor that needed a snapshot erased its history](bug-a-survivor-erases-its-history.md)
 - [Abandoned requests ran a server out of memory](bug-abandoned-requests.md)
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
 - [An adopted edit passed an earlier one of the same tab](bug-adopted-edit-passes-a-loaded-one.md)
 - [Adopted servers deleted a working board](bug-adoption-deletes-a-working-board.md)
+- [The dry run of an adoption did not announce a deletion](bug-adoption-deletes-unannounced.md)
 - [An adoption hid a board that was being made at the cut](bug-adoption-hides-an-abandoned-founding.md)
 - [A board's affinity forged rows in the list of boards](bug-affinity-forges-rows.md)
+- [An action started with its audit record on one disk](bug-an-audit-record-on-one-disk.md)
+- [An import dropped the history that it had not yet imported](bug-an-import-gives-up-history.md)
 - [A server that a board had outgrown could not be drained](bug-an-outgrown-server-is-never-drained.md)
+- [A history file with an unreadable index was never freed](bug-an-unreadable-pack-is-never-freed.md)
+- [An app found no resources in its own jar](bug-app-finds-no-resources.md)
 - [A user's app that kept the array it was given lost its board](bug-app-shares-its-arrays.md)
 - [A confirmed multi-board edit was held again](bug-applied-move-held-again.md)
+- [Clients retried an app's own reason `aborted`](bug-apps-reason-is-retried.md)
 - [The audit log called a deletion that happened invalid](bug-audit-calls-deletion-invalid.md)
 - [One bad bit spread to every copy of the audit log](bug-audit-damage-spreads.md)
 - [A damaged audit line stopped all administration](bug-audit-damage-stops-administration.md)
 - [Deleted audit files were not put back on a mounted volume](bug-audit-files-on-a-mounted-volume.md)
+- [`tessera audit` hid damaged records, and failed on an unreadable file](bug-audit-gaps-are-silent.md)
 - [A `--create` token filled three disks with audit records](bug-audit-records-fill-disks.md)
 - [The backup before an upgrade could not roll it back](bug-backup-cannot-roll-back.md)
 - [A backup during a restore held no boards](bug-backup-during-a-restore.md)
@@ -414,17 +438,23 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A crash on full disks lost the newest history](bug-checkpoint-passes-unwritten-history.md)
 - [Checkpoints under way held copies of their states without limit](bug-checkpoints-outside-the-budget.md)
 - [Clients took the descriptors that the log needed](bug-clients-take-the-descriptors.md)
+- [A copy on a cloned machine took a `vouch`](bug-clone-takes-a-vouch.md)
 - [The page erased a colleague's fields](bug-colleagues-fields-erased.md)
 - [Commands ignored `--token`, or printed it](bug-commands-mishandle-tokens.md)
 - [A comment or quotes became part of a setting](bug-comment-becomes-part-of-a-setting.md)
 - [A flood of connections took the descriptors that were kept for the log](bug-connections-take-descriptors.md)
 - [A working side lost to unedited survivors if the board had had more than one accepted loss](bug-contest-after-several-losses.md)
 - [Damage that a full disk had copied was not counted at a restart](bug-copied-damage-is-not-counted.md)
+- [Copies that only just seemed to fit used up the reserve](bug-copies-overrun-the-reserve.md)
 - [A checkpoint with a flipped bit was shown to readers after a restart](bug-corrupt-checkpoint-is-served.md)
 - [A corrupt replica was never rebuilt while one member was down](bug-corrupt-replica-without-a-third.md)
 - [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
+- [One user's costly edits held up other users' boards](bug-costly-edits-hold-up-a-lane.md)
+- [Many new boards with costly first states held up the directory](bug-costly-inits-hold-up-a-lane.md)
 - [A token that may make boards changed an existing board's retention](bug-create-token-changes-retention.md)
 - [A token for one name made any number of boards](bug-create-token-makes-recovered-boards.md)
+- [A crowd on one board silenced the watches of other boards](bug-crowd-silences-other-watches.md)
+- [A cut-off server took 1.5 s to refuse a board that it did not know](bug-cut-off-server-refuses-late.md)
 - [One bad bit in a copy that was set aside kept the log from shrinking](bug-damaged-copy-pins-the-log.md)
 - [A dash in a backup's name hid the report](bug-dash-in-a-backups-name.md)
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
@@ -436,13 +466,16 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A closed dialog took the focus back, and browser tests failed by chance](bug-dialog-takes-the-focus-back.md)
 - [A different edit under a used name was confirmed, and not applied](bug-different-edit-under-a-used-name.md)
 - [A board that had lost its name was read with other rights](bug-displaced-board-is-read-with-other-rights.md)
+- [A donor overdrew its budget by one response](bug-donor-overdraws-its-budget.md)
 - [A returning or slow receiver filled its donors' memory](bug-donors-run-out-of-memory.md)
 - [A drain aborted the moves that were under way](bug-drain-aborts-moves.md)
 - [`drain` ended while a move had just made the server a member](bug-drain-ends-while-a-move-arrives.md)
+- [A drain onto a server with the same heap never ended](bug-drain-onto-an-equal-heap.md)
 - [A tab that adopted an edit twice sent nothing more](bug-edit-adopted-twice.md)
 - [`editLatest` dropped an edit that a later one built on](bug-edit-latest-drops-a-needed-edit.md)
 - [After `editLatest`, two edits led one pipeline](bug-edit-latest-lets-edits-overtake.md)
 - [`editLatest` took an object for an array](bug-edit-latest-takes-an-object-for-an-array.md)
+- [Emptied files of the history and the audit log went unnoticed](bug-emptied-history-and-audit-files.md)
 - [Servers confirmed edits into files that a clean-up job had emptied](bug-emptied-log-files.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
 - [A restore that had ended came back with a survivor of the directory](bug-ended-restore-comes-back.md)
@@ -456,6 +489,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A server went on after a failed sync of its audit log](bug-failed-audit-sync-is-ignored.md)
 - [A server stopped for a namesake that did not exist](bug-false-namesake-on-another-side.md)
 - [A fenced side took over without a command](bug-fenced-side-takes-over.md)
+- [A few wrong clocks outvoted the right ones](bug-few-clocks-misdate-edits.md)
 - [A server whose link had flapped was kept out long afterwards](bug-flapping-server-kept-out.md)
 - [A flipped bit in the cached JSON of a board was shown for as long as the board was idle](bug-flipped-bit-in-cached-json.md)
 - [A board waited for ever for a flush that did not fit a member's disk](bug-flush-that-does-not-fit-the-disk.md)
@@ -466,6 +500,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The client said that a confirmed edit was not applied](bug-forgotten-version-taken-for-failed.md)
 - [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
 - [Founders that listed each other in different orders took half a minute to begin](bug-founders-in-another-order.md)
+- [A server that restarted often expired no history](bug-frequent-restarts-stop-expiry.md)
 - [A full copy-on-write disk stopped its server](bug-full-copy-on-write-disk.md)
 - [A board with one full disk stalled although a majority could work](bug-full-disk-and-a-second-fault.md)
 - [Repairs and new boards waited for ever on servers with full disks](bug-full-disks-are-chosen.md)
@@ -477,8 +512,11 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The guide's upgrade did not work between builds with different formats](bug-guide-promises-a-rolling-upgrade.md)
 - [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
 - [The resend of a half-applied move got 200](bug-half-move-gets-200.md)
+- [A half-applied move was called `reused`](bug-half-move-is-called-reused.md)
+- [A half-typed time overwrote a colleague's, unasked](bug-half-typed-time-overwrites.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
+- [After a loss, both clients applied a held edit twice](bug-held-edit-is-applied-twice.md)
 - [Held `json` patches crashed servers at every restart](bug-held-json-patches.md)
 - [A move that was held while its board was refilled never entered the history](bug-held-move-missing-from-history.md)
 - [A server that changed its advertised address caused a storm of hellos](bug-hello-storm-at-a-former-address.md)
@@ -506,6 +544,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
 - [An upgrade with many boards on a nearly full disk refused edits for good](bug-import-of-many-boards-fills-the-disk.md)
 - [An upgrade on a small disk erased old history](bug-import-on-a-small-disk-erases-history.md)
+- [The index of an earlier release's log filled the heap](bug-index-of-an-old-log-fills-the-heap.md)
 - [`init` founded a second cluster although a running one claimed its seeds](bug-init-passes-a-seeds-objection.md)
 - [`init` through a server with other seeds recorded a wrong roster for the directory](bug-init-records-a-wrong-directory.md)
 - [The TypeScript client resent an invalid edit for ever](bug-invalid-edit-resent.md)
@@ -516,18 +555,23 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The Java client hung if servers advertised names with an underscore](bug-java-client-hangs-on-underscores.md)
 - [The Java client logged a token that ended in a newline](bug-java-client-logs-a-token.md)
 - [The Java client never loaded a large board on a slow link](bug-java-client-on-a-slow-link.md)
+- [A Java session opened thousands of connections](bug-java-client-opens-a-connection-for-each-request.md)
 - [A resumed watch set the Java client's clock back](bug-java-client-takes-an-edits-time-for-the-clock.md)
 - [The Java client kept to a board's former roster](bug-java-former-roster.md)
 - [One exception from the supplier of tokens killed a Java session](bug-java-token-supplier-throws.md)
 - [The oracle of a JSON Patch test threw on a lawful move](bug-json-patch-oracle.md)
 - [A large `json` undo was sent without its guards](bug-json-undo-drops-its-guards.md)
 - [A `json` undo erased a colleague's edit](bug-json-undo-hits-another-element.md)
+- [The list of kept copies was wrong while their server was down](bug-kept-copies-are-listed-wrongly.md)
 - [A board of a user's app that got only multi-board edits could stay refused](bug-kept-edits-refuse-moves-for-good.md)
 - [The history of a kept copy gave way to other boards](bug-kept-history-gives-way.md)
 - [A watcher that lagged a little was charged for all that it had read](bug-lagging-watcher-charge.md)
+- [Readers of several large boards ran a server with several lanes out of memory](bug-lanes-each-take-the-whole-heap.md)
+- [A large bad area kept the log from shrinking](bug-large-bad-area-stops-the-log.md)
 - [A path that dropped only large datagrams hung a healthy member's edits](bug-large-datagrams-are-dropped.md)
 - [A large edit on a slow uplink never ended](bug-large-edit-on-a-slow-uplink.md)
 - [Large moves stayed on the heap, and ended servers](bug-large-moves-stay-on-the-heap.md)
+- [A write tore its synced neighbours](bug-large-write-units-tear-synced-data.md)
 - [A storage that refused all writes for minutes erased most of the history](bug-lasting-refusals-erase-history.md)
 - [An edit on a minority side was `unknown` and not `refused`, just over 2 s after the cut](bug-late-refusal-after-a-cut.md)
 - [An earlier `server remove` outranked a later `accept-loss`](bug-late-removal-outranks-a-loss.md)
@@ -538,6 +582,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The library founded a group again after its first servers had lost their disks](bug-library-founds-a-grown-group-again.md)
 - [The library's recipe for changing a roster killed members, and three smaller faults](bug-library-recipe-and-calls.md)
 - [The group library kept using arrays that its application could change](bug-library-shares-its-arrays.md)
+- [A program on the group library never left format 11](bug-library-stays-in-the-oldest-format.md)
 - [After a reload, a board was still briefly live without the planner's edits](bug-live-too-early-after-a-reload.md)
 - [The index of the log outgrew the heap](bug-log-index-outgrows-the-heap.md)
 - [Behind large idle boards the log grew to several times its documented size](bug-log-outgrows-its-budget.md)
@@ -545,6 +590,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A server warned on a machine with only a loopback interface](bug-loopback-only-warning.md)
 - [A move that was planned for the losing side took a member off the winner](bug-losers-target-removes-a-member.md)
 - [`accept-loss` misjudged the server that a board was moving to](bug-loss-during-a-move.md)
+- [A loss of the directory undid drains and removals](bug-loss-of-the-directory-undoes-drains.md)
 - [A decider that had lost its decision rejected a move that a voter had applied](bug-lost-decision-answered-rejected.md)
 - [A lost directory stranded boards that had lost nothing](bug-lost-directory-strands-boards.md)
 - [A segment could lose its last writes unseen](bug-lost-end-of-a-segment-unseen.md)
@@ -555,6 +601,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [Edits through several members at once outgrew the heap](bug-members-spend-the-same-room.md)
 - [A batch of membership messages could be too large for a link](bug-membership-batch-outgrows-a-link.md)
 - [A mirror stayed with a source that would never feed it](bug-mirror-keeps-a-dead-source.md)
+- [A board waited for a lane that no longer existed](bug-missing-lane-never-reports.md)
 - [A move to a deleted board was aborted for ever](bug-move-to-a-deleted-board.md)
 - [A move that was under way at the cut was half applied when the sides met](bug-move-under-way-at-a-mistaken-loss.md)
 - [A move that was under way at a mistaken `accept-loss` cost the working side](bug-move-under-way-counts-as-an-edit.md)
@@ -569,16 +616,20 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [One lost disk stalled a growing board whose newcomer had failed too](bug-newcomer-counts-as-a-lost-disk.md)
 - [A flood of connections could take the descriptors that the log needs](bug-no-descriptor-for-the-log.md)
 - [Under a faked clock, the log's first segment was never created](bug-no-segment-under-a-faked-clock.md)
+- [Two callers of `ok-to-stop` were both told yes](bug-ok-to-stop-agrees-twice.md)
 - [`ok-to-stop` counted on a server that was stopping](bug-ok-to-stop-counts-a-stopping-server.md)
 - [An old backup command wrote a file that could not be restored](bug-old-backup-command-writes-a-bad-file.md)
 - [The previous release could not restore its own command's backup](bug-old-command-saves-kept-copies.md)
+- [at this entry leaves open is now [a stated assumption](assumptions.md). The boards that an old seed makes now become kept copies, except in [one case](assumptions.md#where-the-argument-did-not-hold), which has the only expected failure that is left.](bug-old-disk-of-a-sole-member.md)
 - [An old disk of a sole survivor forked the board](bug-old-disk-of-a-sole-survivor.md)
 - [A sole seed's old disk gave out group numbers again](bug-old-seed-gives-out-group-numbers-again.md)
 - [One bad bit hid a whole copy that was set aside](bug-one-bad-bit-hides-a-copy.md)
 - [One board that was down stopped a feed to a healthy one](bug-one-board-holds-back-settled.md)
 - [One board of a user's app made a whole backup useless](bug-one-board-spoils-a-backup.md)
+- [One stuck board stopped the backup of all others](bug-one-board-stops-every-backup.md)
 - [One DNS lookup that hung delayed all others](bug-one-lookup-delays-all.md)
 - [One name for all seeds founded several clusters](bug-one-name-for-all-seeds.md)
+- [One lost sector hid a copy that was set aside](bug-one-sector-hides-a-copy.md)
 - [One server that turned a token down ended a Java watch](bug-one-server-ends-a-watch.md)
 - [`open` denied a board that had been made since](bug-open-denies-a-new-board.md)
 - [An undo, or the quay's form, erased a colleague's order of cranes](bug-order-of-cranes-is-overwritten.md)
@@ -604,23 +655,32 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [Text that was rejected after a reload was lost](bug-page-text-lost-after-reload.md)
 - [Undo took back an earlier edit than the last](bug-page-undo-passed-over-steps.md)
 - [Interrupted snapshots from many donors could fill the heap](bug-partial-snapshots-fill-the-heap.md)
+- [A patch changed another element after the edit before it was rejected](bug-patch-builds-on-a-rejected-edit.md)
 - [A patch with `"from": null` made the client diverge](bug-patch-with-an-unused-from.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
+- [A pending move had a crowd of new watchers closed](bug-pending-move-closes-a-crowd.md)
 - [A piped backup succeeded, and could not be restored](bug-piped-backup-has-other-output.md)
 - [`GET /v1/placement` had no deadline](bug-placement-deadline.md)
 - [A power loss during the founding of a library's group stopped it for good](bug-power-loss-during-a-founding.md)
+- [A server at its limit of connections did not answer `/healthz`](bug-probe-at-the-limit-of-connections.md)
+- [A cut or a crash during a restart lost the proof of the disk](bug-proof-lost-in-its-handover.md)
+- [The watch of a quiet board ended at a proxy's idle timeout](bug-quiet-watch-ends-at-a-proxy.md)
 - [Read errors ended servers whose logs were growing](bug-read-errors-end-busy-servers.md)
 - [A passing read error erased the history, and a lasting one stopped it](bug-read-errors-erase-the-history.md)
 - [Passing read errors made servers erase their sound logs](bug-read-errors-erase-the-log.md)
 - [Reads of several large boards at once ran a server out of memory](bug-reads-of-large-boards.md)
 - [A wiped server was ready before its own disk was](bug-ready-before-the-sync.md)
 - [A server without its history files was ready at once](bug-ready-without-history-files.md)
+- [A server was ready while it refused every user](bug-ready-without-the-providers-keys.md)
+- [Sectors that recovered stayed lost](bug-recovered-sectors-stay-lost.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
+- [A late copy of a rejected edit was applied after a loss](bug-rejected-edit-is-applied-after-a-loss.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
 - [`server remove` gave the all-clear for a server that never answered](bug-remove-clears-a-silent-server.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
 - [A deletion that was repeated was reported as a failure](bug-repeated-deletion-fails.md)
+- [A replaced edit was sent after a reload](bug-replaced-edit-is-sent-after-a-reload.md)
 - [Two seeds that were replaced together waited for each other](bug-replaced-seeds-wait-for-each-other.md)
 - [A replaced server that still ran forked its boards](bug-replaced-server-forks-the-board.md)
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
@@ -632,7 +692,9 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [The Java client resent into a server's backlog](bug-resends-into-a-backlog.md)
 - [The resend of a confirmed move was invalid](bug-resent-move-is-invalid.md)
 - [A resize kept a dead replica, and erased live ones](bug-resize-keeps-a-dead-replica.md)
+- [A respelled resend of an applied edit was `malformed` or `reused`](bug-respelled-resend-is-invalid.md)
 - [A resend that spelled a version otherwise was called reused](bug-respelled-version-is-reused.md)
+- [A restart during `accept-loss` needed a second command](bug-restart-during-accept-loss.md)
 - [A restart during the import of an old log erased history](bug-restart-during-import-erases-history.md)
 - [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
@@ -646,39 +708,52 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A folder that was restored with its boot mark passed for current](bug-restored-boot-mark.md)
 - [A restore reserved no room for the boards' recent clients](bug-restored-clients-are-not-reserved.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
+- [A watch that resumed far back was closed as too slow](bug-resumed-watch-is-closed-as-too-slow.md)
 - [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
 - [A server with a full disk kept a retired secret valid](bug-retired-secret-on-a-full-disk.md)
+- [A retired secret worked through a removed server](bug-retired-secret-through-a-removed-server.md)
 - [A server that had lost its keepers refused again every ten seconds](bug-retried-keepers-interrupt-lookups.md)
 - [A server that came back to a roster did not discount its first process](bug-returning-learner-is-not-admitted.md)
 - [Returning servers erased the only copies of a history](bug-returning-servers-erase-a-history.md)
 - [Two sides of a cluster went on for good on a whole network](bug-rival-sides-never-meet.md)
 - [A roster of three shrank to two](bug-roster-shrinks-to-a-short-target.md)
 - [Commands printed and took the wrong characters without a UTF-8 locale](bug-salvage-locale.md)
+- [Pinned servers restored another cluster's salvaged board](bug-salvage-names-no-cluster.md)
 - [`salvage` printed an old state of a damaged copy, and exited 0](bug-salvage-of-a-damaged-copy.md)
 - [An expired edit ended `unknown` on any board over a week old](bug-search-begins-in-expired-history.md)
 - [A second server with the same name ended the first](bug-second-server-ends-the-first.md)
 - [Repeating a rejected undo took back another edit](bug-second-undo-undoes-another-edit.md)
 - [An empty seed followed a wrong seed into the cluster that was being founded there](bug-seed-follows-a-wrong-founding.md)
+- [A server stopped for a namesake that was gone](bug-server-stops-for-a-namesake-that-is-gone.md)
+- [A server that woke beside a fenced one served with its votes](bug-server-wakes-beside-a-fenced-one.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](bug-setting-aside-runs-out-of-memory.md)
 - [A shared JSON parser made replicas of a user's app decide differently](bug-shared-parser.md)
 - [A short cut gave a deletion a final 409](bug-short-cut-fails-a-deletion.md)
+- [A board that had been far larger never moved to a server with room for it](bug-shrunken-board-never-moves.md)
 - [An edited side that was forced on a restarted server loses to a later side that nobody edited](bug-side-forced-after-a-restart.md)
 - [Two sides of a board both confirmed edits while the directory was down](bug-sides-wait-for-the-directory.md)
 - [Two sides of a board did not meet while both of their directories were down](bug-sides-without-a-directory-never-meet.md)
 - [SIGTERM aborted moves that the stopping server was working on](bug-sigterm-aborts-a-move.md)
 - [Behind a load balancer, the clients stayed with a silent server](bug-silent-server-behind-a-balancer.md)
 - [A watch heard nothing while the survivors of a loss could not meet](bug-silent-watch-before-the-first-view.md)
+- [A watch behind a narrow link got neither its snapshot nor `stalled`](bug-silent-watch-behind-a-narrow-link.md)
 - [A test relied on one call of `System.gc()`](bug-single-collection.md)
 - [A member whose application was slow kept its whole backlog in memory](bug-slow-application-fills-the-heap.md)
 - [One slow clock dated edits too early](bug-slow-clock-dates-edits.md)
 - [The TypeScript client kept replacing a slow connection](bug-slow-link-is-dialled-again-and-again.md)
 - [A seed that was slow during `init` lost the directory](bug-slow-seed-at-init.md)
 - [Transfers that were only slow were begun again for ever](bug-slow-transfers-never-end.md)
+- [Small edits of a user's app could fill the heap unseen](bug-small-edit-multiplies-a-users-state.md)
+- [A server with a very small heap ran out of memory while it caught up](bug-small-heap-dies-while-it-catches-up.md)
+- [Five ways in which the page saved what nobody meant, or kept a token](bug-small-surprises-of-the-page.md)
 - [A snapshot hid pending edits of a live board](bug-snapshot-hides-pending-edits.md)
 - [A member was sent one snapshot after another](bug-snapshots-for-ever.md)
+- [A sole member trusted its disk after a reboot](bug-sole-member-trusts-its-disk.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
+- [A sole seed took a `vouch` for a disk that it knew to be old](bug-sole-seed-takes-a-false-vouch.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
+- [A board that had moved refused short timeouts for ever](bug-stale-location-and-short-timeouts.md)
 - [A proposal from a stale member made a good log count as lost](bug-stale-proposal-discounts-a-log.md)
 - [The Java client's `readAtLeast` could be older than history that it had read](bug-stale-read-behind-the-history.md)
 - [A subject's stalled boards delayed its healthy ones](bug-stalled-boards-delay-their-subject.md)
@@ -687,6 +762,8 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A start rewrote synced bytes in place](bug-start-rewrites-synced-bytes.md)
 - [A repeated `accept-loss` gave up a keeper that nobody had named](bug-starter-taken-for-left-behind.md)
 - [`status` did not report the lost copies of a removed server](bug-status-omits-removed-servers.md)
+- [`status` showed no trouble while a board refused every edit](bug-status-silent-without-room.md)
+- [A steady download was cut off as stalled](bug-steady-download-is-cut-off.md)
 - [The systemd unit restarted survivors that had stopped for a restore](bug-stopped-survivors-are-restarted.md)
 - [The client sent nothing once the browser had closed its database](bug-store-failure-taken-for-an-outcome.md)
 - [The store was seconds behind a loop of edits](bug-store-lags-behind-a-loop.md)
@@ -694,6 +771,7 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [A stored edit was overtaken after a change of seed](bug-stored-edit-overtaken-after-a-change-of-seed.md)
 - [A stored edit was sent to another cluster](bug-stored-edit-sent-to-another-cluster.md)
 - [Stored edits came back over newer ones](bug-stored-edits-come-after-newer-ones.md)
+- [One stray server fenced a working fleet](bug-stray-fences-a-working-fleet.md)
 - [A client behind a load balancer stayed with a server that was cut off](bug-stuck-behind-a-load-balancer.md)
 - [A few subjects in turn left no room for anyone's outcomes](bug-subjects-in-turn-take-all-room.md)
 - [The successor of a replaced server stayed without a link for good](bug-successor-shut-out-for-good.md)
@@ -705,15 +783,20 @@ A few of these leave a narrower case, which their entry and the known issues des
 - [An edit at the end of a survivor's log named a lost version, and was applied](bug-survivors-tail-names-a-lost-version.md)
 - [A full disk erased the history of quiet boards](bug-sweep-drops-wanted-history.md)
 - [A React text field saved garbled text](bug-text-field-is-garbled.md)
+- [A job for text logs and a crash destroyed the log](bug-text-log-jobs-destroy-the-log.md)
 - [A large set of tied boards ran out of time, and split](bug-tied-boards-run-out-of-time.md)
 - [One edit under wrong clocks misdated all later edits](bug-time-stays-ahead.md)
 - [A request's timeout started only when the gateway read it](bug-timeout-starts-late.md)
 - [A link with a token replaced the signed-in planner](bug-token-in-a-link.md)
 - [A board stalled when its sequencer died just after it had changed the roster](bug-token-passed-in-an-unheard-view.md)
+- [A genuine token with a certificate's thumbprint got 401](bug-token-with-a-thumbprint.md)
 - [A transfer under way could spend the reserve of a full disk](bug-transfer-spends-the-reserve.md)
+- [The trial of an edit could run a member with a smaller heap out of memory](bug-trial-overfills-a-smaller-member.md)
 - [Two seeds failed through faults of their checks](bug-two-checks-at-fault.md)
 - [Two members that differed stopped their board while the third was down](bug-two-members-that-differ.md)
+- [Two recoveries of the directory got one cluster id](bug-two-recoveries-get-one-id.md)
 - [The TypeScript copy and the server named different cranes](bug-two-removed-cranes.md)
+- [Two sides of a library group shared an era](bug-two-sides-share-an-era.md)
 - [Watches of large boards froze a server](bug-unbounded-work-for-watchers.md)
 - [An undo put a ship on another berth after a renumbering in two saves](bug-undo-after-a-renumbering-in-two-saves.md)
 - [An undo changed another ship, or another object, that had taken the same place](bug-undo-changes-a-successor.md)
