@@ -43,7 +43,7 @@ public final class ReadOnlyDisk implements UnwritableDisk {
     for (int slot = 0; slot < MARK_SLOTS; slot++) {
       marks.add(MarkFile.read(directory, slot));
     }
-    files = SegmentFiles.list(directory);
+    files = SecondNames.segmentsIn(directory);
   }
 
   @Override

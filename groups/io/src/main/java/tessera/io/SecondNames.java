@@ -2,11 +2,15 @@ package tessera.io;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.runtime.Disk;
 
 /**
  * Gives each segment a hard link that a job for text logs does not take for one. Deleting or moving
@@ -19,22 +23,81 @@ final class SecondNames {
 
   private SecondNames() {}
 
-  /** Gives back the first names that were deleted, or taken by empty files, before this start. */
+  /** Gives back the first names that were lost before this start. */
   static void restoreIn(Path directory) throws IOException {
-    SortedMap<Long, Path> first = SegmentFiles.list(directory);
-    SortedMap<Long, Path> second = SegmentFiles.list(directory, SUFFIX);
-    // A release without second names has freed these segments, and more.
-    boolean areLeftOver =
-        !first.isEmpty() && !second.isEmpty() && second.lastKey() + 1 < first.firstKey();
-    for (Map.Entry<Long, Path> each : second.entrySet()) {
-      Path path = SegmentFiles.pathOf(directory, each.getKey());
-      if (areLeftOver) {
-        Files.delete(each.getValue());
-      } else if (!CarefulFiles.exists(path) || Files.size(path) == 0) {
-        link(path, each.getValue());
-      } else if (Files.mismatch(path, each.getValue()) >= 0) {
-        CarefulFiles.displace(each.getValue());
+    SortedMap<Long, Path> segments = segmentsIn(directory);
+    for (Map.Entry<Long, Path> each : list(directory).entrySet()) {
+      Path second = each.getValue();
+      Path segment = segments.get(each.getKey());
+      if (second.equals(segment)) {
+        Path first = SegmentFiles.pathOf(directory, each.getKey());
+        CarefulFiles.displace(first);
+        link(first, second);
+      } else if (each.getKey() < segments.firstKey()) {
+        Files.delete(second); // A release without second names has freed it.
+      } else if (segment == null) {
+        CarefulFiles.displace(second);
       }
+    }
+    // These go last, since they show that the others are of another log.
+    for (Map.Entry<Long, Path> each : segments.entrySet()) {
+      Path first = SegmentFiles.pathOf(directory, each.getKey());
+      if (!hasSecond(first)) {
+        CarefulFiles.displace(secondOf(first));
+      }
+    }
+  }
+
+  /**
+   * Returns the segments that a start would open, under either name. A written segment without a
+   * second name comes from a release that has none, or from a copy of its files. All second names
+   * are then from before that, and may be of another log.
+   */
+  static SortedMap<Long, Path> segmentsIn(Path directory) throws IOException {
+    SortedMap<Long, Path> segments = SegmentFiles.list(directory);
+    SortedMap<Long, Path> seconds = list(directory);
+    var lost = new TreeMap<Long, Path>();
+    for (Map.Entry<Long, Path> second : seconds.entrySet()) {
+      Path first = segments.get(second.getKey());
+      if (first == null || isShorter(first, second.getValue())) {
+        lost.put(second.getKey(), second.getValue());
+      }
+    }
+    if (lost.isEmpty() || (!segments.isEmpty() && seconds.lastKey() + 1 < segments.firstKey())) {
+      return segments;
+    }
+    for (Map.Entry<Long, Path> each : segments.entrySet()) {
+      Path first = each.getValue();
+      if (!lost.containsKey(each.getKey()) && !hasSecond(first) && isWritten(first)) {
+        return segments;
+      }
+    }
+    segments.putAll(lost);
+    return segments;
+  }
+
+  static SortedMap<Long, Path> list(Path directory) throws IOException {
+    return SegmentFiles.list(directory, SUFFIX);
+  }
+
+  /** A segment never changes its size, so a shorter file is another program's. */
+  private static boolean isShorter(Path first, Path second) throws IOException {
+    try {
+      return Files.size(first) < Files.size(second);
+    } catch (NoSuchFileException e) {
+      return false; // A running server has freed it.
+    }
+  }
+
+  /** A tool that does not keep links makes an equal file of it. */
+  private static boolean hasSecond(Path first) throws IOException {
+    return CarefulFiles.exists(secondOf(first)) && Files.mismatch(first, secondOf(first)) < 0;
+  }
+
+  private static boolean isWritten(Path segment) throws IOException {
+    try (var in = Files.newInputStream(segment)) {
+      byte[] start = in.readNBytes(Disk.SECTOR_BYTES);
+      return !Arrays.equals(start, new byte[start.length]);
     }
   }
 

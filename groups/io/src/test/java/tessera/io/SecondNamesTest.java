@@ -79,6 +79,62 @@ final class SecondNamesTest {
     assertThat(SegmentFiles.list(folder, ".segment")).containsOnlyKeys(3L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"000000000000.log", "000000000000.segment", "000000000002.segment"})
+  void aFileThatIsUnpackedBesideARunningLogNeverJoinsIt(String name) throws IOException {
+    Files.write(folder.resolve(name), segmentOfAnotherLog());
+
+    assertThat(files.areSound()).isFalse();
+    assertThat(files.mend(lost -> {})).isTrue();
+    assertThat(files.areSound()).isTrue();
+    restart();
+
+    assertThat(files.segments()).containsExactly(1L);
+    assertThat(folder.resolve(name + ".displaced")).hasBinaryContent(segmentOfAnotherLog());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void nothingJoinsALogThatAnEarlierReleaseHasBegunSince(long begun) throws IOException {
+    files.create(2, SIZE, new byte[0]);
+    Files.delete(segment);
+    Files.delete(SegmentFiles.pathOf(folder, 2));
+    Files.write(SegmentFiles.pathOf(folder, begun), segmentOfAnotherLog());
+
+    restart();
+    restart();
+
+    assertThat(files.segments()).containsExactly(begun);
+    assertThat(files.read(begun, 0, 1)).containsExactly(8);
+    assertThat(Files.readAllBytes(folder.resolve("000000000001.segment.displaced"))).startsWith(7);
+  }
+
+  @Test
+  void aShorterFileUnderTheFirstNameDoesNotReplaceTheSegment() throws IOException {
+    Files.delete(segment);
+    Files.writeString(segment, "the last lines");
+
+    restart();
+
+    assertThat(files.read(1, 0, 1)).containsExactly(7);
+    assertThat(Path.of(segment + ".displaced")).hasContent("the last lines");
+  }
+
+  @Test
+  void theToolsForAStoppedServerFindTheSegmentToo() throws IOException {
+    Files.delete(segment);
+
+    var disk = new ReadOnlyDisk(folder);
+
+    assertThat(disk.segments()).containsExactly(1L);
+    assertThat(disk.readNow(1, 0, 1)).containsExactly(7);
+    assertThat(segment).doesNotExist();
+  }
+
+  private static byte[] segmentOfAnotherLog() {
+    return ByteBuffer.allocate(SIZE).put((byte) 8).array();
+  }
+
   private void restart() throws IOException {
     files.close();
     files = SegmentFiles.open(folder);
