@@ -1,6 +1,9 @@
 package tessera.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,11 +39,39 @@ record FolderPlace(long byName, long exact) {
     }
     facts.writeBytes(mark.toString().getBytes(UTF_8));
     long byName = hashOf(facts);
-    if (folder.getFileSystem().supportedFileAttributeViews().contains("unix")) {
-      facts.writeBytes((" " + Files.getAttribute(folder, "unix:ino") + " ").getBytes(UTF_8));
-    }
+    facts.writeBytes(idOf(folder).getBytes(UTF_8));
     facts.writeBytes(addressOfFirstCard(root.resolve("sys/class/net")).getBytes(UTF_8));
     return new FolderPlace(byName, hashOf(facts));
+  }
+
+  /** Returns the text for the folder's inode, or for that of the folder which it has replaced. */
+  static String idOf(Path folder) throws IOException {
+    String inode = inodeOf(folder);
+    try {
+      return Files.readString(formerIdIn(folder, inode));
+    } catch (IOException missingOrDamaged) {
+      return inode;
+    }
+  }
+
+  /**
+   * Lets a folder that its running server has made anew keep its id. The file is named for the new
+   * inode, so it means nothing in a copy. The caller syncs the folder.
+   */
+  static void keepId(Path folder, String id) throws IOException {
+    if (!idOf(folder).equals(id)) {
+      Files.writeString(formerIdIn(folder, inodeOf(folder)), id, CREATE, TRUNCATE_EXISTING, SYNC);
+    }
+  }
+
+  private static Path formerIdIn(Path folder, String inode) {
+    return folder.resolve(inode.strip() + ".place");
+  }
+
+  private static String inodeOf(Path folder) throws IOException {
+    return folder.getFileSystem().supportedFileAttributeViews().contains("unix")
+        ? " " + Files.getAttribute(folder, "unix:ino") + " "
+        : "";
   }
 
   /**

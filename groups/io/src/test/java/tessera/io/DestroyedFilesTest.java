@@ -123,6 +123,32 @@ final class DestroyedFilesTest {
   }
 
   @Test
+  void aFolderThatIsPutBackKeepsItsPlaceAndItsCopyDoesNot(@TempDir Path copy) throws IOException {
+    Path mark = Path.of("mark");
+    FolderPlace place = FolderPlace.of(folder, mark);
+
+    for (int deletions = 0; deletions < 2; deletions++) {
+      for (Path path : contents()) {
+        Files.delete(path);
+      }
+      Files.delete(folder);
+      assertThat(files.mend(losses::add)).isTrue();
+      assertThat(FolderPlace.of(folder, mark)).isEqualTo(place);
+    }
+
+    for (Path path : contents()) {
+      Files.copy(path, copy.resolve(path.getFileName()));
+    }
+    assertThat(FolderPlace.of(copy, mark)).isNotEqualTo(place);
+  }
+
+  private List<Path> contents() throws IOException {
+    try (var paths = Files.list(folder)) {
+      return paths.toList();
+    }
+  }
+
+  @Test
   void aLossIsToldBeforeTheWriteThatFollowsIt() throws Exception {
     files.close();
     BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
