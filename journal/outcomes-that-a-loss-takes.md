@@ -11,7 +11,7 @@ We first raised the board's floor to the start of the era, so that every earlier
 An edit could name the era in which it was first sent, which needs no clock. But that protects only clients that send the new field.
 
 Now the answer has no effect, and says that the loss is its only cause. `at` was never part of an edit's identity, so a client without an outcome renews it and keeps its `n`. A wrong clock thus costs a resend. The time of the loss is in snapshots but not in the hash, because no delivery depends on it.
-A copy still passes if its `at` came from a clock that was ahead by more than the whole outage, or if it has no `at`.
+A copy still passes if a clock is off by more than the whole outage, or if it has no `at`.
 
 ## A rejected edit in the survivor's log
 

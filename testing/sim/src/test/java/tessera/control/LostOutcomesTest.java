@@ -13,9 +13,12 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Request;
@@ -40,6 +43,39 @@ final class LostOutcomesTest extends NorthScenario {
     fleet.runUntil(() -> north.replicas().size() == 3);
     fleet.runFor(CALM);
     List.of(A, B, C, D).forEach(via -> assertThat(ask(rival, via)).isEqualTo(again));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, -100_000})
+  void aClockThatIsOffByLessThanTheOutageLetsNoLateCopyIn(long errorMillis) {
+    cutOffTheSequencer();
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    Request rival = edit(2, RIVAL, "north");
+    assertThat(ask(rival, E)).isInstanceOf(Answer.Rejected.class);
+    fleet.crash(E, F);
+    fleet.runFor(Duration.ofMinutes(2));
+    // A fast clock dates the loss, and a slow one has yet to reach that date.
+    fleet.server(D).setClock(Math.max(0, errorMillis));
+    loseTheMajority();
+    fleet.server(D).setClock(errorMillis);
+    fleet.runUntil(() -> north.replicas().size() == 3);
+    fleet.runFor(NOTICED);
+
+    assertThat(ask(rival, D)).isEqualTo(Answer.Invalid.BEFORE_LOSS);
+    assertConfirmed(ask(edit(3, AURORA, "north"), D));
+  }
+
+  @Test
+  void anEditThatASlowServerHasStampedIsRefusedAndNotExpired() {
+    cutOffTheSequencer();
+    long earlyMillis = fleet.server(A).wallMillis();
+    loseTheMajority();
+    var parts = edit(1, AURORA, "north").parts();
+
+    Answer answer = ask(new Request.Edit("s", "ines", 1, earlyMillis, 0, parts, 0, true), A);
+
+    assertThat(answer).isInstanceOf(Answer.Refused.class);
   }
 
   @Test
