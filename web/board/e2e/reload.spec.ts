@@ -97,12 +97,12 @@ test("a field that a colleague has removed does not come back unasked", async ({
 });
 
 test("typing that begins during a move returns with the ship", async ({ open }) => {
-  const [home, away] = [await createQuay("home"), await createBoard("away", [])];
+  const [home, away] = [await createQuay("harbour"), await createBoard("roads", [])];
   const proxy = new SocketProxy();
   const ada = await open("ada", [home, away], { prepare: proxy.prepare });
   await ada.select("Aurora");
   const release = proxy.delayEdits();
-  await ada.button("Move to Away").click();
+  await ada.button("Move to Roads").click();
   await expect(ada.ship("Aurora", 1)).toBeVisible();
   await ada.form.getByLabel("Note").fill("Needs a pilot");
   const other = { id: "a", vessel: "Other", berth: "B1", start: hour(0), end: hour(48) };
