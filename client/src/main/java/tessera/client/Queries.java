@@ -9,6 +9,9 @@ import tessera.client.Query.Persistence;
 
 /** Sends reads, history requests and the other requests that are idempotent without an id. */
 final class Queries {
+  /** Every creation depends on the directory, so they all share its queue. */
+  private static final String DIRECTORY = ".directory";
+
   private final ConnectionPool pool;
   private final SeenSeqs seen;
   private final Persistence persistence;
@@ -105,7 +108,9 @@ final class Queries {
   }
 
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
-    return http(board, "PUT", "/v1/boards/" + board, spec.toJson()).thenAccept(created -> {});
+    String body = spec.toJson();
+    Query.Question put = (to, ref) -> to.http(ref, "PUT", "/v1/boards/" + board, body);
+    return Query.askByHttp(persistence, pool, board, DIRECTORY, put).thenAccept(created -> {});
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
@@ -142,7 +147,8 @@ final class Queries {
 
   private CompletableFuture<ServerMessage> http(
       String board, String method, String path, String body) {
-    return Query.askByHttp(persistence, pool, board, (to, ref) -> to.http(ref, method, path, body));
+    return Query.askByHttp(
+        persistence, pool, board, board, (to, ref) -> to.http(ref, method, path, body));
   }
 
   private Event.Snapshot snapshot(ServerMessage message) {

@@ -24,6 +24,7 @@ final class Query extends RetryingRequest {
 
   private final Persistence persistence;
   private boolean isHttp;
+  private String queue = "";
 
   private Query(ConnectionPool pool, String board, Persistence persistence, Question question) {
     super(pool, board);
@@ -39,9 +40,10 @@ final class Query extends RetryingRequest {
   }
 
   static CompletableFuture<ServerMessage> askByHttp(
-      Persistence persistence, ConnectionPool pool, String board, Question question) {
+      Persistence persistence, ConnectionPool pool, String board, String queue, Question question) {
     var query = new Query(pool, board, persistence, question);
     query.isHttp = true;
+    query.queue = queue;
     query.send();
     return query.result;
   }
@@ -53,6 +55,15 @@ final class Query extends RetryingRequest {
     } else {
       super.send();
     }
+  }
+
+  /** Names the queue in which it waits for one of the {@link HttpSlots}. */
+  String queue() {
+    return queue;
+  }
+
+  boolean isOverdue() {
+    return !shouldRetry(lastSetback());
   }
 
   void onSlotGranted() {
@@ -96,7 +107,7 @@ final class Query extends RetryingRequest {
 
   @Override
   void giveUp(String reason, String message) {
-    releaseSlot();
+    pool.httpSlots.onGivenUp(this, reason, message);
     result.completeExceptionally(new TesseraException(reason, message));
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.client.ScriptedEnvironment.Request;
@@ -273,6 +274,36 @@ final class RetryPolicyTest {
 
     assertThat(world.next().server()).isEqualTo("s2");
     assertThat(world.millis - sentMillis).isBetween(2_000L, 2_700L);
+  }
+
+  @Test
+  void aHistoryDoesNotWaitBehindABacklogOfCreations() {
+    createBoards(1_000);
+    var unused = session.history("east", 0, 10);
+    world.pass(250);
+
+    takeAll().forEach(request -> request.fail("refused", "no_majority"));
+    world.pass(10);
+
+    assertThat(world.requests).anyMatch(request -> request.text().contains("/history"));
+  }
+
+  @Test
+  void aBacklogOfRefusedCreationsEndsWithItsPatience() {
+    var creations = createBoards(10_000);
+
+    while (world.millis < ScriptedEnvironment.PATIENCE.toMillis() + 2_000) {
+      world.pass(250);
+      takeAll().forEach(request -> request.fail("refused", "no_majority"));
+    }
+
+    assertThat(creations.stream().filter(it -> !it.isCompletedExceptionally()).count()).isZero();
+  }
+
+  private List<CompletableFuture<Void>> createBoards(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> session.createBoard("new" + i, new BoardSpec("json", 3, "{}")))
+        .toList();
   }
 
   @Test
