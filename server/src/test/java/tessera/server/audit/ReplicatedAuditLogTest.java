@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.KeptCopyName;
@@ -554,6 +555,38 @@ final class ReplicatedAuditLogTest {
     for (Server server : cluster.servers.values()) {
       assertThat(server.requestedTargets()).doesNotHaveDuplicates().containsAll(started);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rescue may start with its record on one disk",
+      withExceptions = BrokenPromise.class)
+  void theRecordOfARescueOutlivesAnyOneDisk() {
+    network.blocked = datagram -> true;
+    a.ask(new AdminAction("ines", "accept-loss", "north", ""), DONE);
+    network.runUntil(() -> !a.started.isEmpty(), 2_000);
+
+    cluster.startEmpty("a");
+    network.blocked = datagram -> false;
+    network.runMillis(10_000);
+
+    List<String> holders = cluster.holdersOf("north");
+    BrokenPromise.require(!holders.isEmpty(), "an action that started has a record", holders);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the files are the only copies", withExceptions = BrokenPromise.class)
+  void recordsOutliveTheEmptyingOfTheirFilesOnEveryServer() throws IOException {
+    recordTwoDeletions();
+    assertThat(cluster.holdersOf("north")).containsExactly("a", "b", "c");
+
+    for (Server server : List.of(a, b, c)) {
+      Files.write(filesOf(server).get(0), new byte[0]);
+    }
+    network.runMillis(60_000);
+
+    List<String> holders = cluster.holdersOf("north");
+    BrokenPromise.require(!holders.isEmpty(), "an action that started has a record", holders);
   }
 
   private static List<Path> filesOf(Server server) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
@@ -12,10 +13,12 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.directory.FleetPosition.Duty;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
 /** The directory goes on from C, which has missed that F was drained or removed. */
@@ -42,6 +45,42 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
 
     assertThat(fleet.server(E).isReady()).isTrue();
     assertThat(dutyOfF()).isEqualTo(Duty.ACTIVE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the survivor still has the drain", withExceptions = Violation.class)
+  void anUndrainOutlivesALossOfTheDirectory() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.runFor(NOTICED);
+    order(new Command.Drain(F), A);
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    order(new Command.Undrain(F), A);
+    fleet.runFor(NOTICED);
+
+    goOnFromCWithout(A, B);
+
+    Violation.require(dutyOfF() == Duty.ACTIVE, "a confirmed undrain stays", "%s", dutyOfF());
+  }
+
+  @Test
+  @ExpectedToFail(value = "replicas do not record their pins", withExceptions = Violation.class)
+  void aPinOutlivesALossOfTheDirectory() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    confirm(fleet.createBoard("north", D, E, F), D);
+    fleet.crash(D, E, F); // Too soon for them to have saved their mirrors.
+
+    goOnFromCWithout(A, B, D, E, F);
+    fleet.restart(D, E, F);
+    fleet.runFor(AGES);
+    adopt(List.of(D, E, F), C);
+    confirm("after", C);
+
+    List<ServerId> pinned =
+        Objects.requireNonNull(fleet.server(C).directory().board("north")).settings().pinned();
+    Violation.require(pinned.equals(List.of(D, E, F)), "a board stays pinned", "to %s", pinned);
   }
 
   private void missOrder(Command command) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static tessera.sim.check.Violation.require;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -11,13 +13,15 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
-/** Tests the times that edits get during and after a fault of clocks. A's clock is always right. */
+/** Tests the times that edits get during and after a fault of clocks. A has the reference clock. */
 final class EditTimesTest extends FleetScenario {
   private final SimulatedBoard north;
 
@@ -83,6 +87,37 @@ final class EditTimesTest extends FleetScenario {
     setClocks(Duration.ofSeconds(-200), E);
 
     assertNextEditIsDatedNow(D);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing says which of two clocks is right",
+      withExceptions = Violation.class)
+  void oneSlowClockMovesNoTimeWhenOnlyTwoServersRun() {
+    fleet.runFor(CALM);
+    fleet.crash(A, B, C);
+    fleet.network().cut(D, F);
+    fleet.restart(D);
+    fleet.runFor(CALM);
+    fleet.crash(F);
+    setClocks(Duration.ofSeconds(-200), E);
+
+    long lagMillis = fleet.server(D).wallMillis() - timeOfNextEdit(D);
+
+    require(lagMillis < 2_000, "one slow clock moves no time", "it is %d ms behind", lagMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like the correction of clocks that were ahead",
+      withExceptions = Violation.class)
+  void aRightTimeIsNotSetBackWhenEveryClockFallsBehind() {
+    long rightMillis = timeOfNextEdit(D);
+
+    setClocks(Duration.ofSeconds(-200), A, B, C, D, E, F);
+
+    long laterMillis = timeOf(fleet.planner("omar").via(D).unstamped().submit(north), D);
+    require(laterMillis >= rightMillis, "times never decrease", "it is dated %d", laterMillis);
   }
 
   private void setClocks(Duration error, ServerId... servers) {

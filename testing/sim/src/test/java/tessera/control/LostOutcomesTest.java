@@ -19,9 +19,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 
 /** Tests the answers to edits whose outcomes an accepted loss has taken. */
 final class LostOutcomesTest extends NorthScenario {
@@ -106,22 +109,8 @@ final class LostOutcomesTest extends NorthScenario {
 
   @Test
   void theRetryOfAHeldEditThatASurvivorHasAppliedGetsThatOutcome() {
-    beginWithNorthOn(6, D, E, F);
-    fleet.createBoard("east", A, B, C);
-    assertConfirmed(ask(edit(1, AURORA, "north"), D));
-    fleet.runFor(NOTICED);
-    fleet.network().partition(List.of(D));
-    Request note = edit(2, annotate("aurora", 1), "north");
-    beginAsking(note, D);
-    fleet.runFor(NOTICED);
-    beginAsking(edit(3, cancel("aurora"), "east", "north"), A);
-    fleet.runUntil(() -> north.replicas().stream().anyMatch(copy -> !copy.holds().isEmpty()));
-    fleet.network().partition(List.of(E, F));
-    assertThat(((Answer.Rejected) ask(note, E)).reason()).isEqualTo("held");
-    loseTheMajority();
-
-    var retry =
-        edit(4, annotate("aurora", 1), "north").retrying(List.of(new EditId("s", "ines", 2)));
+    Request note = holdANoteThatTheSurvivorApplies();
+    Request retry = retryOfTheNote();
 
     Answer second = ask(retry, A);
 
@@ -145,6 +134,74 @@ final class LostOutcomesTest extends NorthScenario {
 
     require(
         again.reason() != Answer.Invalid.Reason.REUSED, "reused means not applied", "%s", again);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only its own time shows that a copy is from before the loss",
+      withExceptions = Violation.class)
+  void aLateCopyWithoutATimeOfARejectedEditIsNotAppliedAfterALoss() {
+    cutOffTheSequencer();
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    assertThat(askWithoutATime(2, RIVAL, E)).isInstanceOf(Answer.Rejected.class);
+    loseTheMajority();
+    fleet.runFor(CALM);
+
+    Answer again = askWithoutATime(2, RIVAL, D);
+
+    require(
+        !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the survivor has forgotten the earlier try",
+      withExceptions = Violation.class)
+  void aRetryAfterALongSleepIsNotAppliedBesideTheTryThatASurvivorApplied() {
+    Request note = holdANoteThatTheSurvivorApplies();
+    Answer first = ask(note, D);
+    assertConfirmed(first);
+    for (int minute = 0; minute < 12; minute++) {
+      fleet.runFor(Duration.ofMinutes(1));
+      confirmAddition("minute " + minute, D);
+    }
+
+    Answer second = ask(retryOfTheNote(), A);
+
+    require(
+        !(second instanceof Answer.Confirmed) || second.equals(first),
+        "an edit is applied once",
+        "%s after %s",
+        second,
+        first);
+  }
+
+  private Request holdANoteThatTheSurvivorApplies() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("east", A, B, C);
+    assertConfirmed(ask(edit(1, AURORA, "north"), D));
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D));
+    Request note = edit(2, annotate("aurora", 1), "north");
+    beginAsking(note, D);
+    fleet.runFor(NOTICED);
+    beginAsking(edit(3, cancel("aurora"), "east", "north"), A);
+    fleet.runUntil(() -> north.replicas().stream().anyMatch(copy -> !copy.holds().isEmpty()));
+    fleet.network().partition(List.of(E, F));
+    assertThat(((Answer.Rejected) ask(note, E)).reason()).isEqualTo("held");
+    loseTheMajority();
+    return note;
+  }
+
+  private Request retryOfTheNote() {
+    return edit(4, annotate("aurora", 1), "north").retrying(List.of(new EditId("s", "ines", 2)));
+  }
+
+  private Answer askWithoutATime(long n, String op, ServerId via) {
+    List<Request.Part> parts = edit(n, op, "north").parts();
+    long arrivalMillis = fleet.server(via).wallMillis();
+    return ask(new Request.Edit("s", "ines", n, arrivalMillis, 0, parts, 0, true), via);
   }
 
   private void cutOffTheSequencer() {

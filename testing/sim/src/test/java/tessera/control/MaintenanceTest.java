@@ -15,11 +15,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.liveness.Liveness;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -146,6 +148,23 @@ final class MaintenanceTest extends FleetScenario {
 
     order(new Command.PauseReplacement(false), B);
     awaitRoster(board, 3, away);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a yes is kept only in memory", withExceptions = Violation.class)
+  void aYesOutlivesARestartOfTheDirectorysMembers() {
+    begin(9, 6);
+    fleet.createBoard("north", D, E, F);
+    fleet.settle();
+    assertThat(boardsThatNeed(D)).isEmpty();
+
+    for (ServerId member : List.of(A, B, C)) {
+      fleet.restart(member);
+      fleet.runFor(CALM);
+    }
+
+    Violation.require(
+        boardsThatNeed(E).contains("north"), "no majority may stop", "%s may stop beside %s", E, D);
   }
 
   private List<String> boardsThatNeed(ServerId... servers) {

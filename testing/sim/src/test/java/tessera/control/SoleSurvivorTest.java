@@ -16,12 +16,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedFolder;
@@ -430,6 +432,32 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     assertNorthGoesOnWith("before", "survivor");
+  }
+
+  @Test
+  @ExpectedToFail(value = "its old disk may be all that is left", withExceptions = Violation.class)
+  void aSoleSurvivorTakesNoVouchForADiskThatItKnowsToBeOld() {
+    beginUnchecked(3);
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    SimulatedFolder.Image old = fleet.server(C).image();
+    confirm("alone", C);
+    fleet.server(C).stayBooted(true);
+    fleet.crash(C);
+    fleet.server(C).restoreDisk(old);
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+
+    ask(new Command.Vouch(C, Command.ALL_BOARDS, true), C);
+    fleet.runFor(NOTICED);
+
+    Answer edit = add("again", C);
+    Violation.require(
+        !(edit instanceof Answer.Confirmed), "an old disk confirms nothing", "%s", edit);
   }
 
   /** Returns as soon as F works alone. The directory lets the board grow a moment later. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Build;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
@@ -29,6 +30,7 @@ import tessera.group.message.PrefixSummary;
 import tessera.group.store.ImageRecovery;
 import tessera.group.store.SetAsideCopies;
 import tessera.group.store.SetAsideParts;
+import tessera.sim.check.Violation;
 
 /** Tests that a copy which is set aside needs little heap and disk, however large it is. */
 final class SetAsideCopiesTest {
@@ -312,6 +314,30 @@ final class SetAsideCopiesTest {
     rig.runFor(DAYS.toNanos(8));
 
     assertThat(rig.log.ledgers(Log.Namespace.SERVER)).containsExactly(SetAsideCopy.HOURS_LEDGER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both descriptions of a later copy are in one sector",
+      withExceptions = Violation.class)
+  void theLastCopyOfOneSyncOutlivesTheSectorOfItsDescription() {
+    IntStream.rangeClosed(1, 3).forEach(this::writeReplica);
+    IntStream.rangeClosed(1, 3).forEach(this::setAside);
+    rig.runFor(SECONDS.toNanos(1));
+    writeHistory();
+    restart();
+    assertThat(SetAsideCopy.allIn(rig.log)).hasSize(3).allSatisfy(this::assertWhole);
+
+    long description = rig.find("north");
+    rig.disk.spoilSector(LogOffset.segment(description), LogOffset.offset(description));
+    restart();
+
+    List<String> names = SetAsideCopy.allIn(rig.log).stream().map(SetAsideCopy::name).toList();
+    Violation.require(
+        names.equals(List.of("north", "north", "north")),
+        "one bad sector hides no copy",
+        "only %s are listed",
+        names);
   }
 
   /** The checkpoint alone is larger than the reserve of a full disk. */

@@ -794,6 +794,26 @@ final class WhichClusterTest {
     assertRejoined(1);
   }
 
+  /** A real restore sends the same requests and must fence, so a fix has to mark the trial. */
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells a trial from a real restore",
+      withExceptions = Violation.class)
+  void aTrialRestoreOnDrainedSeedsLeavesTheLiveClusterServing() {
+    foundSix();
+    moveDirectoryOffSeeds(false);
+    machines.cutOff(4, 5, 6);
+    machines.startEmpty(SEEDS, 1, 2, 3);
+    assertThat(beginRestore()).isEqualTo(FOUNDED);
+    assertThat(machines.get(4).read("north")).isInstanceOf(Answer.Found.class);
+
+    machines.heal();
+    machines.runSeconds(5);
+
+    Answer edit = machines.get(4).book("north", "live");
+    Violation.require(edit instanceof Answer.Confirmed, "a healthy cluster serves", "%s", edit);
+  }
+
   /** The seed s1 and two new servers take each other for the seeds, and hear no other server. */
   private void redirectGreetingsOfWipedSeed() {
     machines.route(
