@@ -80,6 +80,8 @@ public final class Router {
             self, reportsDelays, localFeeds, remoteFeeds, monitoredServers, deadlines, metrics);
     links.register(Links.Protocol.ROUTING, new Dispatcher());
     liveness.addListener(this::onVerdict);
+    rpcStreams.setBacklogListener(
+        new BackloggedPeers(rpcStreams, liveness, this::onVerdict, clock)::onBacklog);
     boards.addListener(localFeeds::onBoardChanged);
   }
 
@@ -189,7 +191,7 @@ public final class Router {
       calls.onLost(peer);
       remoteFeeds.onLost(peer);
       if (gone) {
-        rpcStreams.forEach(peer, RpcStream::shed);
+        rpcStreams.shed(peer);
         rpcServer.onGone(peer);
       }
     } else if (monitoredServers.isSlow(peer)) {

@@ -127,12 +127,19 @@ final class RpcStream implements Links.Source {
     return queued;
   }
 
-  /** Drops the expendable messages, to free memory when the peer is gone. */
-  void shed() {
+  /**
+   * Drops the expendable messages, to free memory when the peer is gone.
+   *
+   * @return whether a part of one had been sent
+   */
+  boolean shed() {
+    QueuedMessage first = queue.peek();
+    boolean wasPartlySent = first != null && first.expendable && first.sentBytes > 0;
     queue.removeIf(queued -> (queued.expendable || queued.bytes == null) && queued.withdraw());
     if (mayCutShort()) {
       cutShort();
     }
+    return wasPartlySent;
   }
 
   /** Discards everything that belonged to the previous session. */

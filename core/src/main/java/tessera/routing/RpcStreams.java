@@ -60,6 +60,9 @@ final class RpcStreams {
   private static final CopyRoom.Purpose INCOMING = new CopyRoom.Purpose("incoming states", 1);
   private static final CopyRoom.Purpose CUTS = new CopyRoom.Purpose("outgoing cuts", 0);
 
+  /** Feeds are numbered from 1, so every build ignores a message about this one. */
+  private static final long NO_FEED = 0;
+
   private final Links links;
   private final CopyRoom copyRoom;
   private final long maxSmallBytes;
@@ -67,6 +70,7 @@ final class RpcStreams {
   private final Counter queuedBytes;
   private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable RpcStream[]> byPeer = new HashMap<>();
+  private Consumer<ServerId> backlogListener = peer -> {};
 
   RpcStreams(Links links, ServerHeap heap, Metrics metrics) {
     this.copyRoom = heap.copyRoom();
@@ -117,6 +121,9 @@ final class RpcStreams {
     boolean fits =
         isOutsize ? outsizeBytes.value() == 0 : queued + bytes.length <= MAX_QUEUED_BYTES;
     if (fits && room.tryHold(bytes.length)) {
+      if (stream != CALLS && rpcStream.queuedBytes() + bytes.length > SHARE_BYTES) {
+        backlogListener.accept(peer);
+      }
       return rpcStream.send(
           bytes, isExpendable(message), isOutsize ? outsizeBytes : queuedBytes, room);
     }
@@ -132,6 +139,9 @@ final class RpcStreams {
   RpcStream.@Nullable QueuedMessage offerForCut(ServerId peer, RpcMessage message) {
     long leastBytes = leastBytesOf(message);
     CopyRoom.Claim room = claimFor(leastBytes, CUTS);
+    if (streamTo(peer, BULK).queuedBytes() + leastBytes > SHARE_BYTES) {
+      backlogListener.accept(peer);
+    }
     return outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS && room.tryHold(leastBytes)
         ? streamTo(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes, room)
         : null;
@@ -227,6 +237,33 @@ final class RpcStreams {
     }
     send(peer, CALLS, new RpcMessage.Unsubscribe(number));
     return new RpcMessage.Closed(number);
+  }
+
+  /** Sets who is told when a peer may be about to have {@linkplain #hasBacklog a backlog}. */
+  void setBacklogListener(Consumer<ServerId> listener) {
+    backlogListener = listener;
+  }
+
+  /** Returns whether a stream of answers or events to the peer has more than its share queued. */
+  boolean hasBacklog(ServerId peer) {
+    @Nullable RpcStream[] streams = byPeer.get(peer);
+    return streams != null
+        && Arrays.stream(streams, BULK, streams.length)
+            .anyMatch(rpcStream -> rpcStream != null && rpcStream.queuedBytes() > SHARE_BYTES);
+  }
+
+  /**
+   * Drops what a peer that is gone can do without. If it was only paused, it keeps the start of a
+   * dropped message, and its room, until the stream has another. So one is sent.
+   */
+  void shed(ServerId peer) {
+    forEach(
+        peer,
+        rpcStream -> {
+          if (rpcStream.shed()) {
+            rpcStream.send(encode(new RpcMessage.Unsubscribe(NO_FEED)), false, queuedBytes);
+          }
+        });
   }
 
   void forEach(ServerId peer, Consumer<RpcStream> action) {

@@ -88,6 +88,34 @@ class RpcStreamsTest {
   }
 
   @Test
+  void aPeerThatWasOnlyPausedKeepsNoRoomForAMessageThatWasDropped() {
+    var heap = new ServerHeap(8 << 20, 2, new HashMap<>());
+    RpcStreams receiver = laneOf(heap);
+    CopyRoom.Claim cut = heap.copyRoom().claim(new CopyRoom.Purpose("cuts", 0));
+    offer("b", RpcStreams.BULK, 4 << 20);
+    carry(receiver, (3 << 20) / RpcStream.FRAME_BYTES);
+    assertThat(cut.tryHold(1 << 20)).isFalse();
+
+    rpcStreams.shed(new ServerId("b"));
+    carry(receiver, Integer.MAX_VALUE);
+
+    assertThat(cut.tryHold(1 << 20)).isTrue();
+  }
+
+  private void carry(RpcStreams receiver, int maxFrames) {
+    var peer = new Member(new ServerId("b"), 1);
+    rpcStreams.forEach(
+        peer.server(),
+        stream -> {
+          var frame = new Encoder();
+          for (int i = 0; i < maxFrames && stream.poll(peer, frame); i++) {
+            receiver.onFrame(server.id, RpcStreams.BULK, frame.toBytes());
+            frame = new Encoder();
+          }
+        });
+  }
+
+  @Test
   void noNumberOfSlowPeersPassesIt() {
     for (int peer = 0; peer < 100; peer++) {
       fill("s" + peer, RpcStreams.BULK, 3 << 20);
