@@ -459,6 +459,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A dash in a backup's name hid the report](bug-dash-in-a-backups-name.md)
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
+- [Answers for a dead server kept their room for ever](bug-dead-reader-keeps-room.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
@@ -475,6 +476,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [`editLatest` dropped an edit that a later one built on](bug-edit-latest-drops-a-needed-edit.md)
 - [After `editLatest`, two edits led one pipeline](bug-edit-latest-lets-edits-overtake.md)
 - [`editLatest` took an object for an array](bug-edit-latest-takes-an-object-for-an-array.md)
+- [A new edit without `at` was called expired after a loss](bug-edit-without-a-time-expires.md)
 - [Emptied files of the history and the audit log went unnoticed](bug-emptied-history-and-audit-files.md)
 - [Servers confirmed edits into files that a clean-up job had emptied](bug-emptied-log-files.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](bug-empty-server-is-ready.md)
@@ -496,6 +498,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [The check of the data folder could stop a healthy server](bug-folder-check-stops-a-healthy-server.md)
 - [A server went on confirming edits into a folder that had been replaced under it](bug-folder-replaced-under-a-server.md)
 - [Foreign pages got past the origin check](bug-foreign-pages.md)
+- [Foreign and freed segments joined the log at the next start](bug-foreign-segments-join-the-log.md)
 - [Forgetting many clients froze every replica](bug-forgetting-many-clients.md)
 - [The client said that a confirmed edit was not applied](bug-forgotten-version-taken-for-failed.md)
 - [A side that was forced twice under disk format 9 concedes although it has an edit](bug-format-9-side-concedes-its-edits.md)
@@ -541,6 +544,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A survivor's hold for another move was taken for its share of a confirmed one](bug-hold-passes-for-a-share.md)
 - [One edit beside a large hold froze a berth plan's servers](bug-holds-of-large-parts.md)
 - [A new server that listed its seeds by host names could not join](bug-host-names-keep-a-server-out.md)
+- [A backlog of refused requests held up a Java session](bug-http-backlog-holds-up-a-session.md)
 - [An idle board could keep a full disk full for ever](bug-idle-board-pins-a-full-disk.md)
 - [An upgrade with many boards on a nearly full disk refused edits for good](bug-import-of-many-boards-fills-the-disk.md)
 - [An upgrade on a small disk erased old history](bug-import-on-a-small-disk-erases-history.md)
@@ -707,6 +711,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A test of the restore failed on a starved machine](bug-restore-test-trusts-init.md)
 - [A folder that was restored with its boot mark passed for current](bug-restored-boot-mark.md)
 - [A restore reserved no room for the boards' recent clients](bug-restored-clients-are-not-reserved.md)
+- [A folder that its own server had put back took no `vouch`](bug-restored-folder-takes-no-vouch.md)
 - [Restores and waiting boards were outside the account of memory](bug-restores-and-foundings-outside-the-account.md)
 - [A watch that resumed far back was closed as too slow](bug-resumed-watch-is-closed-as-too-slow.md)
 - [A replaced process could begin its session again with the same keys](bug-retired-incarnations-forgotten.md)
@@ -831,6 +836,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A written-off board was 404 while it confirmed edits](bug-written-off-board-is-denied.md)
 - [A written-off board stayed away although its server was back](bug-written-off-board-stays-away.md)
 - [Presence said that the wrong client had left](bug-wrong-client-leaves.md)
+- [One wrong clock let a rejected edit in after a loss](bug-wrong-clock-admits-a-late-copy.md)
 - [Wrong clocks expired a history that was a minute old](bug-wrong-clocks-expire-history.md)
 - [An empty server joined the wrong cluster, and stayed there](bug-wrong-cluster-joined.md)
 - [The reclaiming of seeds stopped the wrong cluster](bug-wrong-cluster-reclaims-the-seeds.md)

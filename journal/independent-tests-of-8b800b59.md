@@ -37,6 +37,8 @@ This test ran random upgrades from `4ee577bd`, losses and adoptions under load. 
 
 ## The fixes
 
+Four testers each tried to break one area, and then fixed what they could. **Nobody else has tested those later fixes.**
+
 ### The history and backups
 
 Interrupted restores with kills, wipes and a loss of power held. So did two generations of backups, accepted losses, and backups between this build and `4ee577bd`. The tester read the changes to existing tests, and found none weakened.
@@ -49,6 +51,25 @@ Its five finds are fixed. The fixes had caused the first three, and had missed t
 - A resumed watch got a snapshot for edits that only its own replica had dropped.
 
 Under faults, 4 of 196 resumed watches still got a needless snapshot, which is open. A thousand edits of 50 KB took 6.2 and 6.3 s, against 5.4 and 5.5 s at `8b800b59`. The cause was not isolated.
+
+### The log and the proofs of disks
+
+A rollback, a folder that was copied without its links, and the cases of heirs and of a sole member held. The fixes had caused two bugs, which are fixed: [foreign or freed segments joined the log](bug-foreign-segments-join-the-log.md), in part also at `8b800b59`, and [a folder that its server had put back took no `vouch`](bug-restored-folder-takes-no-vouch.md).
+A whole foreign folder still replaces the file `owner`, which is open. No changed test was weakened, but that of torn writes now covers only a device that reports its unit.
+
+### Outcomes after a loss, and the clients
+
+Three finds are fixed. [One wrong clock let a rejected edit in](bug-wrong-clock-admits-a-late-copy.md). The fixes had caused the other two: [edits without `at` expired](bug-edit-without-a-time-expires.md), and [a backlog held up a Java session](bug-http-backlog-holds-up-a-session.md).
+
+Through three losses on format 12, the client libraries of `4ee577bd` ended nine edits as unknown or failed. **Three of their edits were applied twice, and one that had failed was applied.** This build's libraries had none of these.
+The checker `HonestErrors` had been weakened, since it excused every edit from before a loss from two other checks. It is strict again. No simulated client behaves like those of `4ee577bd` any more.
+
+### The heap and the gateway
+
+[Answers for a dead server kept their memory](bug-dead-reader-keeps-room.md), which is fixed. No changed test was weakened. Two finds are open:
+
+- A read of seven boards of 12 MB through a server with 192 MB was refused three times of three. `8b800b59` served it.
+- With one lane, each kind of copy has the whole room. Only a unit test shows that. The fix is one line, but would extend those refusals to one lane.
 
 ### Fresh seeds of the simulator
 
