@@ -6,9 +6,11 @@ import static tessera.base.Invariants.invariant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,10 @@ public final class SetAsideCopies {
   private final ArrayDeque<SetAsideCopy> oldestFirst = new ArrayDeque<>();
   private final BitSet numbers = new BitSet();
   private final Map<Integer, SetAsideCopy> lost = new LinkedHashMap<>();
+
+  /** Each group's latest copy at the start. A crash may have come between it and the erasure. */
+  private final Map<GroupId, SetAsideCopy> fromBeforeStart = new HashMap<>();
+
   private Consumer<SetAsideCopy> lostListener = unused -> {};
   private Consumer<SetAsideCopy> dropListener = unused -> {};
   private long bytes;
@@ -97,6 +103,9 @@ public final class SetAsideCopies {
     }
     List<SetAsideCopy> copies = SetAsideCopy.allIn(log);
     copies.stream().sorted(Comparator.comparingLong(SetAsideCopy::hour)).forEach(this::track);
+    copies.stream()
+        .sorted(Comparator.comparingLong(SetAsideCopy::wallMillis))
+        .forEach(copy -> fromBeforeStart.put(copy.group(), copy));
     parts.keepOnlyThoseOf(copies);
   }
 
@@ -165,6 +174,14 @@ public final class SetAsideCopies {
   /** Keeps the content of the group's ledger, which the caller then erases. */
   public void add(GroupId group, String name, SetAsideCopy.Cause cause, boolean isIntact) {
     Ledger replica = log.ledger(Log.Namespace.GROUP, group.number());
+    Optional<SetAsideCopy> interrupted =
+        Optional.ofNullable(fromBeforeStart.remove(group))
+            .flatMap(it -> it.nowIn(log))
+            .filter(it -> it.cause() == cause && hasFramesOf(replica, it));
+    if (interrupted.isPresent()) {
+      takeOver(replica, interrupted.get());
+      return;
+    }
     int number = numbers.nextClearBit(1);
     var copy =
         new SetAsideCopy(
@@ -202,6 +219,10 @@ public final class SetAsideCopies {
       log.afterSync(() -> isGapUnsynced = false);
     }
     ledger.takeOver(replica, describe(copy));
+  }
+
+  private boolean hasFramesOf(Ledger replica, SetAsideCopy copy) {
+    return Extent.areSame(SetAsideCopy.ledgerOf(copy.number(), log).extents(), replica.extents());
   }
 
   private void track(SetAsideCopy copy) {
