@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,18 +18,30 @@ import tessera.archive.Archive;
 import tessera.archive.ArchiveSettings;
 import tessera.archive.SharedRoom;
 import tessera.group.GroupNode;
+import tessera.io.GuardedFolder;
 
 /** Opens the archives of a server's lanes, which share one room on its disk. */
 public final class ArchiveDisk {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveDisk.class);
 
+  private final Path data;
+  private final List<GuardedFolder> files;
   private final double share;
   private final int lanes;
   private final List<SharedRoom> room;
   private final AtomicInteger joined = new AtomicInteger();
 
-  /** Takes the share of the file system's size that all archives together may have. */
-  public ArchiveDisk(double share, int lanes) {
+  /**
+   * Holds the files of all lanes open from now on, since the logs may take long to recover.
+   *
+   * @param share the part of the file system's size that all archives together may have
+   */
+  public ArchiveDisk(Path data, double share, int lanes) {
+    this.data = data;
+    this.files =
+        IntStream.range(0, lanes)
+            .mapToObj(lane -> ArchiveFiles.hold(folderOf(data, lane)))
+            .toList();
     this.share = share;
     this.lanes = lanes;
     this.room = SharedRoom.of(lanes);
@@ -39,18 +52,22 @@ public final class ArchiveDisk {
    *
    * @throws StartupException if no history could be written there
    */
-  public Archive open(Path laneFolder, GroupNode stack, Executor protocolThread) {
-    Path folder = laneFolder.resolve("archive");
+  public Archive open(int lane, GroupNode stack, Executor protocolThread) {
+    Path folder = folderOf(data, lane);
     requireUsable(folder);
-    loadCompressor(laneFolder);
+    loadCompressor(LaneFolders.of(data, lane));
     return new Archive(
-        new ArchiveFiles(folder, share, protocolThread),
+        new ArchiveFiles(folder, files.get(lane), share, protocolThread),
         room.get(joined.getAndIncrement()),
         ArchiveSettings.forHeap(Runtime.getRuntime().maxMemory() / lanes),
         stack.log(),
         stack.clock(),
         stack.random(),
         stack.metrics());
+  }
+
+  private static Path folderOf(Path data, int lane) {
+    return LaneFolders.of(data, lane).resolve("archive");
   }
 
   /** A full disk passes this check, so that a server can start on it. */

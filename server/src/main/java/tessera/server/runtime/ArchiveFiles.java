@@ -26,17 +26,22 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   private final AtomicBoolean wasShortened = new AtomicBoolean();
 
   /**
-   * Opens the files, and starts the threads. The folder is made with its first file.
+   * Starts the threads. The folder is made with its first file.
    *
    * @param share the part of the disk that all archives on it may take
    */
-  ArchiveFiles(Path folder, double share, Executor protocolThread) {
-    this.files = new GuardedFolder(folder, name -> name.endsWith(".pack"));
+  ArchiveFiles(Path folder, GuardedFolder files, double share, Executor protocolThread) {
+    this.files = files;
     files.onShortened(name -> wasShortened.set(true));
     this.guard = FileGuard.start("archive-guard", files::putBack);
     this.parent = folder.toAbsolutePath().toFile().getParentFile();
     this.share = share;
     this.thread = new WorkerThread("archive", protocolThread);
+  }
+
+  /** Opens the files, after which no other program can take their contents by deleting them. */
+  static GuardedFolder hold(Path folder) {
+    return new GuardedFolder(folder, name -> name.endsWith(".pack"));
   }
 
   @Override

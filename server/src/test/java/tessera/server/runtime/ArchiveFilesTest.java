@@ -51,7 +51,18 @@ class ArchiveFilesTest {
     assertThat(files.pollShortened()).isFalse();
   }
 
+  @Test
+  void aFileThatIsDeletedWhileTheLogIsRecoveredIsPutBack(@TempDir Path folder) throws IOException {
+    Path pack = Files.writeString(folder.resolve("1-1.pack"), "edits");
+    var held = ArchiveFiles.hold(folder);
+
+    Files.delete(pack);
+    new ArchiveFiles(folder, held, 1, Runnable::run).close();
+
+    assertThat(pack).hasContent("edits");
+  }
+
   private static ArchiveFiles open(Path folder) {
-    return new ArchiveFiles(folder, 1, Runnable::run);
+    return new ArchiveFiles(folder, ArchiveFiles.hold(folder), 1, Runnable::run);
   }
 }
