@@ -451,6 +451,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Some corruption of a replica's memory was never noticed](bug-corruption-that-is-not-compared.md)
 - [One user's costly edits held up other users' boards](bug-costly-edits-hold-up-a-lane.md)
 - [Many new boards with costly first states held up the directory](bug-costly-inits-hold-up-a-lane.md)
+- [A crash doubled a copy that was being set aside](bug-crash-doubles-a-set-aside-copy.md)
 - [A token that may make boards changed an existing board's retention](bug-create-token-changes-retention.md)
 - [A token for one name made any number of boards](bug-create-token-makes-recovered-boards.md)
 - [A crowd on one board silenced the watches of other boards](bug-crowd-silences-other-watches.md)
@@ -533,6 +534,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Servers that could write no history went on confirming edits](bug-history-dropped-while-unwritable.md)
 - [A replica that was cut off said that the history had ended](bug-history-ends-early.md)
 - [The history's and the audit log's files were guarded less than the log's](bug-history-files-not-put-back.md)
+- [History files that were deleted while the log was being recovered were lost](bug-history-files-unguarded-during-recovery.md)
 - [The history filled a disk that had other files, and edits were refused for good](bug-history-fills-a-shared-disk.md)
 - [Replacing disks one at a time lost a board's history](bug-history-lost-with-disks.md)
 - [Under a quota the history never gave way](bug-history-outgrows-a-quota.md)
