@@ -106,6 +106,11 @@ public interface Liveness {
     return wallMillis(server);
   }
 
+  /** Estimates what that clock would show if it had not been set since it was first heard. */
+  default OptionalLong steadyWallMillis(ServerId server) {
+    return wallMillis(server);
+  }
+
   /**
    * Returns the server's monotonic timestamp from its last received heartbeat, or 0 if there is
    * none. A message that echoes this value lets that server date the message by its own clock.
