@@ -170,6 +170,11 @@ public sealed interface MultiBoardStep extends Request {
       this(board, null, vote, timestamp);
     }
 
+    /** Whether it commits a read's fence. Only the id of a read has no subject. */
+    public boolean asksForCopy() {
+      return eras == null && id != null && id.subject().isEmpty();
+    }
+
     @Override
     public void write(Encoder out) {
       out.number(id == null ? 2 : eras == null ? 5 : 10).string(board);

@@ -142,7 +142,7 @@ public final class ServerHeap {
   }
 
   /** Works like {@link #count}, but every change is published at once. */
-  Count exactCount(Object key) {
+  public Count exactCount(Object key) {
     return new Count(key, 0);
   }
 
@@ -183,9 +183,6 @@ public final class ServerHeap {
     }
 
     public long total() {
-      if (lanes == 1) {
-        return own;
-      }
       Object latest = edition;
       if (knownEdition != latest) {
         knownEdition = latest;

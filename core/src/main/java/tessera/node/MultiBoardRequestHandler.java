@@ -8,8 +8,8 @@ import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.ServerHeap;
 import tessera.base.ActiveFormat;
-import tessera.base.CopyRoom;
 import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.board.machine.AppRegistry;
@@ -27,7 +27,7 @@ final class MultiBoardRequestHandler {
   private final StepSender stepSender;
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
-  private final MultiBoardRead.HeldCopies heldCopies;
+  private final CutRoom cutRoom;
   private long reads;
 
   MultiBoardRequestHandler(
@@ -36,10 +36,9 @@ final class MultiBoardRequestHandler {
       ActiveFormat format,
       StepSender stepSender,
       AppRegistry apps,
-      CopyRoom roomForCopies,
+      ServerHeap heap,
       TimeoutQueue deadlines) {
-
-    this.heldCopies = new MultiBoardRead.HeldCopies(roomForCopies);
+    this.cutRoom = new CutRoom(heap);
     this.self = self;
     this.resolver = resolver;
     this.format = format;
@@ -134,7 +133,7 @@ final class MultiBoardRequestHandler {
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
     // No token has an empty subject, so this id cannot collide with a client's edit.
     var id = new EditId("", Long.toHexString(self.incarnation()), ++reads);
-    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, heldCopies, answer)
+    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, cutRoom, answer)
         .begin();
   }
 

@@ -350,6 +350,8 @@ final class RequestForwarder {
         } else {
           fail(answer);
         }
+      } else if (failure != null && asksForCopy() && answer instanceof Answer.Reached) {
+        fail(failure); // The fence has passed, and the copy that was made at it was refused.
       } else if (from.equals(self)) {
         Group group = localGroup();
         finish(answer, group == null ? null : spreader.hintFor(request, group));
@@ -364,7 +366,7 @@ final class RequestForwarder {
       // A member that a full disk has left behind reports no majority. Another names the cause.
       if (failure == null
           || (refused.reason() == Answer.Refused.Reason.OVERLOADED
-              && monitoredServers.hasFullDisk(from))) {
+              && (monitoredServers.hasFullDisk(from) || asksForCopy()))) {
         failure = refused;
       }
       if (refused.reason() == Answer.Refused.Reason.OUT_OF_ORDER) {
@@ -385,6 +387,10 @@ final class RequestForwarder {
             route.roster().server((route.roster().rankOf(from) + 1) % route.roster().size()));
         fail(failure);
       }
+    }
+
+    private boolean asksForCopy() {
+      return request instanceof MultiBoardStep.Commit commit && commit.asksForCopy();
     }
 
     /** Edits and reads come in bulk. The fleet's other requests may try every member. */
