@@ -76,6 +76,10 @@ final class Readiness implements DirectoryMirror.Listener {
     this.historyCopier = historyCopier;
     this.formerLanes = formerLanes;
     this.afterSync = afterSync;
+    if (self.lane() == 0 && identity.isDiskNew() && identity.cluster() != 0) {
+      // An earlier run may have found that this server was replaced, which no longer shows.
+      formerLanes.onCopyLacking();
+    }
     historyCopier.setListener(this::noteIfFilled);
     mirror.addListener(this);
     boards.addListener(replica -> onReplicaChanged(replica.group().id()));
