@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -151,7 +150,6 @@ final class MaintenanceTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a yes is kept only in memory", withExceptions = Violation.class)
   void aYesOutlivesARestartOfTheDirectorysMembers() {
     begin(9, 6);
     fleet.createBoard("north", D, E, F);
