@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
@@ -57,13 +58,14 @@ final class SegmentFile implements Closeable {
       FileIdentity identity,
       FileChannel channel,
       SectorReader.Source source,
+      BooleanSupplier isAnotherFileGiven,
       int size,
       int blankFrom)
       throws IOException {
     this.channel = channel;
     this.identity = identity;
     this.size = size;
-    this.reader = new SectorReader(identity.path(), source, size);
+    this.reader = new SectorReader(identity.path(), source, size, isAnotherFileGiven);
     int sampled = Math.min(SAMPLE_BYTES, size);
     // A new file is not read, so that the log can grow while reads fail.
     this.first =
@@ -131,7 +133,7 @@ final class SegmentFile implements Closeable {
     return mark.offset() < size;
   }
 
-  /** Writes and syncs, and returns whether the file {@link #isSound} afterwards. */
+  /** Writes and syncs, and returns whether the file is known to be {@linkplain #isSound sound}. */
   boolean write(int offset, ByteBuffer bytes, Disk.@Nullable Mark mark) throws IOException {
     int length = bytes.remaining();
     byte[] start = new byte[Math.min(SAMPLE_BYTES, length)];
@@ -148,7 +150,11 @@ final class SegmentFile implements Closeable {
     if (offset < SAMPLE_BYTES) {
       first = written;
     }
-    return isWholeAtPath() || isSound();
+    try {
+      return isWholeAtPath() || isSound();
+    } catch (UnreadableFileException unknown) {
+      return false;
+    }
   }
 
   /** A write that fails is blanked, or the page cache would show it to the next start as synced. */

@@ -76,6 +76,25 @@ final class FailedReadsTest {
   }
 
   @Test
+  void aWholeFileThatStaysBadBesideAReadableOneIsGivenUpAndKept() throws IOException {
+    files.create(2, SIZE, new byte[0]);
+    files.close();
+    device.failAll();
+    var other = new FailingDevice();
+    SectorReader.Device devices =
+        (path, channel) -> (path.equals(segment) ? device : other).reading(channel::read);
+
+    other.isDown = true;
+    assertThatThrownBy(() -> SegmentFiles.open(folder, devices)).hasMessageContaining("failing");
+    other.isDown = false;
+    files = SegmentFiles.open(folder, devices);
+
+    assertThat(files.unreadableSectors(1)).hasSize(SIZE / SECTOR_BYTES);
+    files.delete(1);
+    assertThat(Path.of(segment + ".unreadable")).hasBinaryContent(content);
+  }
+
+  @Test
   void aStartIsRefusedWhileTheStorageFails() throws IOException {
     device.failAll();
     assertThatThrownBy(this::restart).hasMessageContaining("keep failing");
