@@ -16,7 +16,6 @@ import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
@@ -105,9 +104,6 @@ final class StateTransferTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member that cannot read an edit gives no snapshot from its memory",
-      withExceptions = Violation.class)
   void twoOfThreeGoOnIfOneLacksAnEditThatTheOtherHasAppliedButCannotRead() {
     deliverOnlyAtEAndDamageItsRecord();
     fleet.crash(D);
