@@ -123,6 +123,7 @@ system as it is now, and explains its terms.
 - [Pausing between the syncs of a busy log](resting-log.md). Tail latency that came from disk interrupts.
 - [A failed read is not data](failed-reads.md).
 - [The log keeps an image of what it could not read](log-images.md).
+- [A full disk moves only the frames of its oldest segment](moving-single-frames.md).
 
 ### Boards and applications
 
@@ -679,6 +680,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A server without its history files was ready at once](bug-ready-without-history-files.md)
 - [A server was ready while it refused every user](bug-ready-without-the-providers-keys.md)
 - [Sectors that recovered stayed lost](bug-recovered-sectors-stay-lost.md)
+- [Three guards took an error or a stranger's file for an answer](bug-an-error-of-stat-stops-the-server.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A late copy of a rejected edit was applied after a loss](bug-rejected-edit-is-applied-after-a-loss.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)

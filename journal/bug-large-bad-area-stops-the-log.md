@@ -24,4 +24,5 @@ An outage that has this form makes its boards wait for a restart.
 
 ## What is left
 
-A whole unreadable file, and a large area on a file system without direct reads, still count as outages.
+A whole unreadable file later got the same verdict, with another segment as the proof that the device works (`FailedReadsTest.aWholeFileThatStaysBadBesideAReadableOneIsGivenUpAndKept`).
+A large area on a file system without direct reads still counts as an outage, since nothing there shows that the device works.

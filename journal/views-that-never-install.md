@@ -56,8 +56,9 @@ harder forms of each, which passed with no change to the system.
 
 ## What is left
 
-If one of three replicas cannot read a delivered edit, a second lacks it, and the third is down or has a full disk, the
-board waits for the third. The damaged disk counts as lost, so no quorum rule promises progress there.
+If one of three replicas could not read a delivered edit, a second lacked it, and the third was down, the board waited for the third.
+After 30 s the first now treats its log as lost, as it does when another program has emptied it. It recomputes its state's hash, logs that state as a checkpoint, and gives it to the second (`StateTransferTest.twoOfThreeGoOnIfOneLacksAnEditThatTheOtherHasAppliedButCannotRead`).
+The cost is that nobody has confirmed this state. If an app that is not deterministic had just made it differ, the third replica is the one that is rebuilt.
 
 ## What a review found
 
