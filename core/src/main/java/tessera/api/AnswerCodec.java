@@ -30,7 +30,8 @@ public final class AnswerCodec {
     LISTING,
     BATCH,
     LACKING,
-    EDITS
+    EDITS,
+    REDO_POINT
   }
 
   private AnswerCodec() {}
@@ -61,6 +62,8 @@ public final class AnswerCodec {
       out.choice(Kind.EDITS).list(edits.events(), EventCodec::writeEdit);
     } else if (answer instanceof Answer.Lacking lacking) {
       out.choice(Kind.LACKING).number(lacking.lastOrdinal()).flag(lacking.isGone());
+    } else if (answer instanceof Answer.RedoPoint point) {
+      point.write(out.choice(Kind.REDO_POINT));
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
     } else if (answer instanceof Answer.Cut cut) {
@@ -134,6 +137,7 @@ public final class AnswerCodec {
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
       case LACKING -> new Answer.Lacking(in.number(), in.flag());
+      case REDO_POINT -> Answer.RedoPoint.read(in);
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));

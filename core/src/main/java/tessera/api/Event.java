@@ -72,6 +72,14 @@ public sealed interface Event {
       List<String> with,
       long timeMillis)
       implements Event {
+    public EditId id() {
+      return new EditId(subject, client, n);
+    }
+
+    public Edit withOps(byte[] other) {
+      return new Edit(board, seq, hash, view, subject, client, n, other, with, timeMillis);
+    }
+
     public Edit at(long otherSeq) {
       return at(board, otherSeq);
     }

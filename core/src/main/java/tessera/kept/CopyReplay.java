@@ -151,7 +151,7 @@ final class CopyReplay {
     if (machine == null) {
       summary =
           new CopySummary(
-              "", "", 0, 0, renumbering, ended.jumps(), ended.era(), !isWhole, List.of());
+              "", "", 0, 0, renumbering, ended.jumps(), 0, ended.roster(), !isWhole, List.of());
       return;
     }
     BoardContent content = machine.content();
@@ -185,7 +185,8 @@ final class CopyReplay {
             found.applyAsLong(ended.firstSeq()),
             found,
             ended.jumps(),
-            ended.era(),
+            ended.safeSeq(),
+            ended.roster(),
             !isWhole || !held.isEmpty(),
             last);
   }

@@ -76,6 +76,7 @@ public final class KeptCopies {
   private final SetAsideCopies setAside;
   private final FrozenLogs frozen;
   private final RedundancyCheck redundancy;
+  private final RedoOffers offers;
   private final CoveredCopies covered;
   private final CopyHistories histories;
   private final Consumer<Runnable> afterSync;
@@ -110,6 +111,9 @@ public final class KeptCopies {
     this.setAside = setAside;
     this.frozen = frozen;
     this.redundancy = redundancy;
+    this.offers =
+        new RedoOffers(
+            self, redundancy.resolver(), redundancy.router(), deadlines, frozen.log()::format);
     this.covered = new CoveredCopies(setAside, redundancy, clock);
     this.histories = new CopyHistories(setAside, frozen.boards(), frozen.log());
     this.afterSync = afterSync;
@@ -295,8 +299,9 @@ public final class KeptCopies {
     if (kept != null && kept.summary == null) {
       kept.summary = summary.withoutEdits();
       listener.run();
+      HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);
+      offers.begin(kept.copy.group(), summary, own, () -> kept.equals(find(name)));
       if (!kept.copy.isInPlace()) {
-        HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);
         redundancy.begin(
             summary,
             new HistoryCoverage(summary, kept.historyAfter(summary), own, clock),

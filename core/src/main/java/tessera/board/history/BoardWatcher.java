@@ -170,6 +170,7 @@ public final class BoardWatcher {
           () -> {
             if (board.canAnswer() && board.seq() < claimed) {
               stallUntilSnapshot(AHEAD.formatted(claimed));
+              board.onWatcherAhead(claimed);
             }
           },
           () -> isChecked = false);

@@ -29,6 +29,10 @@ public final class SeqJumps {
     jumps = Stream.concat(jumps.stream(), Stream.of(new Jump(keptSeq, nextSeq))).toList();
   }
 
+  int count() {
+    return jumps.size();
+  }
+
   /** Returns the {@code seq} at which the last gap ends, or 0. */
   public long lastEnd() {
     return jumps.isEmpty() ? 0 : jumps.get(jumps.size() - 1).nextSeq();

@@ -73,7 +73,7 @@ final class VersionedResends {
     return RelativeVersions.resolve(attempt.opsJson(), someSeq) != null;
   }
 
-  private long split(byte[] ops) {
+  long split(byte[] ops) {
     return (Fingerprint.ofPartWithoutVersions(board, ops) & ~LOW_BITS)
         | (Fingerprint.ofPart(board, ops) & LOW_BITS);
   }

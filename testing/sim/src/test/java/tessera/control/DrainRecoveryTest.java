@@ -13,7 +13,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
@@ -48,7 +47,6 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "the survivor still has the drain", withExceptions = Violation.class)
   void anUndrainOutlivesALossOfTheDirectory() {
     beginUnchecked(FleetLayout.of(6));
     fleet.runFor(NOTICED);
@@ -64,7 +62,6 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "replicas do not record their pins", withExceptions = Violation.class)
   void aPinOutlivesALossOfTheDirectory() {
     beginUnchecked(FleetLayout.of(6));
     fleet.runFor(NOTICED);

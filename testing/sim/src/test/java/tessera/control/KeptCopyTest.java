@@ -290,6 +290,7 @@ class KeptCopyTest extends TwoSidesScenario {
     makeBoard();
     confirmWithoutF("lost");
     acceptLossOfTwo();
+    add("chosen", F);
 
     returnAndAwaitCopy(D, E);
 

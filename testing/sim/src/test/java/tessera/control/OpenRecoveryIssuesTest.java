@@ -41,9 +41,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last era goes on even if nobody has edited it",
-      withExceptions = Violation.class)
   void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
     beginWithNorth();
     fleet.network().partition(List.of(D, E));
@@ -81,9 +78,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the board goes on below the seq that the watcher has seen",
-      withExceptions = Violation.class)
   void aWatchOfAnEraThatIsSetAsideGoesOn() {
     beginUnchecked(FleetLayout.of(4));
     fleet.createBoard("north", A, B, C);

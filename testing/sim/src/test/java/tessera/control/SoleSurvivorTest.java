@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -435,7 +434,6 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "its old disk may be all that is left", withExceptions = Violation.class)
   void aSoleSurvivorTakesNoVouchForADiskThatItKnowsToBeOld() {
     beginUnchecked(3);
     fleet.createBoard("north", A, B, C);
@@ -458,6 +456,9 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     Answer edit = add("again", C);
     Violation.require(
         !(edit instanceof Answer.Confirmed), "an old disk confirms nothing", "%s", edit);
+
+    goOnWithout(List.of(A, B, C), C);
+    confirm("in a new era", C);
   }
 
   /** Returns as soon as F works alone. The directory lets the board grow a moment later. */

@@ -78,7 +78,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void suchMovesAreOnNoBoardEvenIfNoSurvivorWasEdited() {
+  void suchMovesAreRedoneIfNoSurvivorWasEdited() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -86,8 +86,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meet();
 
-    assertThat(boardsWith("first")).isEmpty();
-    assertThat(boardsWith("second")).isEmpty();
+    assertThat(boardsWith("first")).containsExactly("east", "north");
+    assertThat(boardsWith("second")).containsExactly("east", "south");
   }
 
   @Test
@@ -101,7 +101,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     meet();
 
     assertThat(boardsWith("early")).containsExactly("east", "north");
-    assertThat(boardsWith("late")).isEmpty();
+    assertThat(boardsWith("late")).containsExactly("east", "south");
   }
 
   @Test
@@ -138,7 +138,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void aMoveIsOnNoBoardIfTheRivalOfAnUneditedSurvivorReturnsLater() {
+  void aMoveIsRedoneIfTheRivalOfAnUneditedSurvivorReturnsLater() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -146,8 +146,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meetEastBeforeNorth();
 
-    assertThat(boardsWith("first")).isEmpty();
-    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("first")).containsExactly("east", "north");
+    assertThat(boardsWith("plain")).containsExactly("east");
   }
 
   @Test
@@ -164,7 +164,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void aMoveIsOnNoBoardThoughOneSurvivorIsDownAtTheMeeting() {
+  void aMoveIsRedoneThoughOneSurvivorIsDownAtTheMeeting() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -178,7 +178,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     fleet.restart(F);
     meet();
 
-    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("first")).containsExactly("east", "north");
   }
 
   @Test
@@ -215,7 +215,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
       meet();
 
       assertThat(boardsWith("early")).containsExactly("east", "north");
-      assertThat(boardsWith("plain")).isEmpty();
+      assertThat(boardsWith("plain")).containsExactly("east");
     }
   }
 
@@ -229,7 +229,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     meet();
 
     assertThat(boardsWith("early")).containsExactly("east", "north");
-    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("plain")).containsExactly("east");
   }
 
   /** East's superseded era meets the survivors before north's does. */
@@ -269,7 +269,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
   /** North's working side has applied nothing new, because an earlier move is in doubt there. */
   @Test
-  void aShareThatStillWaitsForItsTurnInASupersededEraIsOnNoBoard() {
+  void aShareThatStillWaitsForItsTurnInASupersededEraIsNotHalved() {
     beginWith(64);
     SimulatedBoard central = fleet.createBoard("central", A, B, C);
     fleet.runFor(NOTICED);
@@ -287,8 +287,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meet();
 
-    assertThat(boardsWith("plain")).isEmpty();
-    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("plain")).containsExactly("east");
+    assertThat(boardsWith("first")).containsExactly("east", "north");
   }
 
   @Test

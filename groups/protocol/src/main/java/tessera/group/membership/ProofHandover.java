@@ -180,10 +180,8 @@ public final class ProofHandover {
   public boolean vouch() {
     boolean mayStillBeGiven =
         hasKeeperThat((keeper, deposit) -> !isInReach(keeper) || canAnswer(keeper, deposit));
-    // A sole survivor has no other way to go on, and a sole member none to move its disk.
-    boolean heedsPlace =
-        hardState.roster().size() > 1
-            || (hardState.roster().era() == 0 && hardState.isDiskKnownOld());
+    // A sole member has no other way to move its disk.
+    boolean heedsPlace = hardState.roster().size() > 1 || hardState.isDiskKnownOld();
     if (mayStillBeGiven || (hardState.isProofElsewhere() && heedsPlace)) {
       return false;
     }

@@ -1,0 +1,211 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.sim.check.Violation;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
+
+/** D and E confirm edits after their loss was accepted, and nobody edits the survivor F. */
+final class RedoneEditsTest extends TwoDirectoriesScenario {
+  private int sent;
+
+  /** After a restart, the survivor is unsure of its last edit, and renews that one's version. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChainOfConditionalEditsIsRedoneInItsOrder(boolean hasRestarted) {
+    begin();
+    long version = seqOf(edit(Ops.book("ship", "B1", 0, 1), "north"));
+    if (hasRestarted) {
+      fleet.runFor(NOTICED);
+      fleet.network().partition(List.of(D, E));
+      fleet.restart(F);
+    }
+    giveUpMajority();
+    for (int start = 1; start <= 600; start++) {
+      version =
+          seqOf(edit(Ops.ifVersion(version, Ops.move("ship", "B1", start, start + 1)), "north"));
+    }
+
+    heal();
+
+    assertThat(stateVia(A)).contains("\"start\":600");
+    assertThat(historyOf("north")).map(Event.Edit::n).hasSize(601).isSorted();
+  }
+
+  @Test
+  void aResendIsConfirmedAndNotAppliedAgain() {
+    begin();
+    long version = seqOf(edit(Ops.book("ship", "B1", 0, 1), "north"));
+    giveUpMajority();
+    version = seqOf(edit(Ops.ifVersion(version, Ops.move("ship", "B2", 0, 1)), "north"));
+    Request.Edit cancel = edit(Ops.ifVersion(version, Ops.cancel("ship")), "north");
+    Request.Edit move = edit(Ops.addBerth("both"), "east", "north");
+    List.of(cancel, move).forEach(this::seqOf);
+    heal();
+
+    List<Long> seqs = List.of(seqOf(cancel), seqOf(move));
+
+    assertThat(historyOf("north")).map(Event.Edit::seq).hasSize(4).containsSequence(seqs);
+  }
+
+  @Test
+  void movesBetweenUneditedBoardsAreRedoneWhole() {
+    begin();
+    giveUpMajority();
+    long version = seqOf(edit(Ops.book("ship", "B1", 0, 1), "east", "north"));
+    for (int start = 1; start <= 10; start++) {
+      String op = Ops.ifVersion(version, Ops.move("ship", "B1", start, start + 1));
+      version = seqOf(edit(op, "east", "north"));
+    }
+    confirm("last", D);
+
+    heal();
+
+    assertThat(stateOf("east", A)).contains("\"start\":10");
+    assertThat(stateVia(A)).contains("\"start\":10", "last");
+    assertThat(((Report.Board) ask(new Command.Describe("north"), A)).halfMoves()).isEmpty();
+  }
+
+  @Test
+  void aMoveIsNotRedoneIfItsOtherBoardWasEdited() {
+    begin();
+    giveUpMajority();
+    confirm("first", D);
+    seqOf(edit(Ops.addBerth("both"), "east", "north"));
+    confirm("last", D);
+    addTo("east", "chosen", A);
+
+    heal();
+
+    assertNorthGoesOnWith("first");
+    assertThat(stateVia(A) + stateOf("east", A)).doesNotContain("both");
+  }
+
+  @Test
+  void anEditThatOnlyOneServerHasLoggedIsNotRedone() {
+    begin();
+    giveUpMajority();
+    confirm("confirmed", D);
+    Group group = fleet.boards().get(1).on(D).replica().group();
+    ServerId sequencer = group.isSequencer() ? D : E;
+    fleet.network().cut(D, E);
+    assertThat(add("logged", sequencer)).isInstanceOf(Answer.Unknown.class);
+
+    fleet.network().heal();
+    fleet.network().cut(D, E);
+    fleet.runFor(AGES);
+    heal();
+
+    assertThat(keptStatesOf("north", A)).anyMatch(state -> state.contains("logged"));
+    assertThat(stateVia(A)).contains("confirmed").doesNotContain("logged");
+  }
+
+  /** Its client may have concluded from the history that the edit was never applied. */
+  @Test
+  void anEditThatTheSurvivorHasCalledExpiredIsNotRedone() {
+    begin();
+    giveUpMajority();
+    Request.Edit edit = edit(Ops.addBerth("late"), "north");
+    seqOf(edit);
+    fleet.runFor(Duration.ofMinutes(7));
+    assertTurnedDown(edit, A, Answer.Invalid.Reason.EXPIRED, "history");
+
+    heal();
+
+    assertThat(stateVia(A)).doesNotContain("late");
+    assertThat(keptStatesOf("north", A)).anyMatch(state -> state.contains("late"));
+  }
+
+  @Test
+  void editsAreRedoneAfterAllServersHaveRestartedAndTheSurvivorHasLeft() {
+    begin();
+    giveUpMajority();
+    confirm("majority", D);
+    fleet.crash(D, E);
+    fleet.runFor(AGES);
+    order(new Command.Drain(F), A);
+    await(() -> replicasOn(F) == 0);
+    fleet.crash(fleet.serverIds().toArray(ServerId[]::new));
+    fleet.network().heal();
+
+    fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
+    fleet.runFor(AGES);
+
+    assertNorthGoesOnWith("majority");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a move is redone only whole", withExceptions = Violation.class)
+  void aMoveWithABoardThatHadNoLossIsRedone() {
+    begin();
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    seqOf(edit(Ops.addBerth("both"), "east", "north"));
+
+    heal();
+
+    Violation.require(stateVia(A).contains("both"), "a confirmed edit stays", "%s", stateVia(A));
+  }
+
+  private void begin() {
+    beginUnchecked(FleetLayout.of(6).withOrdinaryLog());
+    fleet.createBoard("east", D, E, F);
+    fleet.createBoard("north", D, E, F);
+  }
+
+  private void giveUpMajority() {
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), Command.ALL_BOARDS, true), A);
+  }
+
+  private void heal() {
+    fleet.network().heal();
+    fleet.runFor(AGES);
+  }
+
+  private Request.Edit edit(String op, String... boards) {
+    byte[] ops = ("[" + op + "]").getBytes(UTF_8);
+    List<Request.Part> parts = Stream.of(boards).map(it -> new Request.Part(it, ops)).toList();
+    return new Request.Edit("s", "planner", ++sent, fleet.server(D).wallMillis(), 0, parts);
+  }
+
+  private long seqOf(Request.Edit edit) {
+    Answer answer = ask(edit, D);
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    return ((Answer.Confirmed) answer).seqs().getOrDefault("north", 0L);
+  }
+
+  private List<Event.Edit> historyOf(String board) {
+    var all = new ArrayList<Event.Edit>();
+    long after = 0;
+    while (all.addAll(((Answer.Edits) ask(new Request.History(board, after, 500), A)).events())) {
+      after = all.get(all.size() - 1).seq();
+    }
+    return all;
+  }
+}
