@@ -694,6 +694,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [Replacing servers one at a time erased the history](bug-replacing-servers-erases-history.md)
+- [An app that would not grant a hold again lost its board](bug-replay-asks-for-a-hold-too-late.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
 - [A resend was confirmed for a move of which a board had lost its share](bug-resend-confirms-a-lost-share.md)
 - [A resend without `follows` was called reused](bug-resend-without-follows.md)

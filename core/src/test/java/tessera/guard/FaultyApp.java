@@ -17,6 +17,10 @@ import tessera.app.VersionedState;
  * names, after changing its state.
  */
 final class FaultyApp implements App {
+  // In these two states no hold is granted.
+  static final String HOLDS_THROW = "holds throw";
+  static final String HOLDS_ARE_REJECTED = "holds are rejected";
+
   int restores;
   int writes;
   boolean isAmnesiac;
@@ -84,11 +88,15 @@ final class FaultyApp implements App {
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
+      if (word.equals(HOLDS_ARE_REJECTED)) {
+        return new Rejection("closed", "it takes no parts now");
+      }
       String before = word;
       String next = wordIn(opsJson);
       holds++;
       word = next;
       failIf("hold", next);
+      failIf(HOLDS_THROW, before);
       word = before;
       return new Hold() {
         @Override
