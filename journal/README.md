@@ -347,6 +347,7 @@ Each leaves a case that is among [the known issues](../docs/known-issues.md#know
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
+- [A kept copy was on one disk, and no drain moved it](bug-kept-copy-on-one-disk.md)
 - [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
 - [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)

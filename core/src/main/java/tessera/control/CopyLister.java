@@ -1,10 +1,13 @@
 package tessera.control;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
+import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
@@ -95,8 +99,27 @@ public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue de
     }
   }
 
+  /** Lists a copy once, under the server that has most of it, and else the one that made it. */
+  private static Report.KeptCopy merged(List<Report.KeptCopy> held) {
+    List<Report.KeptCopy> bestFirst =
+        held.stream()
+            .sorted(
+                Comparator.comparingLong(
+                        (Report.KeptCopy it) -> -held.stream().filter(it::covers).count())
+                    .thenComparing(it -> !KeptCopyName.mayBeOn(it.board(), it.server()))
+                    .thenComparing(Report.KeptCopy::server))
+            .toList();
+    return bestFirst
+        .get(0)
+        .withDuplicatesOn(bestFirst.stream().skip(1).map(Report.KeptCopy::server).toList());
+  }
+
   private static List<Report.KeptCopy> sorted(List<Report.KeptCopy> copies) {
     return copies.stream()
+        .collect(groupingBy(Report.KeptCopy::board, LinkedHashMap::new, toList()))
+        .values()
+        .stream()
+        .map(CopyLister::merged)
         .sorted(
             Comparator.comparing(Report.KeptCopy::original).thenComparing(Report.KeptCopy::server))
         .toList();

@@ -41,6 +41,8 @@ final class CopyReplay {
   /** The page has every edit so far that follows this {@code seq}. */
   private long pageAfter;
 
+  private long logBytes;
+
   // The first is set until the pass ends, and then either the summary or the failure.
   private @Nullable Salvage salvage;
   private @Nullable CopySummary summary;
@@ -72,10 +74,11 @@ final class CopyReplay {
             BoardRefusals.overloaded(
                 "its server lacks the memory to read " + name + "; see `tessera salvage --help`");
       } else if (step instanceof SetAsideCursor.Piece piece) {
+        logBytes += piece.bytes().length;
         open.reader().accept(piece.bytes(), piece.isOfCheckpoint());
         return;
       } else if (step instanceof SetAsideCursor.End end) {
-        finish(open, open.reader().finish(end.isWhole()));
+        finish(open, end.isWhole());
       } else {
         failure = RoutingRefusals.catchingUp(name + " was moved on its disk while it was read");
       }
@@ -146,12 +149,24 @@ final class CopyReplay {
     }
   }
 
-  private void finish(Salvage ended, boolean isWhole) {
+  private void finish(Salvage ended, boolean isReadWhole) {
+    boolean isWhole = ended.reader().finish(isReadWhole);
     BoardStateMachine machine = ended.machine();
     if (machine == null) {
       summary =
           new CopySummary(
-              "", "", 0, 0, renumbering, ended.jumps(), 0, ended.roster(), !isWhole, List.of());
+              "",
+              "",
+              0,
+              0,
+              renumbering,
+              ended.jumps(),
+              0,
+              ended.roster(),
+              !isWhole,
+              logBytes,
+              isReadWhole,
+              List.of());
       return;
     }
     BoardContent content = machine.content();
@@ -188,6 +203,8 @@ final class CopyReplay {
             ended.safeSeq(),
             ended.roster(),
             !isWhole || !held.isEmpty(),
+            logBytes,
+            isReadWhole,
             last);
   }
 

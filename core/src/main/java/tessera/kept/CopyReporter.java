@@ -48,7 +48,7 @@ public final class CopyReporter implements DirectoryMirror.Listener {
     this.mirror = mirror;
     this.directory = directory;
     this.timer = clock.timer(this::report);
-    copies.useListener(() -> timer.setWithin(DELAY_NANOS));
+    copies.addListener(() -> timer.setWithin(DELAY_NANOS));
   }
 
   @Override

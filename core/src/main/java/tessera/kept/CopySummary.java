@@ -19,6 +19,8 @@ import tessera.group.api.Roster;
  * @param safeSeq the later edits may not have reached a majority
  * @param roster that of the copy's last view
  * @param isInDoubt whether the copy is damaged, or holds part of a multi-board edit
+ * @param logBytes how much of its log was read
+ * @param isReadWhole whether that is all that this server was given
  * @param lastEdits is empty only if the board was never edited
  */
 record CopySummary(
@@ -31,6 +33,8 @@ record CopySummary(
     long safeSeq,
     Roster roster,
     boolean isInDoubt,
+    long logBytes,
+    boolean isReadWhole,
     List<Mark> lastEdits) {
 
   /** An edit and its result. The id is unknown if a checkpoint has replaced the edit. */
@@ -56,6 +60,17 @@ record CopySummary(
 
   CopySummary withoutEdits() {
     return new CopySummary(
-        board, app, seq, checkpointSeq, renumbering, jumps, safeSeq, roster, isInDoubt, List.of());
+        board,
+        app,
+        seq,
+        checkpointSeq,
+        renumbering,
+        jumps,
+        safeSeq,
+        roster,
+        isInDoubt,
+        logBytes,
+        isReadWhole,
+        List.of());
   }
 }

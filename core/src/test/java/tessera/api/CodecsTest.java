@@ -132,6 +132,12 @@ class CodecsTest {
             new Command.Status(),
             new Command.ListBoards(),
             new Command.ListCopies(),
+            new Command.CheckCopy("recovered-7.north"),
+            new Command.OfferCopy("recovered-7.north", "s1/7/1", "north", 5, 70, false, true),
+            new Command.CopyPiece(
+                "recovered-7.north", "s1/7/1", 2, Command.CopyPiece.Kind.HISTORY, JSON),
+            new Command.DenyCopy("recovered-7.north", SOME),
+            new Command.PlanCopies(S1, List.of("recovered-7.north")),
             new Command.LocateCopy("recovered-7.north"),
             new Command.Describe("north"),
             new Command.Drain(S1),
@@ -245,6 +251,10 @@ class CodecsTest {
             new Report.Rescue(true, List.of("north"), "beware"),
             new Report.Boards(List.of(ENTRY, COPY.asEntry())),
             new Report.Copies(List.of(COPY)),
+            new Report.CopyHeld(false, 70, 3),
+            new Report.CopyPlan(
+                List.of(
+                    new Report.CopyPlan.Order("recovered-7.north", true, 1, List.of(), List.of()))),
             new Report.Board(
                 ENTRY,
                 2,

@@ -30,6 +30,9 @@ public final class Formats {
   /** The directory records each server's kept copies, and backups hold them. */
   public static final int RECORDED_COPIES = 12;
 
+  /** A kept copy is duplicated on other servers, and stores its name. */
+  public static final int DUPLICATED_COPIES = 12;
+
   /** A board gets its retention while it is founded. */
   public static final int FOUNDING_RETENTION = 12;
 

@@ -42,15 +42,14 @@ class KeptCopyTest {
       run("backup " + dir.resolve("all.backup"));
       assertThat(run("verify --backup " + dir.resolve("all.backup"))).contains("its 2 boards");
       assertThat(call("GET", "/v1/placement", "").text()).doesNotContain(copy);
-      assertThat(run("server drain s5", 1))
-          .contains("Do not wipe it")
-          .doesNotContain("may be stopped");
+      assertThat(run("server drain s5")).contains("may be stopped");
+      cluster.server("s5").kill();
+      read(copy, after);
 
       run("board delete " + copy + " --yes");
 
       assertThat(call("GET", "/v1/boards/" + copy, "").code()).isEqualTo(404);
       assertThat(run("audit")).containsPattern("delete +" + copy);
-      assertThat(run("server drain s5")).contains("may be stopped");
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
@@ -133,11 +132,9 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a kept copy is on one disk, and no drain moves it",
-      withExceptions = Violation.class)
   void aCopyOutlivesTheDiskOfItsDrainedServer() {
-    keepCopyOnD();
+    beginUnchecked(FleetLayout.of(6));
+    makeCopyOnD();
     order(new Command.Drain(D), A);
     fleet.runFor(AGES.multipliedBy(2));
     assertConfirmedEditsAreKept(A);
@@ -274,8 +271,10 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
                     && !page.events().isEmpty());
   }
 
+  /** No other server can take a duplicate of it. */
   private Report.KeptCopy keepCopyOnD() {
     beginUnchecked(FleetLayout.of(6));
+    leaveNoRoomBeside(D, true);
     return makeCopyOnD();
   }
 

@@ -73,7 +73,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertNorthGoesOnWith("before", "chosen");
-    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+    assertThat(status(A).keptCopies()).filteredOn(it -> it.server().equals(D)).hasSize(1);
   }
 
   @Test

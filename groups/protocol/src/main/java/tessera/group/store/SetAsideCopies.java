@@ -128,15 +128,15 @@ public final class SetAsideCopies {
 
   /**
    * Lets a copy that was declared lost expire like any other, counting from now. It takes the name
-   * that is given here.
+   * and the label that are given here.
    *
    * @param coveringEra the era that has all that the copy has, if that is the reason, or else 0
    */
-  public void release(SetAsideCopy copy, SetAsideCopy.Cause cause, int coveringEra) {
+  public SetAsideCopy release(SetAsideCopy copy, SetAsideCopy.Cause cause, int coveringEra) {
     invariant(lost.remove(copy.number()) != null, "a copy is released once");
     lostBytes -= copy.bytes();
-    changeCause(copy, cause, coveringEra);
     LOG.info("A copy of board {} will now expire ({})", copy.name(), cause);
+    return changeCause(copy, cause, coveringEra);
   }
 
   /** Returns the copies that were released because an era has all that they have, oldest first. */
@@ -159,7 +159,7 @@ public final class SetAsideCopies {
     SetAsideCopy changed =
         copy.nowIn(log)
             .orElseThrow()
-            .named(copy.name())
+            .named(copy.name(), copy.label())
             .withCause(cause, coveringEra, hour, isIntact);
     ledger.putState(describe(changed));
     track(changed);
@@ -169,6 +169,44 @@ public final class SetAsideCopies {
   /** Returns a cursor at the beginning of the copy. */
   public SetAsideCursor open(SetAsideCopy copy) {
     return new SetAsideCursor(copy, log, parts);
+  }
+
+  /** Begins to store a {@linkplain SetAsideCopy#duplicate duplicate} of another server's copy. */
+  public Arrival receive(SetAsideCopy duplicate) {
+    int number = numbers.nextClearBit(1);
+    numbers.set(number);
+    return new Arrival(duplicate.numbered(number));
+  }
+
+  /** A copy on its way in. It is described last, and a start erases parts without a description. */
+  public final class Arrival {
+    private final SetAsideCopy copy;
+    private int count;
+
+    private Arrival(SetAsideCopy copy) {
+      this.copy = copy;
+    }
+
+    public SetAsideCopy copy() {
+      return copy;
+    }
+
+    public void add(byte[] piece, boolean isOfCheckpoint) {
+      parts.put(copy, count++, piece, isOfCheckpoint);
+    }
+
+    public void finish() {
+      SetAsideCopy whole = copy.dividedInto(count);
+      SetAsideCopy.ledgerOf(whole.number(), log).reduceTo(describe(whole));
+      track(whole);
+      lostListener.accept(whole);
+    }
+
+    public void abandon() {
+      parts.erase(copy);
+      numbers.clear(copy.number());
+      dropListener.accept(copy);
+    }
   }
 
   /** Keeps the content of the group's ledger, which the caller then erases. */
@@ -195,7 +233,8 @@ public final class SetAsideCopies {
             false,
             0,
             isIntact,
-            0);
+            0,
+            "");
     takeOver(replica, copy);
     track(copy);
     added.increment();

@@ -33,6 +33,7 @@ public final class SimulatedArchive {
   private final LongSupplier totalBytes;
   private long allowedBytes = Long.MAX_VALUE;
   private long usedBytes;
+  private boolean reportsNoFreeSpace;
   private long changesBeforePowerLoss = Long.MAX_VALUE;
   private long quotaBytes = Long.MAX_VALUE;
   private boolean isUnwritable;
@@ -55,6 +56,11 @@ public final class SimulatedArchive {
   /** Sets the archive's share, which is otherwise half of the disk. */
   public void allow(long bytes) {
     allowedBytes = bytes;
+  }
+
+  /** Makes the disk's figures show no free space, although writes still succeed. */
+  public void reportNoFreeSpace(boolean reportsNone) {
+    reportsNoFreeSpace = reportsNone;
   }
 
   /** Refuses writes beyond this size of the archive, without any sign in the disk's figures. */
@@ -183,7 +189,10 @@ public final class SimulatedArchive {
       @Override
       public Space space() {
         long total = totalBytes.getAsLong();
-        return new Space(Math.min(allowedBytes, total / 2), freeBytes.getAsLong(), total);
+        return new Space(
+            Math.min(allowedBytes, total / 2),
+            reportsNoFreeSpace ? 0 : freeBytes.getAsLong(),
+            total);
       }
     };
   }
