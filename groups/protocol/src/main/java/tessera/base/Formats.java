@@ -42,6 +42,15 @@ public final class Formats {
   /** The outcome of an edit with relative versions has a fingerprint that can leave them out. */
   public static final int SPLIT_FINGERPRINTS = 12;
 
+  /** A board keeps the outcomes that a loss has renumbered, and gives any app the new numbers. */
+  public static final int RENUMBERED_EDITS = 12;
+
+  /** A board that is being deleted hands its moves' outcomes to their other boards. */
+  public static final int OUTCOME_HANDOVER = 12;
+
+  /** A voter says that a move is settled, instead of having it aborted. */
+  public static final int SETTLED_VOTES = 12;
+
   /** A berth plan says "held" instead of "full" if its holds may free the room. */
   public static final int ROOM_OF_HOLDS = 12;
 
