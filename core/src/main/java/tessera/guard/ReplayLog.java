@@ -198,6 +198,22 @@ final class ReplayLog {
     return state;
   }
 
+  List<Step> steps() {
+    return List.copyOf(steps);
+  }
+
+  /** Returns a log with the same base, whose steps lead to a state with that hash. */
+  ReplayLog withSteps(List<Step> others, StateHash hashAfter) {
+    var log = new ReplayLog(baseJson, hashAfter);
+    others.forEach(step -> log.add(step, hashAfter));
+    return log;
+  }
+
+  /** Applies these steps to the base. It throws whatever the app throws. */
+  State replay(App app, List<Step> taken) {
+    return new Replay(baseJson, taken).build(app);
+  }
+
   private long budgetBytes() {
     return Math.max(MIN_STEP_BYTES, (long) STEP_BYTES_PER_BASE_BYTE * baseJson.length);
   }
