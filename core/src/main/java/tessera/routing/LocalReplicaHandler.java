@@ -12,6 +12,7 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 
@@ -222,10 +223,7 @@ final class LocalReplicaHandler {
     } else if (request instanceof BackupRequest.Export export) {
       serveDisplaced(board, name, export.asRead(), read -> answer.accept(export.answerFrom(read)));
     } else {
-      answer.accept(
-          new Answer.Invalid(
-              Answer.Invalid.Reason.NOT_POSSIBLE,
-              "board " + name + " can only be read or deleted; copy its state to a new board"));
+      answer.accept(BoardRefusals.displaced(name));
     }
   }
 

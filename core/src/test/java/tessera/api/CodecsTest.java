@@ -187,6 +187,11 @@ class CodecsTest {
             new MultiBoardStep.Revoke("south", ID, 4, Eras.FIRST.with("north", 2)),
             new MultiBoardStep.Verify("south", ID, -3, 7),
             new MultiBoardStep.LookUp("south", ID, -3),
+            new MultiBoardStep.HandOver(
+                "south",
+                List.of(
+                    new MultiBoardStep.HandOver.Move(
+                        ID, 9, -3, new Answer.Confirmed(Map.of("north", 4L, "south", 2L))))),
             new MultiBoardStep.Commit("south", 5, 8),
             new MultiBoardStep.Release("south", 5),
             new MultiBoardStep.Commit("south", new EditId("ines", "tab", 3), 5, 8),

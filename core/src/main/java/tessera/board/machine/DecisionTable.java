@@ -147,13 +147,19 @@ public final class DecisionTable {
           timestampQueue.contains(edit.id()) ? rejected : content.asLogged(rejected, edit, true);
       objection = BoardRefusals.higherPriority(rejected, objection);
     }
-    // A voter can have applied an edit that has no outcome only if this board has lost its
-    // decision.
-    Answer outcome =
-        objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
+    Answer outcome = outcomeOf(edit.id(), objection);
     dedupTable.remember(
         edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));
     return outcome;
+  }
+
+  private static Answer outcomeOf(EditId id, Answer.Rejected objection) {
+    if (BoardRefusals.saysSettled(objection)) {
+      return DedupTable.settled(id);
+    }
+    // A voter can have applied an edit that has no outcome only if this board has lost its
+    // decision.
+    return objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
   }
 
   /**

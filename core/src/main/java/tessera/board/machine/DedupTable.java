@@ -11,6 +11,7 @@ import tessera.api.DedupWatermarks;
 import tessera.api.DedupWatermarks.Tombstone;
 import tessera.api.EditId;
 import tessera.api.Fingerprint;
+import tessera.api.MultiBoardStep.HandOver.Move;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -66,6 +67,31 @@ public final class DedupTable {
   private long denials;
   private long bytes;
   private ObjLongConsumer<String> observer = (subject, grownBytes) -> {};
+
+  interface OutcomeVisitor {
+    void visit(EditId id, long latestAtMillis, EditOutcome outcome);
+  }
+
+  /** Visits the final answers, and not the {@link AppliedParts}. */
+  void forEachOutcome(OutcomeVisitor visitor) {
+    for (ClientOutcomes client : clients.all()) {
+      if (client.name().kind() == ClientName.Kind.EDITS) {
+        client.forEachOutcome(visitor);
+      }
+    }
+  }
+
+  /** Returns the confirmed multi-board edits that are neither settled nor below this floor. */
+  public List<Move> movesSince(long floorMillis) {
+    var moves = new ArrayList<Move>();
+    forEachOutcome(
+        (id, atMillis, outcome) -> {
+          if (atMillis >= floorMillis && outcome.other() instanceof Answer.Confirmed confirmed) {
+            moves.add(new Move(id, atMillis, outcome.fingerprint(), confirmed));
+          }
+        });
+    return moves;
+  }
 
   ClientIndex clients() {
     return clients;

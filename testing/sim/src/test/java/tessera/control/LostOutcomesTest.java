@@ -137,6 +137,24 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
+  void aLateCopyOfASettledMoveIsNotRejectedByADeciderThatHasLostIt() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("west", A, B, C);
+    fleet.network().partition(List.of(D));
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north", "west"), E));
+    Request.Edit next = edit(2, annotate("aurora", 1), "north", "west");
+    assertConfirmed(ask(new Request.Edit("s", "ines", 2, next.atMillis(), 1, next.parts()), E));
+    fleet.runFor(CALM);
+    loseTheMajority();
+    fleet.runFor(CALM);
+    Request late = edit(1, AURORA, "north", "west");
+
+    assertThat(ask(late, D)).isInstanceOfAny(Answer.Unknown.class, Answer.Invalid.class);
+    assertThat(ask(late, D)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only its own time shows that a copy is from before the loss",
       withExceptions = Violation.class)
@@ -155,9 +173,6 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the survivor has forgotten the earlier try",
-      withExceptions = Violation.class)
   void aRetryAfterALongSleepIsNotAppliedBesideTheTryThatASurvivorApplied() {
     Request note = holdANoteThatTheSurvivorApplies();
     Answer first = ask(note, D);

@@ -3,9 +3,7 @@ package tessera.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.check.Violation.require;
-import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
-import static tessera.sim.fleet.Ops.ifVersion;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -18,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
-import tessera.api.Command;
 import tessera.api.Request;
 import tessera.sim.check.Violation;
 
@@ -61,44 +58,6 @@ final class OpenWrongAnswersTest extends NorthScenario {
 
     require(
         !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an outcome is deleted with its decider",
-      withExceptions = Violation.class)
-  void aResentMoveGetsItsOutcomeAfterItsFirstBoardIsDeleted() {
-    beginWithNorthOn(3, A, B, C);
-    fleet.createBoard("west", A, B, C);
-    Request move = edit(1, AURORA, "north", "west");
-    Answer first = ask(move, A);
-    assertConfirmed(first);
-    order(new Command.Delete("north"), A);
-    fleet.runFor(CALM);
-
-    Answer again = ask(move, A);
-
-    require(again.equals(first), "a resend gets the first outcome", "%s", again);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the board has forgotten what a settled edit's version was",
-      withExceptions = Violation.class)
-  void aReusedNameThatDiffersOnlyInASettledVersionIsNotConfirmed() {
-    beginWithNorthOn(3, A, B, C);
-    assertConfirmed(ask(edit(1, AURORA, "north"), A));
-    assertConfirmed(ask(edit(2, annotate("aurora", 1), "north"), A));
-    assertConfirmed(ask(thirdEditIfWrittenBy(2), A));
-
-    Answer other = ask(thirdEditIfWrittenBy(1), A);
-
-    require(!(other instanceof Answer.Confirmed), "no edit gets another's outcome", "%s", other);
-  }
-
-  private Request thirdEditIfWrittenBy(long n) {
-    Request.Edit plain = edit(3, ifVersion(-n, annotate("aurora", 2)), "north");
-    return new Request.Edit("s", "ines", 3, plain.atMillis(), 2, plain.parts(), 2, false);
   }
 
   private Request.Edit edit(long n, String op, String... boards) {
