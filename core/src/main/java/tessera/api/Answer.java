@@ -229,8 +229,14 @@ public sealed interface Answer
   /**
    * The replica lacks the edits from the first that a {@link Request.HistoryCopy} asks for, up to
    * this ordinal at least. It has given them up if they are gone, and otherwise still seeks them.
+   *
+   * @param isExpired whether they are gone for their age, so that no member need keep them
    */
-  record Lacking(long lastOrdinal, boolean isGone) implements Answer {
+  record Lacking(long lastOrdinal, boolean isGone, boolean isExpired) implements Answer {
+    public Lacking(long lastOrdinal, boolean isGone) {
+      this(lastOrdinal, isGone, false);
+    }
+
     @Override
     public Answer forClients() {
       return notForClients();

@@ -1,5 +1,6 @@
 package tessera.log;
 
+import tessera.group.store.ImageRecovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +51,16 @@ final class ArchiveFixture {
   /** Cuts the power. Each owner goes back to its checkpoint, and replays what came after it. */
   void restart() {
     rig.restart();
+    open();
+  }
+
+  void restartAndReadImages() {
+    rig.restart();
+    new ImageRecovery(rig.log, 0).takeBack(rig.log.readImages(Build.named("")), image -> {});
+    open();
+  }
+
+  private void open() {
     var format = new ActiveFormat(Build.named(""), why -> {});
     format.raiseTo(Formats.DISK.newest());
     rig.log.useFormat(format);

@@ -37,6 +37,7 @@ public final class SimulatedArchive {
   private long changesBeforePowerLoss = Long.MAX_VALUE;
   private long quotaBytes = Long.MAX_VALUE;
   private boolean isUnwritable;
+  private boolean failsNextFolderSync;
   private boolean isUnavailable;
   private ReadErrors readErrors = ReadErrors.NONE;
 
@@ -71,6 +72,11 @@ public final class SimulatedArchive {
   /** Sets whether no file can be made, as on a disk without a free inode. */
   public void setUnwritable(boolean isUnwritable) {
     this.isUnwritable = isUnwritable;
+  }
+
+  /** Has the next file take its name, and then report an error. */
+  public void failNextFolderSync() {
+    failsNextFolderSync = true;
   }
 
   /** Sets whether no file can be opened, as in a process without a free descriptor. */
@@ -215,8 +221,12 @@ public final class SimulatedArchive {
     }
 
     @Override
-    public void commit() {
+    public void commit() throws IOException {
       put(name, content.toByteArray());
+      if (failsNextFolderSync) {
+        failsNextFolderSync = false;
+        throw new IOException("the folder cannot be synced");
+      }
     }
 
     @Override
