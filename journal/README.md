@@ -390,6 +390,8 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A kept copy without a name](bug-a-kept-copy-without-a-name.md)
 - [A leaver erased its history before anybody had copied it](bug-a-leaver-goes-before-the-copy.md)
 - [A new history file took the name of a missing one](bug-a-pack-takes-a-missing-name.md)
+- [A replaced history entry showed again, and a failed sync cost a file's entries](bug-a-replaced-entry-shows-again.md)
+- [A wiped member waited for a dead one to give history that had expired](bug-a-copy-waits-for-expired-history.md)
 - [A history that had reached a quota showed as nearly empty](bug-a-quota-has-no-alert.md)
 - [A redundant copy could become the last one](bug-a-redundant-copy-was-the-last.md)
 - [A replaced history entry showed while its successor was unreadable](bug-a-replaced-entry-shows.md)
