@@ -405,6 +405,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
 - [An adopted edit passed an earlier one of the same tab](bug-adopted-edit-passes-a-loaded-one.md)
+- [An adopted server refused a working board until it was restarted](bug-adopted-server-keeps-a-dead-roster.md)
 - [Adopted servers deleted a working board](bug-adoption-deletes-a-working-board.md)
 - [The dry run of an adoption did not announce a deletion](bug-adoption-deletes-unannounced.md)
 - [An adoption hid a board that was being made at the cut](bug-adoption-hides-an-abandoned-founding.md)
@@ -835,6 +836,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A true `vouch` let a replaced server fork its board](bug-vouch-excuses-a-later-admission.md)
 - [Without `/dev/shm`, a copy of a disk could be vouched for anywhere](bug-vouch-without-shared-memory.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
+- [A watch that was ahead of its board went on without a snapshot](bug-watch-forgets-that-it-was-ahead.md)
 - [A Java watch went on past an event that its listener had failed on](bug-watch-outlives-its-listener.md)
 - [A client that only watched learned no new servers](bug-watcher-learns-no-new-servers.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)

@@ -27,9 +27,6 @@ public final class BoardWatcher {
   /** The estimated size of an event, excluding its operations. */
   private static final int EVENT_BYTES = 256;
 
-  private static final String AHEAD =
-      "the board has gone on without seq %d, which this watch has seen: load the board afresh";
-
   private sealed interface Phase {}
 
   private enum Simple implements Phase {
@@ -169,7 +166,7 @@ public final class BoardWatcher {
       group.afterBarrier(
           () -> {
             if (board.canAnswer() && board.seq() < claimed) {
-              stallUntilSnapshot(AHEAD.formatted(claimed));
+              stallUntilSnapshot(Event.Stalled.ahead(board.name(), claimed).reason());
               board.onWatcherAhead(claimed);
             }
           },
