@@ -125,9 +125,10 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     adopt(List.of(C), A);
     assertReunitedWith("before", "after", "later");
     assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
+    // A removed server is listed only until its kept copy has moved.
+    assertThat(keptStatesOf("north", C)).singleElement().asString().contains("alone");
     assertThat(status(C).servers())
-        .hasSize(4)
-        .filteredOn(server -> !server.state().equals("removed"))
+        .noneMatch(server -> server.state().equals("removed"))
         .hasSize(story.endsWith("not removed") ? 4 : 3);
   }
 
