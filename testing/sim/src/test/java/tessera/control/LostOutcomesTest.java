@@ -70,6 +70,35 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
+  void aLossThatAFastClockHasDatedExpiresNoLaterEditWhenThatTimeComes() {
+    cutOffTheSequencer();
+    fleet.server(D).setClock(100_000);
+    loseTheMajority();
+    fleet.server(D).setClock(0);
+    fleet.runFor(CALM);
+    Request later = edit(1, AURORA, "north");
+
+    fleet.runFor(Duration.ofSeconds(100));
+
+    assertConfirmed(ask(later, D));
+  }
+
+  @Test
+  void aSoleSurvivorsFastClockDoesNotDateItsEdits() {
+    cutOffTheSequencer();
+    fleet.server(D).setClock(50_000);
+    loseTheMajority();
+    var parts = edit(1, AURORA, "north").parts();
+
+    assertConfirmed(
+        ask(new Request.Edit("s", "ines", 1, fleet.server(D).wallMillis(), 0, parts), D));
+
+    long seq = ((Answer.Reached) ask(new Request.Barrier("north"), D)).seq();
+    var page = (Answer.Edits) ask(new Request.History("north", seq - 1, 1), D);
+    assertThat(page.events().get(0).timeMillis()).isLessThan(fleet.server(A).wallMillis() + 2_000);
+  }
+
+  @Test
   void anEditThatASlowServerHasStampedIsRefusedAndNotExpired() {
     cutOffTheSequencer();
     long earlyMillis = fleet.server(A).wallMillis();
