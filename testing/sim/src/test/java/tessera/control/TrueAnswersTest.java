@@ -242,13 +242,7 @@ final class TrueAnswersTest extends NorthScenario {
 
   @Test
   void anEditWithARelativeVersionIsRecognizedAfterALossHasRenumberedIt() {
-    beginWithNorthOn(6, D, E, F);
-    fleet.network().partition(List.of(D));
-    beginAsking(edit(1, 0, 0, BOOKING), D);
-    fleet.runFor(Duration.ofMillis(10));
-    beginAsking(amendment(1, -1), D);
-    fleet.runFor(NOTICED);
-    loseTheMajority();
+    surviveWithABookingAndItsAmendment();
 
     long seq = seqOf(ask(edit(1, 0, 0, BOOKING), D));
 
@@ -275,6 +269,29 @@ final class TrueAnswersTest extends NorthScenario {
     fleet.runFor(CALM);
 
     order(new Command.Delete("north"), D);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the lost servers may have confirmed its predecessor under either number",
+      withExceptions = Violation.class)
+  void aReusedNameThatDiffersOnlyInALostVersionIsNotConfirmed() {
+    surviveWithABookingAndItsAmendment();
+    seqOf(ask(amendment(0, 7), D));
+
+    Answer other = ask(amendment(0, 8), D);
+
+    require(!(other instanceof Answer.Confirmed), "no edit gets another's outcome", "%s", other);
+  }
+
+  private void surviveWithABookingAndItsAmendment() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(D));
+    beginAsking(edit(1, 0, 0, BOOKING), D);
+    fleet.runFor(Duration.ofMillis(10));
+    beginAsking(amendment(1, -1), D);
+    fleet.runFor(NOTICED);
+    loseTheMajority();
   }
 
   private void loseTheMajority() {
